@@ -6,6 +6,10 @@ namespace kestrel {
 namespace {
 
 constexpr Duration kMinOpenInterval = 1s;
+// On a full disk, writing is tried again when this much has been freed. A quota does not show in the free space, so
+// it is also tried after the interval.
+constexpr std::uint64_t kMinFreedBytes = std::uint64_t{256} << 10;
+constexpr Duration kFullDiskOpenInterval = 10s;
 
 }  // namespace
 
@@ -24,7 +28,9 @@ class BulkCore::Driver {
   }
 
   ChannelBuffers& get_buffers() { return buffers_; }
-  [[nodiscard]] TimePoint get_next_timeout() const { return store_ ? store_->get_next_timeout() : next_open_time_; }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(store_ ? store_->get_next_timeout() : kNever, is_writable() ? kNever : next_open_time_);
+  }
 
   void update_settings(const BulkSettings& settings, const std::vector<BulkPeer>& peers) {
     std::set<PeerId> ids;
@@ -51,25 +57,8 @@ class BulkCore::Driver {
       operations();
       return {};
     }
-    if (!store_ && now < next_open_time_) return tl::unexpected(error_);
-    BulkCounters committed_counters = counters_;
-    bool is_committed = false;
-    try {
-      if (!store_) open_store(now);
-      store_->begin_step(now);
-      is_in_batch_ = true;
-      operations();
-      is_in_batch_ = false;
-      store_->commit_step();
-      is_committed = true;
-      committed_counters = counters_;
-      publish_status(store_->publish_step());
-      if (std::exchange(is_failing_, false)) environment_.log_event("the store is available again");
-    } catch (const StoreError& error) {
-      is_in_batch_ = false;
-      counters_ = committed_counters;
-      close_store(error, now);
-    }
+    const bool is_committed = (is_writable() || should_open_store(now)) && run_writing_step(operations, now);
+    if (!is_writable() && !should_open_store(now)) run_read_only_step(now);
     if (is_committed) return {};
     return tl::unexpected(error_);
   }
@@ -84,26 +73,85 @@ class BulkCore::Driver {
   }
 
  private:
-  void open_store(TimePoint now) {
+  [[nodiscard]] bool is_writable() const { return store_ && !store_->get_context().is_read_only; }
+
+  // Opening the store for writing ends the sessions of the read-only store, so on a full disk it waits for more space.
+  bool should_open_store(TimePoint now) {
+    if (now < next_open_time_) return false;
+    if (has_io_error_ || now >= full_disk_timeout_ || volume_.get_available_bytes() >= min_available_bytes_)
+      return true;
     next_open_time_ = now + kMinOpenInterval;
+    return false;
+  }
+
+  // Returns whether it committed.
+  bool run_writing_step(const std::function<void()>& operations, TimePoint now) {
+    BulkCounters committed_counters = counters_;
+    bool is_committed = false;
+    try {
+      if (!is_writable()) open_store(StoreAccess::kReadWrite, now);
+      store_->begin_step(now);
+      is_in_batch_ = true;
+      operations();
+      is_in_batch_ = false;
+      store_->commit_step();
+      is_committed = true;
+      has_io_error_ = false;
+      committed_counters = counters_;
+      publish_status(store_->publish_step());
+      if (std::exchange(is_failing_, false)) environment_.log_event("the store is available again");
+    } catch (const StoreError& error) {
+      is_in_batch_ = false;
+      counters_ = committed_counters;
+      handle_error(error, now);
+      can_open_read_only_ = !has_io_error_;
+    }
+    return is_committed;
+  }
+
+  void run_read_only_step(TimePoint now) {
+    const bool is_due = store_ ? store_->get_next_timeout() <= now : std::exchange(can_open_read_only_, false);
+    if (!is_due) return;
+    try {
+      if (!store_) open_store(StoreAccess::kReadOnly, now);
+      store_->begin_step(now);
+      store_->commit_step();
+      store_->publish_step();
+    } catch (const StoreError& error) {
+      handle_error(error, now);
+    }
+  }
+
+  void open_store(StoreAccess access, TimePoint now) {
+    close_store(now);
+    if (access == StoreAccess::kReadWrite) next_open_time_ = now + kMinOpenInterval;
     if (const Result<> result = volume_.prepare_directory(); !result) {
       throw StoreError(StoreFailure::kOther, result.error().message);
     }
-    store_ = std::make_unique<OpenStore>(volume_, buffers_, environment_, settings_, random_, counters_, now);
+    store_ = std::make_unique<OpenStore>(volume_, buffers_, environment_, settings_, random_, counters_,
+                                         pending_watermarks_, access, now);
     store_->set_peers(peers_);
   }
 
-  void close_store(const StoreError& error, TimePoint now) {
-    if (store_) {
-      for (const BulkPeer& peer : peers_) {
-        buffers_.reset_session(peer.id, buffers_.get_snapshot(peer.id, now).session, now);
-      }
-      store_.reset();
-    }
+  void close_store(TimePoint now) {
+    if (!store_) return;
+    for (const BulkPeer& peer : peers_)
+      buffers_.reset_session(peer.id, buffers_.get_snapshot(peer.id, now).session, now);
+    store_.reset();
+  }
+
+  void handle_error(const StoreError& error, TimePoint now) {
+    close_store(now);
     ++counters_.store_error_count;
     std::string message = fmt::format("the store {} failed: {}", volume_.get_database_path(), error.what());
     const bool is_disk_full = error.get_failure() == StoreFailure::kDiskFull;
-    if (is_disk_full) volume_.release_reserve();
+    if (is_disk_full) {
+      min_available_bytes_ = volume_.get_available_bytes() + kMinFreedBytes;
+      full_disk_timeout_ = now + kFullDiskOpenInterval;
+      volume_.release_reserve();
+    } else {
+      has_io_error_ = true;
+    }
     if (error.get_failure() == StoreFailure::kCorrupt) {
       const Result<std::string> name = volume_.quarantine_database();
       message += name ? fmt::format("; it has been moved to {}", *name) : fmt::format("; {}", name.error().message);
@@ -142,12 +190,18 @@ class BulkCore::Driver {
   BulkEnvironment environment_;
   ChannelBuffers buffers_;
   BulkCounters counters_;
+  PendingWatermarks pending_watermarks_;
 
   std::unique_ptr<OpenStore> store_;
   bool is_in_batch_ = false;
   bool is_failing_ = false;
   BulkError error_;
+  // Since the last commit. The log may then hold a commit that is not durable, which a read-only store would send.
+  bool has_io_error_ = false;
+  bool can_open_read_only_ = false;  // Once after each failed write.
   TimePoint next_open_time_{};
+  TimePoint full_disk_timeout_{};
+  std::uint64_t min_available_bytes_ = 0;
 
   mutable std::mutex status_mutex_;
   BulkStatus status_;

@@ -61,10 +61,7 @@ Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
   epoch->last_sequence = std::max(epoch->last_sequence, frame.last_sequence);
   epochs_.mark_modified(*epoch);
 
-  // This node is behind the sender's consumed watermark only after a wipe or a rollback.
-  while (get_consumed_sequence(*epoch) < frame.consumed_sequence && epoch->usage.inbox.count > 0) {
-    epochs_.delete_message(*epoch, load_first_message(*epoch));
-  }
+  discard_consumed_messages(*epoch, frame.consumed_sequence);
   const bool is_behind = epoch->resolved_sequence < frame.consumed_sequence;
   if (is_behind || frame.last_sequence <= epoch->resolved_sequence) discard_partial_message(*epoch);
   if (is_behind) epoch->resolved_sequence = frame.consumed_sequence;
@@ -74,6 +71,19 @@ Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
     ranges.erase(ranges.begin());
   }
   return epoch;
+}
+
+void Inbox::defer_watermarks(const EpochFrame& frame) {
+  const Epoch* epoch = epochs_.find_epoch(frame.epoch);
+  if (epoch == nullptr || !has_consumed_message(*epoch, frame.consumed_sequence)) return;
+  std::uint64_t& sequence = pending_watermarks_[frame.epoch];
+  sequence = std::max(sequence, frame.consumed_sequence);
+}
+
+void Inbox::apply_pending_watermarks() {
+  for (const auto& [id, consumed_sequence] : pending_watermarks_) {
+    if (Epoch* epoch = epochs_.find_epoch(id)) discard_consumed_messages(*epoch, consumed_sequence);
+  }
 }
 
 void Inbox::begin_message(Epoch& epoch, std::uint64_t size) {
@@ -132,6 +142,15 @@ Result<> Inbox::skip_messages(Epoch& epoch, std::uint64_t last_sequence) {
   epoch.last_sequence = std::max(epoch.last_sequence, last_sequence);
   epochs_.mark_modified(epoch);
   return {};
+}
+
+// This node is behind the sender's consumed watermark only after a wipe or a rollback.
+bool Inbox::has_consumed_message(const Epoch& epoch, std::uint64_t consumed_sequence) {
+  return epoch.usage.inbox.count > 0 && get_consumed_sequence(epoch) < consumed_sequence;
+}
+
+void Inbox::discard_consumed_messages(Epoch& epoch, std::uint64_t consumed_sequence) {
+  while (has_consumed_message(epoch, consumed_sequence)) epochs_.delete_message(epoch, load_first_message(epoch));
 }
 
 MessageRow Inbox::load_first_message(const Epoch& epoch) {

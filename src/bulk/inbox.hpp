@@ -9,7 +9,10 @@ namespace kestrel {
 
 class Inbox {
  public:
-  Inbox(StoreContext& context, const std::string& peer) : context_(context), epochs_(context, peer, Mailbox::kInbox) {}
+  Inbox(StoreContext& context, const std::string& peer)
+      : context_(context),
+        epochs_(context, peer, Mailbox::kInbox),
+        pending_watermarks_(context.pending_watermarks[peer]) {}
 
   EpochSet& get_epochs() { return epochs_; }
   [[nodiscard]] const EpochSet& get_epochs() const { return epochs_; }
@@ -24,6 +27,11 @@ class Inbox {
 
   // Creates the epoch if it is new, and discards what the sender knows to have been consumed.
   Result<Epoch*> apply_watermarks(const EpochFrame& frame);
+  // For a read-only store: keeps the consumed sequence in memory, if it covers a message of the inbox.
+  void defer_watermarks(const EpochFrame& frame);
+  // The first runs inside a transaction, and the second after its commit.
+  void apply_pending_watermarks();
+  void clear_pending_watermarks() { pending_watermarks_.clear(); }
 
   // These act on the message after `epoch.resolved_sequence`.
   void begin_message(Epoch& epoch, std::uint64_t size);
@@ -37,11 +45,14 @@ class Inbox {
   std::set<std::uint64_t> take_consumed_epochs() { return std::exchange(consumed_ids_, {}); }
 
  private:
+  bool has_consumed_message(const Epoch& epoch, std::uint64_t consumed_sequence);
+  void discard_consumed_messages(Epoch& epoch, std::uint64_t consumed_sequence);
   MessageRow load_first_message(const Epoch& epoch);
   void set_partial_message(Epoch& epoch, PartialMessage partial);
 
   StoreContext& context_;
   EpochSet epochs_;
+  PendingWatermarks::mapped_type& pending_watermarks_;
   std::uint64_t partial_cost_ = 0;
   std::set<std::string> readable_streams_;
   std::set<std::uint64_t> consumed_ids_;

@@ -11,17 +11,22 @@ constexpr Duration kCreditDelay = 250ms;
 }  // namespace
 
 OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironment& environment,
-                     const BulkSettings& settings, RandomSource& random, BulkCounters& counters, TimePoint now)
+                     const BulkSettings& settings, RandomSource& random, BulkCounters& counters,
+                     PendingWatermarks& pending_watermarks, StoreAccess access, TimePoint now)
     : buffers_(buffers),
       environment_(environment),
       store_(volume),
-      context_{store_, settings, random, counters, now},
+      context_{store_, settings, random, counters, pending_watermarks, access == StoreAccess::kReadOnly, now},
       disk_manager_(context_, volume) {
   restore_clock();
   store_.load_epochs([&](const std::string& name, Mailbox mailbox, Epoch epoch) {
     open_peer(name).restore_epoch(mailbox, std::move(epoch));
   });
-  store_.flush_log();
+  if (context_.is_read_only) {
+    store_.make_read_only();
+  } else {
+    store_.flush_log();
+  }
 }
 
 void OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
@@ -39,13 +44,18 @@ void OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
 
 void OpenStore::begin_step(TimePoint now) {
   context_.now = now;
-  disk_manager_.update_budget();
+  if (!context_.is_read_only) disk_manager_.update_budget();
   store_.begin_transaction();
 }
 
 void OpenStore::commit_step() {
   activate_due_peers();
   for (const auto& [name, peer] : active_peers_) peer->update_store(kStepInputBytes / active_peers_.size());
+  if (!context_.is_read_only) maintain_disk();
+  store_.commit_transaction();
+}
+
+void OpenStore::maintain_disk() {
   const bool should_save_clock = disk_manager_.run_maintenance();
   if (store_.has_uncommitted_writes() || should_save_clock || !is_header_saved_) {
     store_.save_header({context_.get_store_time(), environment_.read_wall_time(), context_.now.time_since_epoch(),
@@ -53,7 +63,6 @@ void OpenStore::commit_step() {
     is_header_saved_ = true;
     disk_manager_.record_write();
   }
-  store_.commit_transaction();
 }
 
 std::vector<BulkPeerStatus> OpenStore::publish_step() {
@@ -85,7 +94,8 @@ std::vector<BulkPeerStatus> OpenStore::publish_step() {
 
 TimePoint OpenStore::get_next_timeout() const {
   if (!active_peers_.empty()) return context_.now;
-  return std::min({buffers_.get_next_timeout(), disk_manager_.get_next_timeout(), credit_timeout_,
+  const TimePoint maintenance_timeout = context_.is_read_only ? kNever : disk_manager_.get_next_timeout();
+  return std::min({buffers_.get_next_timeout(), maintenance_timeout, credit_timeout_,
                    timers_.empty() ? kNever : timers_.begin()->first.first});
 }
 

@@ -12,7 +12,8 @@ class OpenStore {
   using PeerMap = std::map<std::string, PeerEndpoint>;
 
   OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironment& environment, const BulkSettings& settings,
-            RandomSource& random, BulkCounters& counters, TimePoint now);
+            RandomSource& random, BulkCounters& counters, PendingWatermarks& pending_watermarks, StoreAccess access,
+            TimePoint now);
 
   void set_peers(const std::vector<BulkPeer>& peers);
   StoreContext& get_context() { return context_; }
@@ -34,6 +35,7 @@ class OpenStore {
   PeerEndpoint& open_peer(const std::string& name);
   void restore_clock();
   void activate_due_peers();
+  void maintain_disk();
 
   ChannelBuffers& buffers_;
   const BulkEnvironment& environment_;

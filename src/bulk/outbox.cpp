@@ -11,7 +11,7 @@ constexpr Duration kMinExpiryInterval = 1s;
 
 void Outbox::restore_epoch(Epoch epoch) {
   epoch.outbound.sent_sequence = epoch.last_sequence;
-  if (epoch.usage.stored.count > 0) expiry_timeout_ = context_.now;
+  if (epoch.usage.stored.count > 0 && !context_.is_read_only) expiry_timeout_ = context_.now;
   epochs_.restore_epoch(std::move(epoch));
 }
 

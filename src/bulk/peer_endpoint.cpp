@@ -56,6 +56,7 @@ void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {
 void PeerEndpoint::update_store(std::size_t max_input_bytes) {
   const ChannelSnapshot channel = get_channel();
   update_session(channel);
+  if (!context_.is_read_only) inbox_.apply_pending_watermarks();
   if (session_) {
     if (channel.is_input_congested) session_->receiver.reduce_window();
     const Result<> result = handle_input(max_input_bytes);
@@ -81,6 +82,8 @@ void PeerEndpoint::update_store(std::size_t max_input_bytes) {
 
 void PeerEndpoint::publish_changes() {
   if (session_) write_output();
+  if (context_.is_read_only) return;
+  inbox_.clear_pending_watermarks();
   if (!is_inbox_open()) return;
   for (const std::string& stream : inbox_.take_readable_streams()) environment_.notify_inbox_readable({name_, stream});
 }
@@ -115,13 +118,18 @@ Result<> PeerEndpoint::handle_frame(const BulkFrame& frame, TimePoint peer_time)
   return std::visit(
       [&]<typename Frame>(const Frame& fields) -> Result<> {
         if constexpr (std::is_same_v<Frame, SyncEndFrame>) {
-          if (!std::exchange(session.has_received_sync_end, true)) session.receiver.clean_unannounced_epochs();
+          if (!std::exchange(session.has_received_sync_end, true) && !context_.is_read_only) {
+            session.receiver.clean_unannounced_epochs();
+          }
         } else if constexpr (std::is_same_v<Frame, SyncReplyFrame>) {
           inbox_timeout_ = kNever;
-        } else if constexpr (std::is_same_v<Frame, DataFrame>) {
-          return session.receiver.handle_frame(fields, peer_time);
         } else if constexpr (std::is_same_v<Frame, AckFrame> || std::is_same_v<Frame, CreditFrame>) {
           return session.sender.handle_frame(fields);
+        } else if (context_.is_read_only) {
+          // The session ends before the store can write again, and the peer then repeats the other frames.
+          if constexpr (std::is_same_v<Frame, EpochFrame>) inbox_.defer_watermarks(fields);
+        } else if constexpr (std::is_same_v<Frame, DataFrame>) {
+          return session.receiver.handle_frame(fields, peer_time);
         } else if constexpr (!std::is_same_v<Frame, HelloFrame>) {
           return session.receiver.handle_frame(fields);
         }

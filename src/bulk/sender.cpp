@@ -26,9 +26,14 @@ Result<> BulkSender::handle_frame(const AckFrame& frame) {
   Transfer& transfer = open_transfer(*epoch);
   const std::uint64_t consumed_sequence = epoch->outbound.consumed_sequence;
 
-  if (!std::exchange(transfer.is_synchronized, true)) {
+  const bool is_first_ack = !std::exchange(transfer.is_synchronized, true);
+  if (is_first_ack) {
     transfer.sequence = std::max(frame.resolved_sequence, consumed_sequence) + 1;
     transfer.offset = transfer.sequence == frame.resolved_sequence + 1 ? frame.partial_offset : 0;
+  }
+  if (context_.is_read_only) return {};
+
+  if (is_first_ack) {
     // A receiver with an old disk can have skipped a message that a later one committed. The payload must be kept.
     for (const SequenceRange& range : frame.skipped_ranges) {
       for (std::uint64_t sequence = std::max(range.first, consumed_sequence + 1);

@@ -26,6 +26,7 @@ class Store {
   [[nodiscard]] bool has_uncommitted_writes() const { return database_.has_uncommitted_writes(); }
   // Syncs the log, copies it into the database, and truncates it. Not inside a transaction.
   void flush_log();
+  void make_read_only() { database_.make_read_only(); }
 
   std::optional<StoreHeader> load_header();
   void save_header(const StoreHeader& header);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 
 #include "base/random.hpp"
 #include "bulk/settings.hpp"
@@ -11,11 +12,20 @@ namespace kestrel {
 
 inline constexpr std::uint64_t kMaxMessageCost = get_message_cost(kMaxMessageBytes);
 
+// A read-only store serves the peers while the file system is full. It sends its messages and watermarks, records no
+// acknowledgement, and receives no message.
+enum class StoreAccess : std::uint8_t { kReadWrite, kReadOnly };
+
+// The consumed sequences that a read-only store has received and could not apply, by peer and epoch id.
+using PendingWatermarks = std::map<std::string, std::map<std::uint64_t, std::uint64_t>>;
+
 struct StoreContext {
   Store& store;
   const BulkSettings& settings;
   RandomSource& random;
   BulkCounters& counters;
+  PendingWatermarks& pending_watermarks;  // Outlives the store.
+  bool is_read_only;
 
   TimePoint now{};
   Duration clock_offset{};  // Store time minus monotonic time.

@@ -33,6 +33,7 @@ void DeliveryChecker::post_message(std::size_t stream_index, std::size_t size) {
   if (!is_repeated) stream.messages.push_back({.size = size, .post_time = network_.get_elapsed_time()});
   const std::size_t index = stream.messages.size() - 1;
   Message& message = stream.messages.back();
+  message.is_reposted = is_repeated;
   const auto receipt = network_.get_core(stream.source)
                            .post_message(stream.outbox, make_message(index, message.size), std::to_string(index),
                                          network_.get_time(stream.source));
@@ -67,11 +68,15 @@ void DeliveryChecker::check_delivery(Stream& stream, const InboxMessage& receive
   }
   Message& message = stream.messages[index];
   if (message.is_refused) add_violation(stream, index, "a refused message arrived");
-  if (message.id && message.id != received.id) add_violation(stream, index, "the id changed");
+  // A copy of the sender's disk can hold a failed post that a power loss then removed from the disk itself.
+  const bool is_other_id = message.id && message.id != received.id;
+  message.has_two_ids |= is_other_id && message.is_reposted && message.has_sender_lost_disk;
+  if (is_other_id && !message.has_two_ids) add_violation(stream, index, "the id changed");
   if (received.follows_gap && stream.is_expired_count_exact) add_violation(stream, index, "a false gap was reported");
 
   if (std::exchange(message.is_received, true)) {
-    const bool may_repeat = message.has_receiver_lost_disk || (message.has_sender_lost_disk && message.is_retried);
+    const bool may_repeat =
+        message.has_receiver_lost_disk || message.has_two_ids || (message.has_sender_lost_disk && message.is_retried);
     if (!may_repeat) add_violation(stream, index, "the message arrived twice");
     return;
   }

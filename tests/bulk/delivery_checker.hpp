@@ -32,6 +32,8 @@ class DeliveryChecker {
     bool is_refused = false;
     bool is_received = false;
     bool is_retried = false;
+    bool is_reposted = false;  // After a post whose outcome was unknown.
+    bool has_two_ids = false;
     bool has_sender_lost_disk = false;
     bool has_receiver_lost_disk = false;
   };

@@ -21,7 +21,8 @@ class FaultSimulation {
         network_(2 + seed % 2, seed, {.lifetime = seed % 3 == 0 ? 600s : 4s}),
         checker_(network_),
         faults_(network_.get_node_count()),
-        has_disk_loss_(seed % 5 < 3) {
+        has_disk_loss_(seed % 5 < 3),
+        small_capacity_(seed % 7 < 3 ? 100'000 : 4'000'000) {
     for (const char* name : {"a", "b", "c", "d"}) {
       const auto [source, destination] = draw_node_pair();
       checker_.add_stream(source, destination, name);
@@ -51,7 +52,9 @@ class FaultSimulation {
       for (const std::string& line : network_.get_node(node).log) {
         const bool is_protocol_error =
             line.find("restarting") != std::string::npos && line.find("no space") == std::string::npos;
-        if (is_protocol_error || line.find("moved to") != std::string::npos) violations.push_back(line);
+        const bool is_store_error =
+            line.find("moved to") != std::string::npos || line.find("readonly") != std::string::npos;
+        if (is_protocol_error || is_store_error) violations.push_back(line);
       }
     }
     return violations;
@@ -101,7 +104,7 @@ class FaultSimulation {
         return network_.update_settings(index,
                                         {draw_index(draw_chance(0.5) ? 200'000 : 10'000'000), node.settings.lifetime});
       case 9:
-        return node.volume.set_capacity(draw_chance(0.3) ? draw_index(4'000'000) : kAmpleBytes);
+        return node.volume.set_capacity(draw_chance(0.3) ? draw_index(small_capacity_) : kAmpleBytes);
       case 10:
         if (draw_chance(0.3)) checker_.retry_expired_messages(stream);
         return;
@@ -148,6 +151,7 @@ class FaultSimulation {
   std::vector<NodeFault> faults_;
   std::set<std::size_t> slow_streams_;
   bool has_disk_loss_;
+  std::uint64_t small_capacity_;  // With the lower value, releasing the reserve frees nothing.
 };
 
 TEST(BulkRandomFaultTest, DeliversEveryConfirmedMessageOnceAndInOrder) {
