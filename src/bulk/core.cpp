@@ -78,8 +78,8 @@ class BulkCore::Driver {
   // Opening the store for writing ends the sessions of the read-only store, so on a full disk it waits for more space.
   bool should_open_store(TimePoint now) {
     if (now < next_open_time_) return false;
-    if (has_io_error_ || now >= full_disk_timeout_ || volume_.get_available_bytes() >= min_available_bytes_)
-      return true;
+    if (has_io_error_ || now >= full_disk_timeout_) return true;
+    if (volume_.get_available_bytes() >= min_available_bytes_) return true;
     next_open_time_ = now + kMinOpenInterval;
     return false;
   }
@@ -135,8 +135,9 @@ class BulkCore::Driver {
 
   void close_store(TimePoint now) {
     if (!store_) return;
-    for (const BulkPeer& peer : peers_)
+    for (const BulkPeer& peer : peers_) {
       buffers_.reset_session(peer.id, buffers_.get_snapshot(peer.id, now).session, now);
+    }
     store_.reset();
   }
 
