@@ -11,10 +11,10 @@ struct MediaInfo {
   MediaFormat format = MediaFormat::kOpaque;
   bool starts_frame = false;  // False when unknown.
   bool ends_frame = false;    // False when unknown.
-  // The packet is a parameter set, or belongs to an IDR or IRAP picture or a picture with a recovery point.
+  // The packet belongs to an IDR or IRAP picture or a picture with a recovery point, or an SPS predicts one.
   bool is_keyframe = false;
   bool is_reference = true;   // False only if no other frame depends on this one.
-  bool is_undecided = false;  // The frame has had only delimiters and SEI so far, so its picture type is unknown.
+  bool is_undecided = false;  // The frame has had no slice so far, so its picture type is unknown.
 };
 
 }  // namespace kestrel

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "base/identifiers.hpp"
-#include "traffic/rtp.hpp"
-
 namespace kestrel {
 namespace {
 
@@ -33,8 +30,9 @@ PayloadSummary summarize_aggregation(VideoCodec codec, ByteView body) {
   return summary;
 }
 
-// An FU-A or FU payload. The FU header follows the `header_size` bytes of the payload header.
-PayloadSummary summarize_fragment(VideoCodec codec, ByteView payload, std::size_t header_size) {
+// An FU-A or FU payload. The FU header follows the payload header, which has the size of a NAL unit header.
+PayloadSummary summarize_fragment(VideoCodec codec, ByteView payload) {
+  const std::size_t header_size = get_nal_header_size(codec);
   constexpr std::uint8_t kStartBit = 0x80;
   constexpr std::uint8_t kEndBit = 0x40;
   constexpr std::uint8_t kH264ReservedBit = 0x20;
@@ -44,16 +42,19 @@ PayloadSummary summarize_fragment(VideoCodec codec, ByteView payload, std::size_
   const std::uint8_t fu_header = payload[header_size];
   if (fu_header & kStartBit && fu_header & kEndBit) return {};
 
-  std::array<std::uint8_t, 3> unit{payload[0], payload[1]};
+  std::array<std::uint8_t, 2> header{payload[0], payload[1]};
   if (codec == VideoCodec::kH264) {
     if (fu_header & kH264ReservedBit) return {};
-    unit[0] = (payload[0] & 0xe0) | (fu_header & 0x1f);
+    header[0] = (payload[0] & 0xe0) | (fu_header & 0x1f);
   } else {
-    unit[0] = (payload[0] & 0x81) | (fu_header & 0x3f) << 1;
+    header[0] = (payload[0] & 0x81) | (fu_header & 0x3f) << 1;
   }
-  unit[header_size] = has_data && fu_header & kStartBit ? payload[header_size + 1] : 0;
   PayloadSummary summary{.evidence = kStrongEvidence};
-  return summarize_nal_unit(codec, unit, summary.units) ? summary : PayloadSummary();
+  const bool starts_unit = fu_header & kStartBit;
+  if (!starts_unit) summary.units.first_position = NalPosition::kTrailing;
+  const ByteView body = starts_unit ? payload.subspan(header_size + 1) : ByteView();
+  return summarize_nal_unit(codec, ByteView(header).first(header_size), body, summary.units) ? summary
+                                                                                             : PayloadSummary();
 }
 
 bool is_h264_sequence_parameter_set(ByteView unit) {
@@ -65,7 +66,7 @@ bool is_h264_sequence_parameter_set(ByteView unit) {
 PayloadSummary summarize_h264_payload(ByteView payload) {
   const int type = payload.empty() ? 0 : payload[0] & 0x9f;
   if (type == 24) return summarize_aggregation(VideoCodec::kH264, payload.subspan(1));
-  if (type == 28) return summarize_fragment(VideoCodec::kH264, payload, 1);
+  if (type == 28) return summarize_fragment(VideoCodec::kH264, payload);
   PayloadSummary summary;
   if (!summarize_nal_unit(VideoCodec::kH264, payload, summary.units)) return {};
   // Other units prove nothing: the first byte of an Opus packet is often that of a PPS.
@@ -79,7 +80,7 @@ PayloadSummary summarize_h265_payload(ByteView payload) {
   if (payload.size() < 2) return {};
   const int type = payload[0] >> 1;
   if (type == 48) return summarize_aggregation(VideoCodec::kH265, payload.subspan(2));
-  if (type == 49) return summarize_fragment(VideoCodec::kH265, payload, 2);
+  if (type == 49) return summarize_fragment(VideoCodec::kH265, payload);
   PayloadSummary summary;
   if (!summarize_nal_unit(VideoCodec::kH265, payload, summary.units)) return {};
   summary.evidence = summary.units.has_parameter_set ? kStrongEvidence : kWeakEvidence;
@@ -99,27 +100,40 @@ MediaInfo MediaParser::parse_packet(ByteView udp_payload) {
     return transport_stream_.parse_datagram(rtp->payload);
   }
 
-  MediaInfo info{.starts_frame = frame_timestamp_ != rtp->timestamp, .ends_frame = rtp->has_marker};
-  frame_timestamp_ = rtp->has_marker ? std::nullopt : std::optional(rtp->timestamp);
+  const std::optional<VideoPayload> video = parse_video_payload(*rtp);
+  // Some senders set the marker within an access unit, and others use one timestamp for all access units.
+  const bool follows_last_packet = had_marker_ && !(video && picture_.is_continued_by(video->units));
+  MediaInfo info{.starts_frame = previous_timestamp_ != rtp->timestamp || follows_last_packet,
+                 .ends_frame = rtp->has_marker};
+  previous_timestamp_ = rtp->timestamp;
+  had_marker_ = rtp->has_marker;
   if (info.starts_frame) picture_.start_picture();
+  if (!video) return info;
+
+  picture_.add_summary(video->units);
+  info.format = video->codec == VideoCodec::kH264 ? MediaFormat::kRtpH264 : MediaFormat::kRtpH265;
+  info.ends_frame &= picture_.has_slice();
+  // An SPS that has the timestamp of the preceding slices belongs to the next picture.
+  const bool has_early_sps = picture_.has_slice() && video->units.has_sequence_parameter_set && !video->units.has_slice;
+  info.is_keyframe = picture_.is_keyframe() || has_early_sps;
+  info.is_reference = picture_.is_reference();
+  info.is_undecided = picture_.is_undecided();
+  return info;
+}
+
+std::optional<MediaParser::VideoPayload> MediaParser::parse_video_payload(const RtpPacket& rtp) {
   // H.264 and H.265 have no static payload type, and the header of MPEG-2 video (type 32) resembles that of H.265.
   constexpr std::uint8_t kLastStaticPayloadType = 34;
-  if (rtp->payload.empty() || rtp->payload_type <= kLastStaticPayloadType) return info;
+  if (rtp.payload.empty() || rtp.payload_type <= kLastStaticPayloadType) return std::nullopt;
 
-  const std::array summaries = {summarize_h264_payload(rtp->payload), summarize_h265_payload(rtp->payload)};
+  const std::array summaries = {summarize_h264_payload(rtp.payload), summarize_h265_payload(rtp.payload)};
   for (std::size_t i = 0; i < summaries.size(); ++i) {
     codec_scores_[i] = std::clamp(codec_scores_[i] + summaries[i].evidence, kMinScore, kMaxScore);
   }
   const std::size_t codec_index = std::ranges::max_element(codec_scores_) - codec_scores_.begin();
   const PayloadSummary& summary = summaries[codec_index];
-  if (codec_scores_[codec_index] < kDetectionScore || summary.evidence == kInvalid) return info;
-
-  picture_.add_summary(summary.units);
-  info.format = codec_index == to_index(VideoCodec::kH264) ? MediaFormat::kRtpH264 : MediaFormat::kRtpH265;
-  info.is_keyframe = picture_.is_keyframe() || (summary.units.has_parameter_set && !summary.units.has_slice);
-  info.is_reference = picture_.is_reference();
-  info.is_undecided = picture_.is_undecided();
-  return info;
+  if (codec_scores_[codec_index] < kDetectionScore || summary.evidence == kInvalid) return std::nullopt;
+  return VideoPayload{static_cast<VideoCodec>(codec_index), summary.units};
 }
 
 }  // namespace kestrel

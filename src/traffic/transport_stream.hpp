@@ -19,16 +19,24 @@ class TransportStreamParser {
  private:
   void parse_packet(ByteView packet, MediaInfo& info);
   bool select_video_pid(std::uint16_t pid);
+  // `reader` is positioned after the stream id, and is advanced to the PES payload.
+  void parse_pes_header(ByteReader& reader, MediaInfo& info);
+  [[nodiscard]] bool is_continuation(ByteView pes_payload, bool has_timestamp) const;
   void scan_elementary_stream(ByteView bytes);
+  void summarize_unit_prefix(ByteView prefix);
 
   std::optional<std::uint16_t> video_pid_;
   int foreign_frame_count_ = 0;  // Frames on other PIDs since the last frame on video_pid_.
   std::optional<VideoCodec> codec_;
   PictureTracker picture_;
+  std::optional<std::uint8_t> pes_start_counter_;  // The previous packet's continuity counter, if it started a PES.
+  bool has_random_access_indicator_ = false;       // It applies to the next PES packet that starts.
+  bool has_split_pictures_ = false;  // A PES packet has continued a picture's slices, so its end proves nothing.
   bool is_frame_open_ = false;
   bool is_scanning_ = false;  // The open frame's first slice is still to come.
   bool is_first_unit_ = false;
-  std::uint64_t recent_bytes_ = 0;  // The last bytes scanned, because a start code can cross packets.
+  std::uint32_t recent_bytes_ = 0;    // The last bytes scanned, because a start code can cross packets.
+  std::optional<Bytes> unit_prefix_;  // The start of the NAL unit that is being scanned.
 };
 
 }  // namespace kestrel

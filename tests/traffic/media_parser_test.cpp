@@ -15,24 +15,13 @@ std::string format_info(const MediaInfo& info) {
          (info.is_keyframe ? "K" : "") + (info.is_reference ? "" : "N") + (info.is_undecided ? "U" : "");
 }
 
-// Stuffs the adaptation field if `payload` and `adaptation_flags` do not fill the packet.
-Bytes make_ts_packet(std::uint8_t pid, bool starts_unit, const Bytes& payload, std::uint8_t adaptation_flags = 0) {
-  Bytes header = {0x47, static_cast<std::uint8_t>(starts_unit ? 0x40 : 0), pid, 0x10};
-  if (payload.size() < 184) {
-    header[3] |= 0x20;
-    header = concatenate_bytes({header, encode_integer(183 - payload.size(), 1), {adaptation_flags}});
-    header.resize(188 - payload.size(), 0xff);
-  }
-  return concatenate_bytes({header, payload});
-}
-
 Bytes make_pes_start(const Bytes& stream, std::size_t size = 184, std::uint8_t stream_id = 0xe0) {
   Bytes payload = concatenate_bytes({{0, 0, 1, stream_id, 0, 0, 0x80, 0x80, 5}, Bytes(5, 0x21), stream});
   payload.resize(size, 0x55);
   return payload;
 }
 
-Bytes make_h264_access_unit(std::uint8_t slice_header) { return {0, 0, 0, 1, 9, 0xf0, 0, 0, 1, slice_header}; }
+Bytes make_h264_access_unit(std::uint8_t slice_header) { return {0, 0, 0, 1, 9, 0xf0, 0, 0, 1, slice_header, 0x88}; }
 
 class MediaParserTest : public testing::Test {
  protected:
@@ -40,6 +29,23 @@ class MediaParserTest : public testing::Test {
 
   std::string parse_rtp(std::uint32_t timestamp, bool has_marker, const Bytes& payload) {
     return parse_datagram(make_rtp_packet(timestamp, has_marker, payload));
+  }
+
+  // Stuffs the adaptation field if `payload` and `adaptation_flags` do not fill the packet.
+  Bytes make_ts_packet(std::uint8_t pid, bool starts_unit, const Bytes& payload, std::uint8_t adaptation_flags = 0) {
+    Bytes header = {0x47, static_cast<std::uint8_t>(starts_unit ? 0x40 : 0), pid,
+                    static_cast<std::uint8_t>(0x10 | (++continuity_counters[pid] & 0xf))};
+    if (payload.size() < 184) {
+      header[3] |= 0x20;
+      header = concatenate_bytes({header, encode_integer(183 - payload.size(), 1), {adaptation_flags}});
+      header.resize(188 - payload.size(), 0xff);
+    }
+    return concatenate_bytes({header, payload});
+  }
+
+  // A PES packet that ends in its first transport packet.
+  std::string parse_short_pes(const Bytes& stream) {
+    return parse_datagram(make_ts_packet(1, true, make_pes_start(stream, 100)));
   }
 
   Bytes draw_bytes(std::size_t size) {
@@ -50,6 +56,7 @@ class MediaParserTest : public testing::Test {
 
   MediaParser parser;
   SeededRandom random{1};
+  std::array<std::uint8_t, 3> continuity_counters{};  // By PID.
 };
 
 TEST_F(MediaParserTest, DetectsH264FromFirstFragmentWithoutParameterSets) {
@@ -68,8 +75,8 @@ TEST_F(MediaParserTest, TracksH264PictureTypes) {
   EXPECT_EQ(parse_rtp(2, false, {0x09, 0x30}), "h264 SU");
   EXPECT_EQ(parse_rtp(2, false, {0x06, 0x05, 1}), "h264 U");
   EXPECT_EQ(parse_rtp(2, false, {0x01, 0x9e}), "h264 N");
-  // The marker of the previous frame was lost. A parameter set does not make the picture after it a keyframe.
-  EXPECT_EQ(parse_rtp(3, false, {0x68, 0xce}), "h264 SK");
+  // The marker of the previous frame was lost. A PPS can precede any picture.
+  EXPECT_EQ(parse_rtp(3, false, {0x68, 0xce}), "h264 SU");
   EXPECT_EQ(parse_rtp(3, true, {0x41, 0x9a}), "h264 E");
   EXPECT_EQ(parse_rtp(4, false, {0x06, 0x06, 1}), "h264 SK");
   EXPECT_EQ(parse_rtp(4, true, {0x41, 0x9a}), "h264 EK");
@@ -99,6 +106,52 @@ TEST_F(MediaParserTest, TracksH264PicturesWithPrefixUnits) {
   EXPECT_EQ(parse_rtp(1, true, {0x65, 0x88}), "h264 EK");
   EXPECT_EQ(parse_rtp(2, false, {0x0e, 0x80, 0x80, 0x2f}), "h264 SU");
   EXPECT_EQ(parse_rtp(2, true, {0x01, 0x9e}), "h264 EN");
+}
+
+TEST_F(MediaParserTest, PredictsNoKeyframeFromAnSpsThatEveryPictureRepeats) {
+  const Bytes sps = {0x67, 100, 0, 30};
+  EXPECT_EQ(parse_rtp(1, false, sps), "h264 SK");
+  EXPECT_EQ(parse_rtp(1, true, {0x65, 0x88}), "h264 EK");
+  EXPECT_EQ(parse_rtp(2, false, sps), "h264 SU");
+  EXPECT_EQ(parse_rtp(2, true, {0x41, 0x9a}), "h264 E");
+  EXPECT_EQ(parse_rtp(3, false, sps), "h264 SU");
+  EXPECT_EQ(parse_rtp(3, true, {0x65, 0x88}), "h264 EK");
+}
+
+TEST_F(MediaParserTest, PredictsNoKeyframeFromAnH265Pps) {
+  EXPECT_EQ(parse_rtp(1, false, {0x44, 1, 0xc1}), "h265 SU");
+  EXPECT_EQ(parse_rtp(1, true, {0x00, 1, 0x80}), "h265 E");
+  EXPECT_EQ(parse_rtp(2, false, {0x42, 1, 1}), "h265 SK");
+}
+
+TEST_F(MediaParserTest, ContinuesAnAccessUnitAfterAPrematureMarker) {
+  EXPECT_EQ(parse_rtp(1, true, {0x67, 100, 0, 30}), "h264 SK");
+  EXPECT_EQ(parse_rtp(1, true, {0x68, 0xce}), "h264 K");
+  EXPECT_EQ(parse_rtp(1, true, {0x65, 0x88}), "h264 EK");
+  EXPECT_EQ(parse_rtp(1, true, {0x7c, 0x85, 0x01}), "h264 EK");
+  EXPECT_EQ(parse_rtp(1, true, {0x7c, 0x45, 0x88}), "h264 EK");
+  // The first slice of a picture starts a frame even if the timestamp is constant.
+  EXPECT_EQ(parse_rtp(1, true, {0x41, 0x9a}), "h264 SE");
+}
+
+TEST_F(MediaParserTest, FindsARecoveryPointAfterOtherSeiMessages) {
+  // A buffering period of 4 bytes with an emulation prevention byte, and user data of 256 bytes.
+  const Bytes other_messages = concatenate_bytes({{0, 4, 0x80, 0, 0, 3, 1}, {5, 0xff, 1}, Bytes(256, 6)});
+  for (const bool has_recovery_point : {false, true}) {
+    const Bytes body = concatenate_bytes({other_messages, has_recovery_point ? Bytes{6, 1, 0xc4} : Bytes(), {0x80}});
+    const std::string type = has_recovery_point ? "K" : "U";
+    parser = {};
+    EXPECT_EQ(parse_rtp(1, false, concatenate_bytes({{0x1c, 0x86}, body})), "h264 S" + type);
+    EXPECT_EQ(parse_rtp(2, false, concatenate_bytes({{0x06}, body})), "h264 S" + type);
+    parser = {};
+    EXPECT_EQ(parse_rtp(1, false, concatenate_bytes({{0x62, 1, 0x80 | 39}, body})), "h265 S" + type);
+
+    const Bytes stream = concatenate_bytes({{0, 0, 0, 1, 9, 0xf0, 0, 0, 1, 6}, body, {0, 0, 1, 0x41, 0x9a}});
+    const Bytes pes = make_pes_start(stream, 300);
+    EXPECT_EQ(parse_datagram(make_ts_packet(1, true, {pes.begin(), pes.begin() + 184})), "ts SU");
+    EXPECT_EQ(parse_datagram(make_ts_packet(1, false, {pes.begin() + 184, pes.end()})),
+              has_recovery_point ? "ts EK" : "ts E");
+  }
 }
 
 TEST_F(MediaParserTest, IgnoresPayloadWithInvalidPaddingCount) {
@@ -176,6 +229,63 @@ TEST_F(MediaParserTest, UsesRandomAccessIndicatorForOtherCodecs) {
   const Bytes mpeg2_picture = {0, 0, 1, 0, 1, 7};
   EXPECT_EQ(parse_datagram(make_ts_packet(1, true, make_pes_start(mpeg2_picture, 182), 0x40)), "ts SK");
   EXPECT_EQ(parse_datagram(make_ts_packet(1, true, make_pes_start(mpeg2_picture))), "ts S");
+}
+
+TEST_F(MediaParserTest, AppliesTheRandomAccessIndicatorToTheNextPesPacket) {
+  const Bytes mpeg2_picture = {0, 0, 1, 0, 1, 7};
+  EXPECT_EQ(parse_short_pes(mpeg2_picture), "ts SE");
+  Bytes without_payload = make_ts_packet(1, false, {}, 0x40);
+  without_payload[3] &= ~0x10;
+  EXPECT_EQ(parse_datagram(without_payload), "ts ");
+  EXPECT_EQ(parse_short_pes(mpeg2_picture), "ts SEK");
+  EXPECT_EQ(parse_short_pes(mpeg2_picture), "ts SE");
+}
+
+TEST_F(MediaParserTest, JoinsPesPacketsThatHoldOneNalUnitEach) {
+  const Bytes delimiter = {0, 0, 0, 1, 9, 0xf0};
+  EXPECT_EQ(parse_datagram(make_ts_packet(1, true, make_pes_start(delimiter, 20))), "ts SU");
+  EXPECT_EQ(parse_short_pes({0, 0, 0, 1, 0x67, 100}), "ts K");
+  EXPECT_EQ(parse_short_pes({0, 0, 1, 0x65, 0x88}), "ts EK");
+  EXPECT_EQ(parse_short_pes({0, 0, 1, 0x65, 0x01}), "ts K");
+  // From now on, the end of a PES packet is not reported as the end of a frame.
+  EXPECT_EQ(parse_short_pes(delimiter), "ts SU");
+  EXPECT_EQ(parse_short_pes({0, 0, 1, 0x01, 0x9e}), "ts N");
+  EXPECT_EQ(parse_short_pes({0, 0, 1, 0x0c, 0xff}), "ts N");
+  EXPECT_EQ(parse_short_pes({0, 0, 1, 0x41, 0x9a}), "ts S");
+}
+
+TEST_F(MediaParserTest, JoinsAPesPacketWithoutStartCodeOrTimestamp) {
+  EXPECT_EQ(parse_datagram(make_ts_packet(1, true, make_pes_start(make_h264_access_unit(0x65)))), "ts SK");
+  Bytes without_timestamp = make_pes_start({});
+  without_timestamp[7] = 0;
+  EXPECT_EQ(parse_datagram(make_ts_packet(1, true, without_timestamp)), "ts K");
+  EXPECT_EQ(parse_datagram(make_ts_packet(1, true, make_pes_start({}))), "ts SU");
+}
+
+TEST_F(MediaParserTest, IgnoresADuplicateTransportPacket) {
+  const Bytes packet = make_ts_packet(1, true, make_pes_start(make_h264_access_unit(0x65)));
+  EXPECT_EQ(parse_datagram(packet), "ts SK");
+  EXPECT_EQ(parse_datagram(packet), "ts K");
+}
+
+TEST_F(MediaParserTest, EndsAFrameOnlyAtStuffingBytes) {
+  EXPECT_EQ(parse_datagram(make_ts_packet(1, true, make_pes_start(make_h264_access_unit(0x41)))), "ts S");
+  EXPECT_EQ(parse_datagram(make_ts_packet(1, false, Bytes(182, 7))), "ts ");
+  for (const bool has_stuffing : {false, true}) {
+    // Two bytes of private data, and an extension of one byte.
+    Bytes packet = make_ts_packet(1, false, Bytes(has_stuffing ? 176 : 177, 7), 0x03);
+    packet[6] = 2;
+    packet[9] = 1;
+    EXPECT_EQ(parse_datagram(packet), has_stuffing ? "ts E" : "ts ");
+  }
+}
+
+TEST_F(MediaParserTest, FollowsChangeOfCodecOnOnePid) {
+  EXPECT_EQ(parse_short_pes(make_h264_access_unit(0x41)), "ts SE");
+  EXPECT_EQ(parse_short_pes({0, 0, 0, 1, 0x46, 1, 0x10, 0, 0, 1, 0x26, 1, 0xaf}), "ts SEK");
+  EXPECT_EQ(parse_short_pes({0, 0, 1, 0xb3, 0x28, 1}), "ts SE");
+  EXPECT_EQ(parse_short_pes({0, 0, 1, 0, 1, 0x97}), "ts SE");
+  EXPECT_EQ(parse_short_pes(make_h264_access_unit(0x01)), "ts SEN");
 }
 
 TEST_F(MediaParserTest, MovesToAnotherVideoPidOnlyWhenItsOwnStops) {
