@@ -29,6 +29,11 @@ Result<std::unique_ptr<TunDevice>> TunDevice::open_device(const std::string& nam
     return make_system_error("cannot create the TUN device {} (it must be unused, and CAP_NET_ADMIN is required)",
                              name);
   }
+  // A persistent device keeps the header size that its previous user set.
+  const int header_size = sizeof(OffloadHeader);
+  if (ioctl(descriptor.get_number(), TUNSETVNETHDRSZ, &header_size) < 0) {
+    return make_system_error("cannot set the offload header size of {}", name);
+  }
   if (ioctl(descriptor.get_number(), TUNSETOFFLOAD, kTcpOffloads | kUdpOffloads) < 0 &&
       ioctl(descriptor.get_number(), TUNSETOFFLOAD, kTcpOffloads) < 0) {
     return make_system_error("cannot enable offloads on {}", name);

@@ -1,6 +1,9 @@
 #include "platform/tun_device.hpp"
 
+#include <linux/if_tun.h>
+#include <net/if.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 
 #include <numeric>
 
@@ -143,6 +146,26 @@ TEST_F(TunDeviceTest, DropsAndCountsAnExpiredPacket) {
   tun_->write_packet(reflect_packet(packets.at(1).bytes), read_clock() + 1h);
   EXPECT_EQ(socket.receive_datagram().value().payload, Bytes{2});
   EXPECT_EQ(tun_->get_expired_packet_count(), 1U);
+}
+
+TEST_F(TunDeviceTest, ResetsTheOffloadHeaderSizeOfAPersistentDevice) {
+  tun_.reset();
+  {
+    const FileDescriptor previous_user(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
+    ifreq request{};
+    std::string_view("tun0").copy(request.ifr_name, IFNAMSIZ - 1);
+    request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
+    const int header_size = 12;  // struct virtio_net_hdr_v1.
+    ASSERT_EQ(ioctl(previous_user.get_number(), TUNSETIFF, &request), 0);
+    ASSERT_EQ(ioctl(previous_user.get_number(), TUNSETVNETHDRSZ, &header_size), 0);
+    ASSERT_EQ(ioctl(previous_user.get_number(), TUNSETPERSIST, 1), 0);
+  }
+  tun_ = TunDevice::open_device("tun0", 1400).value();
+  run_command("ip address add 10.9.0.1/24 dev tun0");
+  const TestSocket socket("10.9.0.1:9");
+  socket.send_datagram("10.9.0.2:9", {1});
+  tun_->write_packet(reflect_packet(read_packets().at(0).bytes), kNever);
+  EXPECT_EQ(socket.receive_datagram().value().payload, Bytes{1});
 }
 
 TEST_F(TunDeviceTest, RefusesASecondOwnerAndReportsDeletion) {
