@@ -2,6 +2,8 @@
 
 #include <endian.h>
 
+#include <algorithm>
+
 #include "crypto/kdf.hpp"
 
 namespace kestrel {
@@ -27,7 +29,10 @@ Session::Session(const SessionParameters& parameters, const SecretKey& send_secr
       receive_ciphers_(derive_ciphers(receive_secret)) {}
 
 void Session::seal(CipherKind kind, FrameNonce nonce, ByteView associated_data, MutableByteView buffer) {
-  ++sealed_count_;
+  if (++sealed_counts_[to_index(kind)] > parameters_.max_frames_per_key) {
+    std::ranges::fill(buffer, 0);
+    return;
+  }
   send_ciphers_[to_index(kind)].seal(encode_nonce(nonce), associated_data, buffer);
 }
 

@@ -13,6 +13,10 @@ struct FrameNonce {
   std::uint64_t packet_number = 0;
 };
 
+// The confidentiality limit of one key. It keeps an attacker's advantage below 2^-57 for frames of up to 4 KiB under
+// GCM and 1 KiB under CCM (RFC 9001, appendix B). A rekey starts before it is reached.
+inline constexpr std::uint64_t kMaxFramesPerKey = std::uint64_t{1} << 27;
+
 struct SessionParameters {
   PeerId peer{};
   std::uint32_t local_index = 0;
@@ -21,6 +25,7 @@ struct SessionParameters {
   Duration clock_offset_hint{};
   TimePoint creation_time;
   bool is_initiator = false;
+  std::uint64_t max_frames_per_key = kMaxFramesPerKey;
 };
 
 class Session {
@@ -38,17 +43,18 @@ class Session {
   [[nodiscard]] Duration get_clock_offset_hint() const { return parameters_.clock_offset_hint; }
   [[nodiscard]] TimePoint get_creation_time() const { return parameters_.creation_time; }
   [[nodiscard]] bool is_initiator() const { return parameters_.is_initiator; }
-  [[nodiscard]] std::uint64_t get_sealed_count() const { return sealed_count_; }
+  [[nodiscard]] std::uint64_t get_sealed_count() const { return sealed_counts_[0] + sealed_counts_[1]; }
 
-  // See Aead::seal and Aead::open for the buffers.
+  // See Aead::seal and Aead::open for the buffers. Once the key of `kind` has sealed max_frames_per_key frames, seal
+  // fills `buffer` with zeros, which the peer rejects.
   void seal(CipherKind kind, FrameNonce nonce, ByteView associated_data, MutableByteView buffer);
   [[nodiscard]] bool open(CipherKind kind, FrameNonce nonce, ByteView associated_data, ByteView ciphertext_and_tag,
                           MutableByteView plaintext);
 
  private:
   SessionParameters parameters_;
-  std::uint64_t sealed_count_ = 0;
   // Indexed by CipherKind.
+  std::array<std::uint64_t, 2> sealed_counts_{};
   std::array<Aead, 2> send_ciphers_;
   std::array<Aead, 2> receive_ciphers_;
 };
