@@ -72,12 +72,41 @@ faults. They were fixed together, which gave 0.018% (12 seeds); with cuts of 17 
 
 With real daemons, in one run of 120 s each, `serial-failover` went from 0.41% missed to none and `serial-stalls` from 0.29% to 0.018%.
 
-**Not solved under the audit's load.** In 15 minutes at 2b974cc, with the emulator lagging by up to 69 ms, the radio alone missed 0.05% when
+**That did not solve it under the audit's load** (see the next section). In 15 minutes at 2b974cc, with the emulator lagging by up to 69 ms, the radio alone missed 0.05% when
 the post was cut (0.32% before) but 1.0% of 6,203 commands when one other node was (0.41% before, on another seed). 17 of the post's 33 warnings
-still rated a radio at 50 to 58 kbit/s. One vehicle got nothing for 600 ms. The pause that drains a radio's queue is a suspect, and untested.
+still rated a radio at 50 to 58 kbit/s. One vehicle got nothing for 600 ms.
 
 Reports on a radio are 15 ms apart instead of 60 while its way back is under 60% busy and no UDP path is alive. The sender then stops
 repeating what has arrived. Over 6 seeds of 600 s, `serial-multipoint` went from 0.180% to 0.085% and a dedicated radio from 0.036% to 0.032%.
+
+## A stall of 30 ms cost 140 ms of commands
+
+The audit's misses on the radio alone stayed unexplained for a long time, and were put down to the emulator's lag. Listing each miss
+beside the measured lag showed that this could not be all: a lag of 10 to 31 ms was followed by two or three lost commands at 10 Hz.
+`serial-stalls` had hidden it, because it stalls only during its warm-up.
+
+The cause is the radio's packetization. Frames that wait in its buffer leave as one air packet of up to 31 ms, which is delivered
+only when it ends and is lost whole. While it is in the air, the next 31 ms of frames collect, so at 98.5% load that state lasts.
+A 30 ms queue thus doubles, and turns six chances into one, until a report says so about 200 ms later.
+
+Missed commands in 406 s at 30% loss, with saturated bulk and a stall every 2 s (means of 2 to 10 seeds):
+
+| Option | 10 Hz, 15 ms | 10 Hz, 30 ms | 50 Hz, no stall | 50 Hz, 15 ms | 50 Hz, 30 ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 15 | 184 | 11 | 125 | 1,371 |
+| Pause at the first report of a queue | 7 | 153 | 11 | 76 | 820 |
+| Bulk leaves 20% idle | 1 | 30 | 7 | 105 | 1,109 |
+| All classes leave 10% idle, always | 1 | 51 | 21 | 39 | 306 |
+| The same with 20% | 1 | 24 | 76 | 93 | 224 |
+| **10% for 60 s after any queue over 7 ms** | 1 | 51 | 11 | 40 | 300 |
+| The same, and the pause at the first report | 2 | 51 | 11 | 40 | 300 |
+
+The first guess, a faster reaction, gains little, because the report is the slow part. The second, that bulk holds the queue, is true only
+at 10 Hz: at 50 Hz the commands' own repeats fill the radio as soon as reports are late. Idle time works without any report, since each
+merged packet is then shorter than the last. It costs bulk a tenth, and doubles the misses at 50 Hz if no further stall comes, which is why
+it is not always on. With a stall every 40 s, 73 misses became 41. `serial-stalls`, which has none after its warm-up, went from 1.1 to 1.9.
+
+A stall of 45 ms still costs six commands at 50 Hz (13 before). With the merged packet's airtime it exceeds the deadline by itself.
 
 ## Half-duplex radios
 

@@ -20,6 +20,11 @@ constexpr Duration kConfirmedRateLifetime = 60s;
 // route. The fast growth starts once the measurement has proved too low.
 constexpr double kSlowGrowth = 0.01;
 constexpr double kFastGrowth = 0.15;
+// Queued frames merge into long air packets, which arrive late and are lost together. At the full rate the queue of a
+// stall stands until its report arrives, so a radio that has had a queue keeps some idle time, in which the next
+// drains.
+constexpr double kUnsteadyRateShare = 0.91;
+constexpr Duration kQueueMemory = 60s;
 
 }  // namespace
 
@@ -84,6 +89,8 @@ void RadioRateController::add_queue_sample(const RadioQueueSample& sample, doubl
   if (send_time <= sample_time_ || next_frame == frames_.begin()) return;
   sample_time_ = send_time;
   if (empty_queue_times_.empty()) {
+    queue_time_ = now;
+    pacer.set_rate(std::min(pacer.get_rate(), kUnsteadyRateShare * max_rate), now);
     const Sample queued{*std::prev(next_frame), queue_delay};
     if (!backlog_.empty() && has_idle_gap(backlog_.back(), queued, pacer.get_rate())) backlog_.clear();
     backlog_.push_back(queued);
@@ -91,7 +98,8 @@ void RadioRateController::add_queue_sample(const RadioQueueSample& sample, doubl
     return;
   }
   backlog_.clear();
-  if (service_rate_ == 0) return;
+  if (now - queue_time_ < kQueueMemory) max_rate *= kUnsteadyRateShare;
+  if (service_rate_ == 0) return pacer.set_rate(max_rate, now);
   const double growth_seconds = std::max(0.0, to_seconds(now - growth_time_));
   const double slow_seconds = std::min(growth_seconds, 2 * kHeadroom / kSlowGrowth);
   const double share =

@@ -47,6 +47,7 @@ class RadioRateController {
   std::vector<Sample> backlog_;                    // Consecutive samples that met a queue.
   TimePoint sample_time_ = kDistantPast;           // Frames that left earlier say nothing new.
   std::map<PeerId, TimePoint> empty_queue_times_;  // Of the peers whose newest sample met no queue.
+  TimePoint queue_time_ = kDistantPast;            // When a sample last met a queue.
   double service_rate_ = 0;                        // As last measured, or 0.
   TimePoint growth_time_;                          // When the pacer's rate starts to rise again.
 };

@@ -11,6 +11,7 @@ namespace {
 class RadioRateControllerTest : public testing::Test {
  protected:
   static constexpr double kConfiguredRate = 7880;
+  static constexpr double kUnsteadyRate = 0.91 * kConfiguredRate;
   static constexpr std::size_t kFrameSize = 40;
 
   void run_for(Duration duration) {
@@ -37,13 +38,17 @@ class RadioRateControllerTest : public testing::Test {
   };
 };
 
-TEST_F(RadioRateControllerTest, StallsDoNotLowerTheRate) {
+TEST_F(RadioRateControllerTest, StallsOnlyReserveIdleTimeForAMinute) {
   for (const Duration interval : {1000ms, 150ms, 400ms, 120ms, 2000ms}) {
     busy_time_ = std::max(busy_time_, now_) + 60ms;
     run_for(interval);
   }
-  EXPECT_EQ(min_rate_, kConfiguredRate);
+  EXPECT_DOUBLE_EQ(min_rate_, kUnsteadyRate);
   EXPECT_LT(busy_time_ - now_, 10ms);
+  run_for(55s);
+  EXPECT_DOUBLE_EQ(pacer_.get_rate(), kUnsteadyRate);
+  run_for(5s);
+  EXPECT_EQ(pacer_.get_rate(), kConfiguredRate);
 }
 
 TEST_F(RadioRateControllerTest, FollowsTheRadioDownAndUp) {
@@ -62,7 +67,7 @@ TEST_F(RadioRateControllerTest, WaitsOfSparseFramesAreNoBacklog) {
     for (int count = 0; count < 100; ++count, now_ += interval) {
       controller_.add_frame(kFrameSize, now_);
       controller_.add_queue_sample(make_sample_(9ms), kConfiguredRate, pacer_, now_);
-      ASSERT_EQ(pacer_.get_rate(), kConfiguredRate);
+      ASSERT_GE(pacer_.get_rate(), kUnsteadyRate);
     }
   }
 }
