@@ -85,6 +85,11 @@ class StreamChecker:
     def is_expired(self, index: int) -> bool:
         return any(event["state"] == "expired" for event in self.states[index])
 
+    def is_state_erased(self, state: Event, delivery: Event) -> bool:
+        """The sender reported state, and returned to an earlier disk before delivery."""
+        losses = self.find_disk_losses(self.stream.sender, state, delivery)
+        return any(loss.snapshot_time < state["end"] for loss in losses)
+
     def is_repeat_allowed(self, previous: Event, delivery: Event) -> bool:
         """The receiver lost its disk, and the sender was away or could not vouch for the acknowledgement."""
         for loss in self.find_disk_losses(self.stream.receiver, previous, delivery):
@@ -97,7 +102,7 @@ class StreamChecker:
                 event["state"] == "acknowledged"
                 and event["id"] == delivery["id"]
                 and event["end"] < loss.start
-                and not self.find_disk_losses(self.stream.sender, previous, delivery)
+                and not self.is_state_erased(event, delivery)
                 for event in self.states[delivery["index"]]
             )
             if not could_vouch or (was_away and loss.kind == "rollback"):

@@ -252,6 +252,26 @@ class BulkTest(RecordTest):
         self.states[5] = [self.build_state(5, "acknowledged", 5.15)]
         self.assert_violations("P3.duplicate")
 
+    def test_full_disk_of_sender_does_not_excuse_repeat(self):
+        self.add_fault("disk_full", "a", 6, 20)
+        self.add_fault("rollback", "b", 7, 7.1, snapshot_s=5.05)
+        self.add_fault("kill", "a", 14, 20)
+        self.deliveries[5] += build_delivery(5, 19)
+        self.assert_violations("P3.duplicate")
+        self.add_fault("pause", "a", 7, 13)
+        self.assert_violations()
+
+    def test_sender_rollback_excuses_repeat_only_if_snapshot_precedes_acknowledgement(self):
+        self.add_fault("rollback", "a", 7, 7.1, snapshot_s=6)
+        self.add_fault("rollback", "b", 9, 9.1, snapshot_s=5.05)
+        self.deliveries[5] += build_delivery(5, 10)
+        self.assert_violations("P3.duplicate")
+        self.faults[0].snapshot_time = int(5.4 * SECOND)
+        self.assert_violations()
+        self.add_fault("rollback", "b", 17, 17.1, snapshot_s=9.5)
+        self.deliveries[5] += build_delivery(5, 18)
+        self.assert_violations()
+
     def test_acknowledgement_of_earlier_id_does_not_forbid_repeat(self):
         self.add_fault("wipe", "a", 5.03, 5.04)
         self.posts[5].append(build_event("post", 5, 201, 5.05, id="other"))
