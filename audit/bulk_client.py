@@ -136,7 +136,11 @@ class Producer:
 def consume_messages(stream: Stream, directory: Path) -> None:
     api = ApiConnection(directory / f"{stream.name}.received")
     url = f"/v1/inbox/{stream.sender}/audit"
+    pause_time = 0.0
     while True:
+        if stream.read_pause_s and time.monotonic() > pause_time:
+            time.sleep(stream.read_pause_s)
+            pause_time = time.monotonic() + 1
         response = api.call_api("GET", f"{url}?timeout_ms=5000")
         if response.status == 200:
             fields = {

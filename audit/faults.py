@@ -1,5 +1,6 @@
 """Injects faults into a fleet that `kestrel-lab up` runs, and records the interval of each."""
 
+import collections
 import contextlib
 import fcntl
 import itertools
@@ -7,11 +8,13 @@ import os
 import random
 import shutil
 import subprocess
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import IO, NamedTuple
 
 from audit.record import AuditError, Fault, append_fault
 
@@ -35,6 +38,33 @@ CUT_MEDIA = {
 POLL_INTERVAL_S = 0.25
 RELEASE_TIMEOUT_S = 10
 POST_FAULT_PERIOD = 10  # Coprime to the number of kinds, so that the post gets each kind in turn.
+MIN_DISK_FAULT_S = 2  # Added to the duration of a full disk, and to the age of a snapshot.
+DISK_LOSS_TIME_S = 10  # From the start of a round of overlapping faults.
+
+
+class FaultGroup(NamedTuple):
+    """Kinds that exclude each other on a node, and how a round of overlapping faults draws them."""
+
+    kinds: tuple[str, ...]
+    start_range_s: tuple[float, float]  # Relative to DISK_LOSS_TIME_S.
+    longest_s: float
+    peer_probability: float  # On a node at the other end from those that lose their disks.
+    target_probability: float  # On a node that loses its disk.
+
+
+class ScheduledFault(NamedTuple):
+    start_s: float
+    kind: str
+    duration_s: float
+    direction: str = "tx"
+
+
+# The ranges extend past the 5 s and the 30 s after which a restarted node opens its inbox.
+FAULT_GROUPS = {
+    "daemon": FaultGroup(("kill", "pause", "wipe", "rollback"), (-4, 16), 12, 0.8, 0.3),
+    "disk": FaultGroup(("disk_full",), (-6, 1), 45, 0.8, 0.3),
+    "links": FaultGroup(tuple(CUT_MEDIA), (-6, 16), 12, 0.3, 0.3),
+}
 
 
 def run_lab(*arguments: str) -> str:
@@ -63,12 +93,76 @@ def wait_until_empty(mount_point: Path) -> None:
         time.sleep(0.001)
 
 
+def draw_round(
+    nodes: list[str], kinds: list[str], generator: random.Random
+) -> dict[tuple[str, str], list[ScheduledFault]]:
+    """Returns overlapping faults by node and group. The post loses its disk, or all other nodes lose theirs."""
+    is_post_target = generator.random() < 0.5
+    loss_kinds = [kind for kind in ("rollback", "rollback", "wipe") if kind in kinds]
+    schedule = collections.defaultdict(list)
+    for node in nodes:
+        is_target = (node == "post-1") == is_post_target
+        if is_target and loss_kinds:
+            schedule[node, "daemon"].append(
+                ScheduledFault(0, "rollback", DISK_LOSS_TIME_S - MIN_DISK_FAULT_S)
+                if generator.choice(loss_kinds) == "rollback"
+                else ScheduledFault(DISK_LOSS_TIME_S, "wipe", 0)
+            )
+        for name, group in FAULT_GROUPS.items():
+            group_kinds = [kind for kind in group.kinds if kind in kinds]
+            if group_kinds and generator.random() < (group.target_probability if is_target else group.peer_probability):
+                start_s = DISK_LOSS_TIME_S + generator.uniform(*group.start_range_s)
+                kind, direction = generator.choice(group_kinds), generator.choice(("tx", "rx"))
+                duration_s = generator.uniform(0, group.longest_s)
+                schedule[node, name].append(ScheduledFault(start_s, kind, duration_s, direction))
+    return schedule
+
+
+class Disk:
+    """A node's file system. One thread can keep it full while another replaces its contents."""
+
+    def __init__(self, mount_point: Path) -> None:
+        self.mount_point = mount_point
+        self.lock = threading.RLock()
+        self.filler: IO[bytes] | None = None
+
+    def allocate_free_space(self) -> None:
+        with self.lock, contextlib.suppress(OSError):  # The daemon took some of the space first, or none is free.
+            if self.filler:
+                descriptor = self.filler.fileno()
+                os.posix_fallocate(descriptor, os.fstat(descriptor).st_size, shutil.disk_usage(self.mount_point).free)
+
+    @contextlib.contextmanager
+    def open_filler(self) -> Iterator[None]:
+        with tempfile.TemporaryFile(dir=self.mount_point) as file:
+            self.filler = file
+            try:
+                yield
+            finally:
+                with self.lock:
+                    file.truncate(0)
+                    self.filler = None
+
+    @contextlib.contextmanager
+    def replace_directory(self, directory: Path) -> Iterator[None]:
+        """Deletes directory, and yields an empty file system. If it was full, it is full again afterwards."""
+        with self.lock:
+            if self.filler:
+                self.filler.truncate(0)
+            shutil.rmtree(directory)
+            wait_until_empty(self.mount_point)
+            yield
+            self.allocate_free_space()
+
+
 class FaultInjector:
     def __init__(self, state_directories: dict[str, Path], record_directory: Path) -> None:
         """Each of state_directories is on its own file system, which has room for temporary files beside it."""
         self.state_directories = state_directories
         self.record_directory = record_directory
+        self.disks = {node: Disk(directory.parent) for node, directory in state_directories.items()}
         self.abort_event = threading.Event()
+        self.futures: dict[str, tuple[str, Future[None]]] = {}  # The description and future of each unfinished task.
 
     def wait_or_abort(self, duration_s: float) -> None:
         """Sleeps, and raises CancelledError as soon as the run is aborted."""
@@ -102,31 +196,24 @@ class FaultInjector:
         snapshot_time = time.monotonic_ns()
         with self.stop_daemon("kill", node):
             shutil.copytree(state_directory, snapshot_directory)
-        self.wait_or_abort(2 + duration_s)
-        with self.stop_daemon("rollback", node, snapshot_time):
-            shutil.rmtree(state_directory)
-            wait_until_empty(state_directory.parent)
+        self.wait_or_abort(MIN_DISK_FAULT_S + duration_s)
+        with self.stop_daemon("rollback", node, snapshot_time), self.disks[node].replace_directory(state_directory):
             shutil.move(snapshot_directory, state_directory)
 
     def fill_disk(self, node: str, duration_s: float) -> None:
         """Fills the file system, and keeps taking the space that the daemon frees."""
-        path = self.state_directories[node].parent / "filler"
-        with self.record_fault("disk_full", [node]), path.open("wb") as file:
-            path.unlink()
+        with self.record_fault("disk_full", [node]), self.disks[node].open_filler():
             end_time = time.monotonic() + duration_s
             while time.monotonic() < end_time:
-                with contextlib.suppress(OSError):  # The daemon took some of the space first, or none is free.
-                    os.posix_fallocate(
-                        file.fileno(), os.fstat(file.fileno()).st_size, shutil.disk_usage(path.parent).free
-                    )
+                self.disks[node].allocate_free_space()
                 self.wait_or_abort(0.2)
 
     def inject_fault(self, kind: str, node: str, duration_s: float, direction: str) -> None:
         if kind in ("kill", "wipe"):
             with self.stop_daemon(kind, node):
                 if kind == "wipe":
-                    shutil.rmtree(self.state_directories[node])
-                    self.state_directories[node].mkdir(mode=0o700)
+                    with self.disks[node].replace_directory(self.state_directories[node]):
+                        self.state_directories[node].mkdir(mode=0o700)
                 self.wait_or_abort(duration_s)
         elif kind == "pause":
             with self.record_fault(kind, [node]):
@@ -136,7 +223,7 @@ class FaultInjector:
         elif kind == "rollback":
             self.roll_back_disk(node, duration_s)
         elif kind == "disk_full":
-            self.fill_disk(node, 2 + duration_s)
+            self.fill_disk(node, MIN_DISK_FAULT_S + duration_s)
         else:
             with contextlib.ExitStack() as stack:
                 for medium in CUT_MEDIA[kind]:
@@ -159,40 +246,45 @@ class FaultInjector:
                 self.wait_or_abort(2)
                 run_lab("set", "lte", "rate_kbit=20000", *selector)
 
+    def supervise_until(self, deadline: float, check_clients: Callable[[], None]) -> None:
+        """Raises within POLL_INTERVAL_S if a fault fails or check_clients raises: the record is then invalid."""
+        while True:
+            time.sleep(max(0, min(POLL_INTERVAL_S, deadline - time.monotonic())))
+            check_clients()
+            for key, (description, future) in list(self.futures.items()):
+                if future.done():
+                    if error := future.exception():
+                        raise AuditError(f"fault {description} failed: {error}") from error
+                    del self.futures[key]
+            if time.monotonic() >= deadline:
+                return
+
+    @contextlib.contextmanager
+    def open_executor(self, end_time: float, check_clients: Callable[[], None]) -> Iterator[ThreadPoolExecutor]:
+        """Starts swing_lte. On exit, supervises the tasks in self.futures until end_time and until all have ended."""
+        thread_count = len(self.state_directories) * len(FAULT_GROUPS) + 1
+        with ThreadPoolExecutor(thread_count) as executor, contextlib.ExitStack() as stack:
+            stack.callback(self.abort_event.set)
+            self.futures["all nodes"] = ("swing_lte on all nodes", executor.submit(self.swing_lte, end_time))
+            yield executor
+            while self.futures or time.monotonic() < end_time:
+                self.supervise_until(time.monotonic() + POLL_INTERVAL_S, check_clients)
+
     def inject_faults(
         self, kinds: list[str], duration_s: float, interval_s: float, seed: int, check_clients: Callable[[], None]
     ) -> None:
-        """Starts a fault every interval_s on a node that has none, and returns when all have ended.
-
-        Raises within POLL_INTERVAL_S if a fault fails or check_clients raises, because the record is then invalid.
-        """
+        """Starts a fault every interval_s on a node that has none, and returns when all have ended."""
         generator = random.Random(seed)
         end_time = time.monotonic() + duration_s
-        futures: dict[str, tuple[str, Future[None]]] = {}  # The kind and the future of the unfinished faults, by node.
-
-        def supervise_until(deadline: float) -> None:
-            while True:
-                time.sleep(max(0, min(POLL_INTERVAL_S, deadline - time.monotonic())))
-                check_clients()
-                for node, (kind, future) in list(futures.items()):
-                    if future.done():
-                        if error := future.exception():
-                            raise AuditError(f"fault {kind} on {node} failed: {error}") from error
-                        del futures[node]
-                if time.monotonic() >= deadline:
-                    return
-
-        with ThreadPoolExecutor(len(self.state_directories) + 1) as executor, contextlib.ExitStack() as stack:
-            stack.callback(self.abort_event.set)
-            futures["all nodes"] = ("swing_lte", executor.submit(self.swing_lte, end_time))
+        with self.open_executor(end_time, check_clients) as executor:
             for index, kind in enumerate(itertools.cycle(kinds), 1):
-                supervise_until(time.monotonic() + interval_s)
+                self.supervise_until(time.monotonic() + interval_s, check_clients)
                 if time.monotonic() > end_time:
                     break
                 candidates = [
                     node
                     for node in self.state_directories
-                    if node not in futures and (node == "post-1") == (index % POST_FAULT_PERIOD == 0)
+                    if node not in self.futures and (node == "post-1") == (index % POST_FAULT_PERIOD == 0)
                 ]
                 if candidates:
                     node = generator.choice(candidates)
@@ -201,6 +293,28 @@ class FaultInjector:
                         0.2, 1
                     )
                     direction = generator.choice(("tx", "rx"))
-                    futures[node] = (kind, executor.submit(self.inject_fault, kind, node, fault_duration_s, direction))
-            while futures or time.monotonic() < end_time:
-                supervise_until(time.monotonic() + POLL_INTERVAL_S)
+                    future = executor.submit(self.inject_fault, kind, node, fault_duration_s, direction)
+                    self.futures[node] = (f"{kind} on {node}", future)
+
+    def inject_sequence(self, node: str, faults: list[ScheduledFault]) -> None:
+        """Injects each of faults at its start_s from now, or when the previous one ends."""
+        start_time = time.monotonic()
+        for fault in faults:
+            self.wait_or_abort(start_time + fault.start_s - time.monotonic())
+            self.inject_fault(fault.kind, node, fault.duration_s, fault.direction)
+
+    def inject_overlapping_faults(
+        self, kinds: list[str], duration_s: float, interval_s: float, seed: int, check_clients: Callable[[], None]
+    ) -> None:
+        """Starts a round of faults interval_s after the previous one has ended, and returns when the last has ended."""
+        generator = random.Random(seed)
+        end_time = time.monotonic() + duration_s
+        with self.open_executor(end_time, check_clients) as executor:
+            while time.monotonic() + interval_s < end_time:
+                self.supervise_until(time.monotonic() + interval_s, check_clients)
+                schedule = draw_round(list(self.state_directories), kinds, generator)
+                for (node, group), faults in schedule.items():
+                    description = f"{' or '.join(fault.kind for fault in faults)} on {node}"
+                    self.futures[f"{node}.{group}"] = (description, executor.submit(self.inject_sequence, node, faults))
+                while any(f"{node}.{group}" in self.futures for node, group in schedule):
+                    self.supervise_until(time.monotonic() + POLL_INTERVAL_S, check_clients)

@@ -47,6 +47,7 @@ class Stream:
     receiver: str
     rate_kbit: float
     mean_bytes: int
+    read_pause_s: float = 0  # The reader stops for this long after each second, so that the inbox holds messages.
 
     @property
     def name(self) -> str:

@@ -21,6 +21,7 @@ from audit.record import AuditError, request_stop
 
 AUDIT_ERROR_STATUS = 2
 SKIP_STATUS = 77
+OVERLAP_READ_PAUSE_S = 3  # Only a snapshot with unacknowledged messages can repeat them.
 ROOT = Path(__file__).parent.parent
 UNSHARE_COMMAND = ["unshare", "--mount-proc", "--pid", "--fork", "--kill-child"]
 
@@ -90,6 +91,9 @@ def record_fleet(arguments: argparse.Namespace, directory: Path) -> None:
     try:
         configs, state_directories = start_fleet(arguments, directory)
         plan = build_fleet_plan(tomllib.loads(arguments.scenario.read_text()), configs, arguments.seed)
+        if arguments.overlap:
+            for stream in plan.streams:
+                stream.read_pause_s = OVERLAP_READ_PAUSE_S
         save_plan(plan, directory)
         clients = {}
         for roles in (["receive"], ["send", "bulk"]):
@@ -99,9 +103,8 @@ def record_fleet(arguments: argparse.Namespace, directory: Path) -> None:
             time.sleep(3)
         supervise = functools.partial(check_clients, clients, directory)
         injector = FaultInjector(state_directories, directory)
-        injector.inject_faults(
-            arguments.faults, arguments.duration, arguments.fault_interval, arguments.seed, supervise
-        )
+        inject_faults = injector.inject_overlapping_faults if arguments.overlap else injector.inject_faults
+        inject_faults(arguments.faults, arguments.duration, arguments.fault_interval, arguments.seed, supervise)
         time.sleep(3)
         request_stop(directory)
         wait_until_drained(plan.streams, directory, arguments.drain_timeout, supervise)
@@ -119,6 +122,11 @@ def main() -> int:
     parser.add_argument("--duration", type=float, default=1800, help="seconds of faults")
     parser.add_argument("--fault-interval", type=float, default=1.5, help="seconds between the starts of faults")
     parser.add_argument("--faults", nargs="*", choices=FAULT_KINDS, default=FAULT_KINDS)
+    parser.add_argument(
+        "--overlap",
+        action="store_true",
+        help="inject rounds of overlapping faults on both ends of each stream, --fault-interval apart",
+    )
     parser.add_argument("--drain-timeout", type=float, default=300, help="seconds to wait for bulk at the end")
     parser.add_argument("--seed", type=int, default=1)
     add_verdict_option(parser)

@@ -1,5 +1,7 @@
-"""A failure of the audit itself must end the run at once."""
+"""Faults have their stated effect when they overlap, and a failure of the audit itself ends the run at once."""
 
+import random
+import shutil
 import subprocess
 import tempfile
 import unittest
@@ -8,7 +10,7 @@ from pathlib import Path
 from unittest import mock
 
 from audit.client import check_clients
-from audit.faults import FaultInjector
+from audit.faults import FAULT_KINDS, Disk, FaultInjector, draw_round
 from audit.record import AuditError
 
 DURATION_S = 86400  # The test times out unless the error ends the run.
@@ -27,6 +29,13 @@ class AbortTest(unittest.TestCase):
         with self.assertRaisesRegex(AuditError, "fault rollback on drone-1 failed: .*missing"):
             self.inject_faults(["rollback"], lambda: None)
 
+    def test_failed_overlapping_fault_aborts_run(self) -> None:
+        injector = FaultInjector(
+            {"drone-1": self.directory / "missing", "post-1": self.directory / "missing"}, self.directory
+        )
+        with self.assertRaisesRegex(AuditError, "fault rollback.* failed: .*missing"):
+            injector.inject_overlapping_faults(["rollback", "partition"], DURATION_S, 0.01, 1, lambda: None)
+
     def test_client_that_prints_aborts_run(self) -> None:
         (self.directory / "drone-1.errors").write_text("Traceback")
         clients = {("bulk", "drone-1"): mock.Mock(poll=lambda: None)}
@@ -37,3 +46,43 @@ class AbortTest(unittest.TestCase):
         (self.directory / "drone-1.errors").touch()
         with subprocess.Popen(["false"]) as process, self.assertRaisesRegex(AuditError, "send client .* exited with 1"):
             self.inject_faults(["pause"], lambda: check_clients({("send", "drone-1"): process}, self.directory))
+
+
+class DiskTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.disk = Disk(Path(self.enterContext(tempfile.TemporaryDirectory())))
+        command = ["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", self.disk.mount_point]
+        if subprocess.run(command, capture_output=True).returncode != 0:
+            self.skipTest("mounting a tmpfs requires root")
+        self.addCleanup(subprocess.run, ["umount", self.disk.mount_point], check=True)
+
+    def replace_store(self, size_bytes: int) -> int:
+        """Returns the free bytes afterwards."""
+        directory = self.disk.mount_point / "state"
+        directory.mkdir(exist_ok=True)
+        with self.disk.replace_directory(directory):
+            directory.mkdir()
+            (directory / "store").write_bytes(bytes(size_bytes))
+        return shutil.disk_usage(self.disk.mount_point).free
+
+    def test_full_disk_accepts_snapshot_and_stays_full(self) -> None:
+        with self.disk.open_filler():
+            self.disk.allocate_free_space()
+            self.assertEqual(self.replace_store(768 << 10), 0)
+            self.assertEqual(self.replace_store(256 << 10), 0)
+        self.assertEqual(self.replace_store(256 << 10), 768 << 10)
+
+
+class RoundTest(unittest.TestCase):
+    def draw_kinds(self, kinds: list[str], seed: int) -> set[tuple[str, str]]:
+        schedule = draw_round(["post-1", "drone-1"], kinds, random.Random(seed))
+        return {(node, fault.kind) for (node, _), faults in schedule.items() for fault in faults}
+
+    def test_one_end_loses_its_disk_and_both_ends_get_every_kind(self) -> None:
+        rounds = [self.draw_kinds(list(FAULT_KINDS), seed) for seed in range(200)]
+        for faults in rounds:
+            self.assertTrue({kind for _, kind in faults} & {"wipe", "rollback"}, faults)
+        self.assertEqual(len(set.union(*rounds)), 2 * len(FAULT_KINDS))
+
+    def test_only_selected_kinds_are_drawn(self) -> None:
+        self.assertEqual({kind for seed in range(20) for _, kind in self.draw_kinds(["pause"], seed)}, {"pause"})
