@@ -85,7 +85,7 @@ All faults were found by reading. No fix was benchmarked.
 | SQLite | 3.40.1: pragmas, WAL, powersafe overwrite, transactions, automatic checkpoints | The manual now states the assumptions about the device. `strace` shows a sync of the directory after each log is created. |
 | RTP | RFC 3550, 5.1 to 5.3.1; RFC 6184, 5.2 to 5.5 and 5.8; RFC 7798, 4.1 and 4.4.1 to 4.4.3; all as copies in public repositories | No other mismatch |
 
-These were not opened: ISO/IEC 13818-1 (MPEG-TS), the H.264 and H.265 standards, NIST SP 800-38C and D, the virtio
+The third review covers what was not opened then: ISO/IEC 13818-1 (MPEG-TS), the H.264 and H.265 standards, NIST SP 800-38C and D, the virtio
 specification, and the source of the TUN device's UDP offload, which Linux 6.2 added.
 
 ### The systemd unit
@@ -107,3 +107,55 @@ Helpers that several modules had written again now exist once: saturating subtra
 owner, the packet filter and the decaying sum. Merging the descriptor code showed that the outbox compared a directory's
 inode without its device. The lab's HTTP class is a client and shared only its name with the API's server. The lab keeps
 its own checksum and packet code, so that it does not share a mistake with the product that it checks.
+
+## Third review: media, AEAD limits and TUN offloads
+
+| Fault | Source | Test |
+| --- | --- | --- |
+| Each PES packet counted as a frame, but it may hold any part of an access unit. | H.222.0, 2.14.1, as quoted by demultiplexers; GStreamer's output | `JoinsPesPacketsThatHoldOneNalUnitEach`, `JoinsAPesPacketWithoutStartCodeOrTimestamp` |
+| A PPS, or an SPS that precedes every picture, passed for a keyframe. Shedding could then end at a frame that cannot be decoded. | FFmpeg's `h264_parser.c`; ffmpeg's output | `PredictsNoKeyframeFromAnSpsThatEveryPictureRepeats`, `PredictsNoKeyframeFromAnH265Pps` |
+| An RTP marker always ended the access unit, although a receiver must not rely on it. | RFC 6184, 5.1 | `ContinuesAnAccessUnitAfterAPrematureMarker` |
+| A recovery point was found only as the first message of an SEI unit. | FFmpeg's `h264_sei.c` | `FindsARecoveryPointAfterOtherSeiMessages` |
+| The random access indicator was read only where a PES packet starts. It refers to the next one that starts. | H.222.0, 2.4.3.5 | `AppliesTheRandomAccessIndicatorToTheNextPesPacket` |
+| A duplicate transport packet started a second frame. | H.222.0, 2.4.3.3 | `IgnoresADuplicateTransportPacket` |
+| An adaptation field with only its flags counted as stuffing, and GStreamer writes one inside a PES packet. Stuffing after private data or an extension was missed. | H.222.0, 2.4.3.4 and 2.4.3.5 | `EndsAFrameOnlyAtStuffingBytes` |
+| The codec of a PID was detected only once. | Reading | `FollowsChangeOfCodecOnOnePid` |
+| A session whose rekeys failed encrypted without limit. A key now stops at 2^27 frames. The bound of 2^28 above did not apply, because a frame can have 2,200 bytes. | RFC 9001, 6.6 and appendix B | `StopsUsingEachKeyAtItsFrameLimit`, `DefaultFrameLimitMeetsTheConfidentialityBounds` |
+| A persistent TUN device kept the offload header size of its previous user, so packets were misread. | `tun.c` | `ResetsTheOffloadHeaderSizeOfAPersistentDevice` |
+
+The media and TUN tests fail on the earlier code. No fix was benchmarked.
+
+### Real streams
+
+Seven streams of 120 frames with 4 random access points each came from x264 and x265: several slices, open groups, intra
+refresh, temporal layers and repeated parameter sets. ffmpeg 5.1 and GStreamer 1.22 packaged each in six ways, as RTP and
+MPEG-TS. The parser now finds 120 frames and 4 keyframes in all 42. Ten were wrong before:
+
+| Streams | Frames found before | Keyframes found before |
+| --- | --- | --- |
+| Seven from `mpegtsmux` with `alignment=nal` | 252 to 609 | 12 to 244 |
+| Three in RTP with an SPS before every picture | 120 | 120 |
+
+The first idea was to join PES packets that have the same timestamp. GStreamer advances the timestamp between the slices
+of one picture, so the NAL units decide instead. The flags-only adaptation field does end about 1 in 184 of ffmpeg's
+frames, whose blocks now close on the idle timeout.
+
+### Sources
+
+| Subject | What was opened | Result apart from those faults |
+| --- | --- | --- |
+| MPEG-TS | H.222.0, 2.4.3.1 to part of 2.4.3.5, as a copy in a public repository. The random access indicator and 2.14.1 only as quotations. The PES header in FFmpeg's `mpegtsenc.c` (50c198e). | No other mismatch |
+| H.264 and H.265 | Not the standards. FFmpeg's type tables, `hevcdec.h` and parsers, and quotations of the rules for `nal_ref_idc` and sub-layer non-reference pictures. | The type numbers and reference rules match. |
+| RTP payloads | The marker rule of RFC 6184, and FFmpeg's `rtpenc_h264_hevc.c` and `rtpdec_hevc.c` in place of RFC 7798 | FFmpeg gives every H.265 fragment temporal id 0, so fewer frames count as droppable: 44 instead of 62 in the layered stream. |
+| GCM nonces | SP 800-38D, section 8, as a copy in a public repository | The frame nonce is the deterministic construction with 96 bits, so the limit of 2^32 calls does not apply. `BuildsTheNonceFromThePathIdAndThePacketNumber` holds the layout. |
+| CCM | The CFRG draft on AEAD limits (c2cb97c). Of SP 800-38C, only a quotation of appendix B.2. | The tag has the 64 bits that need no special analysis. The draft's formula confirms the forgery bound in the manual. |
+| ChaCha20-Poly1305 | Nothing | Kestrel does not use it. |
+| TUN offloads | The virtio specification (bb1dd2e), packet transmission. Linux 6.12.124: `tun.c`, `virtio_net.h`, `udp_offload.c`, `tcp_offload.c`, `gro.h` and the feature checks in `dev.c`. | The flags, the partial checksums and the coalescing rules match. `hdr_len` is only a hint, and is not read. |
+
+### What remains
+
+- A group key has no frame limit, because stopping it without a replacement would silence the group. By calculation, one link
+  at the policer's limit with six copies reaches the volume for an advantage of 2^-57 (2^35 blocks) in about 8 days, and that
+  for 2^-50 in about 3 months.
+- At its limit a session still sends its frames, filled with zeros, until the paths fail.
+- A PES packet with several access units counts as one frame.
