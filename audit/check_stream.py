@@ -90,13 +90,22 @@ class StreamChecker:
         losses = self.find_disk_losses(self.stream.sender, state, delivery)
         return any(loss.snapshot_time < state["end"] for loss in losses)
 
+    def was_unreachable_after(self, restart: Fault) -> bool:
+        """Another fault may have kept the sender's watermarks from the receiver until its inbox opened."""
+        return any(
+            fault.overlaps(restart.end, restart.end + INBOX_OPEN_TIME)
+            for fault in self.faults
+            # The loss of LTE alone, which recurs, leaves the peer reachable.
+            if fault is not restart and fault.kind != "disk_full" and fault.medium != "lte"
+        )
+
     def is_repeat_allowed(self, previous: Event, delivery: Event) -> bool:
-        """The receiver lost its disk, and the sender was away or could not vouch for the acknowledgement."""
+        """The receiver lost its disk, and the sender was away at each start or had not recorded the acknowledgement."""
         for loss in self.find_disk_losses(self.stream.receiver, previous, delivery):
-            was_away = any(
-                fault is not loss and fault.kind != "disk_full" and fault.overlaps(loss.end, loss.end + INBOX_OPEN_TIME)
+            was_away = self.was_unreachable_after(loss) and all(
+                self.was_unreachable_after(fault)
                 for fault in self.faults
-                if fault.medium != "lte"  # The loss of LTE alone, which recurs, leaves the peer reachable.
+                if fault.is_restart and fault.node == loss.node and loss.end < fault.end < delivery["end"]
             )
             could_vouch = any(
                 event["state"] == "acknowledged"

@@ -261,6 +261,14 @@ class BulkTest(RecordTest):
         self.add_fault("pause", "a", 7, 13)
         self.assert_violations()
 
+    def test_second_restart_of_receiver_does_not_excuse_repeat(self):
+        self.add_fault("rollback", "b", 7, 7.1, snapshot_s=5.05)
+        self.add_fault("kill", "b", 7.2, 10)
+        self.deliveries[5] += build_delivery(5, 16)
+        self.assert_violations("P3.duplicate")
+        self.add_fault("pause", "a", 13, 17)
+        self.assert_violations()
+
     def test_sender_rollback_excuses_repeat_only_if_snapshot_precedes_acknowledgement(self):
         self.add_fault("rollback", "a", 7, 7.1, snapshot_s=6)
         self.add_fault("rollback", "b", 9, 9.1, snapshot_s=5.05)
