@@ -66,13 +66,14 @@ Result<TimePoint> FileSender::advance_transfers(TimePoint now) {
     while (!deferred_keys_.empty()) queue_query(*deferred_keys_.begin());
   }
   BulkResult<> result = receive_replies(now).and_then([&] { return check_oldest_request(now); });
+  const bool is_store_readable = result.has_value();
   for (std::size_t count = 0; result && count < kMaxStepCount && now >= post_time_ && can_post_request(); ++count) {
     result = post_request(now);
   }
   if (!result) {
     if (!is_transient(result.error().code)) return make_error("{}", result.error().message);
     // A full store that is draining is ordinary back pressure.
-    if (result.error().code == BulkErrorCode::kUnavailable || requests_.empty()) {
+    if (!is_store_readable || result.error().code == BulkErrorCode::kUnavailable || requests_.empty()) {
       progress_.wait_reason = result.error().message;
     }
     post_time_ = now + kBacklogRetryInterval;

@@ -30,6 +30,7 @@ class FakeTransport final : public FileTransport {
   }
 
   BulkResult<std::optional<InboxMessage>> read_reply(Duration) override {
+    if (read_error) return tl::unexpected(BulkError{*read_error, "read failed"});
     return replies.empty() ? std::nullopt : std::optional(replies.front());
   }
 
@@ -56,6 +57,7 @@ class FakeTransport final : public FileTransport {
   std::uint64_t max_queued_bytes = UINT64_MAX;
   std::uint64_t peer_store_bytes = UINT64_MAX;
   std::optional<BulkErrorCode> post_error;
+  std::optional<BulkErrorCode> read_error;
 
  private:
   void remove_request(RequestState state) {

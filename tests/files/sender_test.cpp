@@ -103,6 +103,16 @@ TEST_F(SenderTest, ResumesWithoutRepeatingBytes) {
   EXPECT_LT(sender->get_progress().posted_bytes, 100U);
 }
 
+TEST_F(SenderTest, ReportsAReadOnlyStoreWhileRequestsAreUnanswered) {
+  start_large_file();
+  transport.read_error = BulkErrorCode::kStorageFull;
+  run_steps(100);
+  EXPECT_EQ(sender->get_progress().wait_reason, "read failed");
+  transport.read_error.reset();
+  expect_delivery();
+  EXPECT_EQ(sender->get_progress().wait_reason, "");
+}
+
 TEST_F(SenderTest, ContinuesAfterExpiry) {
   start_large_file();
   std::ignore = transport.purge_requests();
