@@ -1,17 +1,9 @@
 #include "bulk/core.hpp"
 
+#include "bulk/open_schedule.hpp"
 #include "bulk/operations.hpp"
 
 namespace kestrel {
-namespace {
-
-constexpr Duration kMinOpenInterval = 1s;
-// On a full disk, writing is tried again when this much has been freed. A quota does not show in the free space, so
-// it is also tried after the interval.
-constexpr std::uint64_t kMinFreedBytes = std::uint64_t{256} << 10;
-constexpr Duration kFullDiskOpenInterval = 10s;
-
-}  // namespace
 
 // Opens the store, runs its steps, and recovers from its errors.
 class BulkCore::Driver {
@@ -23,13 +15,15 @@ class BulkCore::Driver {
         volume_(volume),
         random_(random),
         environment_(std::move(environment)),
-        buffers_(environment_.notify_timeout_changed) {
+        buffers_(environment_.notify_timeout_changed),
+        schedule_(volume) {
     status_.max_bytes = settings.max_bytes;
   }
 
   ChannelBuffers& get_buffers() { return buffers_; }
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min(store_ ? store_->get_next_timeout() : kNever, is_writable() ? kNever : next_open_time_);
+    return std::min(store_ ? store_->get_next_timeout() : kNever,
+                    is_writable() ? kNever : schedule_.get_next_timeout());
   }
 
   void update_settings(const BulkSettings& settings, const std::vector<BulkPeer>& peers) {
@@ -57,8 +51,8 @@ class BulkCore::Driver {
       operations();
       return {};
     }
-    const bool is_committed = (is_writable() || should_open_store(now)) && run_writing_step(operations, now);
-    if (!is_writable() && !should_open_store(now)) run_read_only_step(now);
+    const bool is_committed = (is_writable() || schedule_.check_timeout(now)) && run_writing_step(operations, now);
+    if (!is_writable() && !schedule_.check_timeout(now)) run_read_only_step(now);
     if (is_committed) return {};
     return tl::unexpected(error_);
   }
@@ -75,15 +69,6 @@ class BulkCore::Driver {
  private:
   [[nodiscard]] bool is_writable() const { return store_ && !store_->get_context().is_read_only; }
 
-  // Opening the store for writing ends the sessions of the read-only store, so on a full disk it waits for more space.
-  bool should_open_store(TimePoint now) {
-    if (now < next_open_time_) return false;
-    if (has_io_error_ || now >= full_disk_timeout_) return true;
-    if (volume_.get_available_bytes() >= min_available_bytes_) return true;
-    next_open_time_ = now + kMinOpenInterval;
-    return false;
-  }
-
   // Returns whether it committed.
   bool run_writing_step(const std::function<void()>& operations, TimePoint now) {
     BulkCounters committed_counters = counters_;
@@ -96,7 +81,6 @@ class BulkCore::Driver {
       is_in_batch_ = false;
       store_->commit_step();
       is_committed = true;
-      has_io_error_ = false;
       committed_counters = counters_;
       publish_status(store_->publish_step());
       if (std::exchange(is_failing_, false)) environment_.log_event("the store is available again");
@@ -104,7 +88,7 @@ class BulkCore::Driver {
       is_in_batch_ = false;
       counters_ = committed_counters;
       handle_error(error, now);
-      can_open_read_only_ = !has_io_error_;
+      can_open_read_only_ = error.get_failure() == StoreFailure::kDiskFull;
     }
     return is_committed;
   }
@@ -116,7 +100,8 @@ class BulkCore::Driver {
       if (!store_) open_store(StoreAccess::kReadOnly, now);
       store_->begin_step(now);
       store_->commit_step();
-      store_->publish_step();
+      publish_status(store_->publish_step());
+      schedule_.record_activity(now);
     } catch (const StoreError& error) {
       handle_error(error, now);
     }
@@ -124,12 +109,13 @@ class BulkCore::Driver {
 
   void open_store(StoreAccess access, TimePoint now) {
     close_store(now);
-    if (access == StoreAccess::kReadWrite) next_open_time_ = now + kMinOpenInterval;
-    if (const Result<> result = volume_.prepare_directory(); !result) {
+    if (access == StoreAccess::kReadWrite) schedule_.record_attempt(now);
+    const Result<> result = volume_.prepare_directory().and_then([&] { return volume_.reload_log(); });
+    if (!result) {
       throw StoreError(StoreFailure::kOther, result.error().message);
     }
     store_ = std::make_unique<OpenStore>(volume_, buffers_, environment_, settings_, random_, counters_,
-                                         pending_watermarks_, access, now);
+                                         retained_state_, access, now);
     store_->set_peers(peers_);
   }
 
@@ -147,11 +133,10 @@ class BulkCore::Driver {
     std::string message = fmt::format("the store {} failed: {}", volume_.get_database_path(), error.what());
     const bool is_disk_full = error.get_failure() == StoreFailure::kDiskFull;
     if (is_disk_full) {
-      min_available_bytes_ = volume_.get_available_bytes() + kMinFreedBytes;
-      full_disk_timeout_ = now + kFullDiskOpenInterval;
+      schedule_.record_full_disk(now);
       volume_.release_reserve();
     } else {
-      has_io_error_ = true;
+      schedule_.record_other_error();
     }
     if (error.get_failure() == StoreFailure::kCorrupt) {
       const Result<std::string> name = volume_.quarantine_database();
@@ -170,7 +155,7 @@ class BulkCore::Driver {
   void publish_status(const std::vector<BulkPeerStatus>& changed_peers) {
     const StoreContext& context = store_->get_context();
     const std::lock_guard lock(status_mutex_);
-    status_.is_available = true;
+    status_.is_available = !context.is_read_only;
     status_.is_disk_full = context.disk_budget < kMaxMessageCost;
     status_.used_bytes = context.get_used_bytes();
     status_.usage = context.usage;
@@ -191,18 +176,14 @@ class BulkCore::Driver {
   BulkEnvironment environment_;
   ChannelBuffers buffers_;
   BulkCounters counters_;
-  PendingWatermarks pending_watermarks_;
+  OpenSchedule schedule_;
+  RetainedState retained_state_;
 
   std::unique_ptr<OpenStore> store_;
   bool is_in_batch_ = false;
   bool is_failing_ = false;
   BulkError error_;
-  // Since the last commit. The log may then hold a commit that is not durable, which a read-only store would send.
-  bool has_io_error_ = false;
-  bool can_open_read_only_ = false;  // Once after each failed write.
-  TimePoint next_open_time_{};
-  TimePoint full_disk_timeout_{};
-  std::uint64_t min_available_bytes_ = 0;
+  bool can_open_read_only_ = false;  // Once after each write that found the disk full.
 
   mutable std::mutex status_mutex_;
   BulkStatus status_;

@@ -87,16 +87,6 @@ std::uint64_t Database::query_integer(const char* sql) {
 
 void Database::flush_log() { execute_statement("PRAGMA wal_checkpoint(TRUNCATE)"); }
 
-void Database::make_read_only() {
-  sqlite3_file* log = nullptr;
-  check_result(connection_.get(),
-               sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_JOURNAL_POINTER, static_cast<void*>(&log)));
-  if (log->pMethods == nullptr || log->pMethods->xSync(log, SQLITE_SYNC_NORMAL) != SQLITE_OK) {
-    throw StoreError(StoreFailure::kOther, "cannot sync the write-ahead log");
-  }
-  execute_script("PRAGMA query_only = ON");
-}
-
 bool Database::has_uncommitted_writes() const {
   return sqlite3_txn_state(connection_.get(), nullptr) == SQLITE_TXN_WRITE;
 }

@@ -74,8 +74,6 @@ class Database {
   // Copies the write-ahead log into the database, and empties it. Call it after opening: the log may hold a commit
   // whose sync failed. Linux marks such pages clean, so they become durable only if they are written again.
   void flush_log();
-  // Syncs the write-ahead log, which needs no free space, and refuses all later writes. Call it after a first read.
-  void make_read_only();
 
   [[nodiscard]] bool has_uncommitted_writes() const;
 

@@ -63,6 +63,16 @@ Result<> DiskVolume::prepare_directory() {
   return make_error("cannot lock the bulk store {}: another daemon is using it", directory_.native());
 }
 
+Result<> DiskVolume::reload_log() {
+  const std::string path = get_database_path() + "-wal";
+  const FileDescriptor log(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!log.is_open() && errno == ENOENT) return {};
+  if (!log.is_open() || fsync(log.get_number()) != 0) return make_system_error("cannot sync {}", path);
+  errno = posix_fadvise(log.get_number(), 0, 0, POSIX_FADV_DONTNEED);
+  if (errno != 0) return make_system_error("cannot evict {} from the page cache", path);
+  return {};
+}
+
 std::uint64_t DiskVolume::get_available_bytes() const {
   struct statvfs statistics{};
   if (fstatvfs(descriptor_.get_number(), &statistics) != 0) return 0;

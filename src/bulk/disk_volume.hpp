@@ -17,6 +17,7 @@ class DiskVolume final : public Volume {
   // Whether the last prepare_directory failed because of another volume's lock.
   [[nodiscard]] bool has_lock_conflict() const { return has_lock_conflict_; }
 
+  Result<> reload_log() override;
   [[nodiscard]] std::string get_database_path() const override { return directory_ / "store.db"; }
   [[nodiscard]] const char* get_vfs_name() const override { return nullptr; }
   [[nodiscard]] std::uint64_t get_available_bytes() const override;

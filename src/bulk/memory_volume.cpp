@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace kestrel {
 namespace {
@@ -19,6 +20,8 @@ struct Change {
 struct File {
   Bytes bytes;
   std::vector<Change> changes;
+  // The contents of the device, if it lacks writes that are not in `changes`.
+  std::unique_ptr<File> device_file;
 
   void write_bytes(std::size_t offset, ByteView data) {
     bytes.resize(std::max(bytes.size(), offset + data.size()));
@@ -39,7 +42,34 @@ struct File {
     changes.push_back({offset, {old_bytes.begin(), old_bytes.end()}, bytes.size(), std::move(new_bytes)});
     apply_change(changes.back());
   }
+
+  // Leaves `changes` as it is, and returns `bytes` to the contents of the device.
+  void load_from_device() {
+    for (const Change& change : std::views::reverse(changes)) {
+      write_bytes(change.offset, change.old_bytes);
+      bytes.resize(change.old_size);
+    }
+    if (device_file) bytes = std::exchange(device_file, nullptr)->bytes;
+  }
+
+  void sync_changes() {
+    if (device_file) {
+      for (const Change& change : changes) device_file->apply_change(change);
+    }
+    changes.clear();
+  }
+
+  void mark_clean() {
+    const Bytes cached_bytes = bytes;
+    load_from_device();
+    device_file = std::make_unique<File>(File{std::exchange(bytes, cached_bytes)});
+    changes.clear();
+  }
 };
+
+bool is_failure(DiskOutcome outcome) {
+  return outcome == DiskOutcome::kFail || outcome == DiskOutcome::kFailAndMarkClean;
+}
 
 struct Disk {
   std::map<std::string, File> files;
@@ -51,12 +81,19 @@ struct Disk {
     return injector ? injector(operation) : DiskOutcome::kSucceed;
   }
 
+  int sync_file(File& file) const {
+    const DiskOutcome outcome = decide_outcome(DiskOperation::kSync);
+    if (outcome == DiskOutcome::kSucceed) file.sync_changes();
+    if (outcome == DiskOutcome::kFailAndMarkClean) file.mark_clean();
+    return is_failure(outcome) ? SQLITE_IOERR_FSYNC : SQLITE_OK;
+  }
+
   // Runs `action` unless the injector decides otherwise, and returns an SQLite result code.
   template <typename Action>
   int run_operation(DiskOperation operation, int error_code, Action action) {
     const DiskOutcome outcome = decide_outcome(operation);
     if (outcome == DiskOutcome::kSucceed) return action();
-    return outcome == DiskOutcome::kFail ? error_code : SQLITE_OK;
+    return is_failure(outcome) ? error_code : SQLITE_OK;
   }
 
   [[nodiscard]] std::uint64_t get_used_bytes() const {
@@ -79,7 +116,7 @@ Disk& get_disk(sqlite3_vfs* vfs) { return *static_cast<Disk*>(vfs->pAppData); }
 
 int read_file(sqlite3_file* file, void* output, int size, sqlite3_int64 offset) {
   const Handle& handle = get_handle(file);
-  if (handle.disk->decide_outcome(DiskOperation::kRead) == DiskOutcome::kFail) return SQLITE_IOERR_READ;
+  if (is_failure(handle.disk->decide_outcome(DiskOperation::kRead))) return SQLITE_IOERR_READ;
   const ByteView bytes = handle.file->bytes;
   const ByteView rest = bytes.subspan(std::min<std::size_t>(offset, bytes.size()));
   ByteWriter writer({static_cast<std::uint8_t*>(output), static_cast<std::size_t>(size)});
@@ -112,10 +149,7 @@ int truncate_file(sqlite3_file* file, sqlite3_int64 size) {
 
 int sync_file(sqlite3_file* file, int /*flags*/) {
   const Handle& handle = get_handle(file);
-  return handle.disk->run_operation(DiskOperation::kSync, SQLITE_IOERR_FSYNC, [&] {
-    handle.file->changes.clear();
-    return SQLITE_OK;
-  });
+  return handle.disk->sync_file(*handle.file);
 }
 
 constexpr sqlite3_io_methods kFileMethods = {
@@ -206,10 +240,7 @@ void MemoryVolume::set_fault_injector(std::function<DiskOutcome(DiskOperation)> 
 
 void MemoryVolume::drop_unsynced_writes(SeededRandom& random, double survival_probability) {
   for (auto& [name, file] : file_system_->disk.files) {
-    for (const Change& change : std::views::reverse(file.changes)) {
-      file.write_bytes(change.offset, change.old_bytes);
-      file.bytes.resize(change.old_size);
-    }
+    file.load_from_device();
     for (const Change& change : file.changes) {
       if (random.draw_uniform() < survival_probability) file.apply_change(change);
     }
@@ -226,6 +257,15 @@ MemoryVolume::Snapshot MemoryVolume::take_snapshot() const {
 void MemoryVolume::restore_snapshot(const Snapshot& snapshot) {
   file_system_->disk.files.clear();
   for (const auto& [name, bytes] : snapshot) file_system_->disk.files[name].bytes = bytes;
+}
+
+Result<> MemoryVolume::reload_log() {
+  Disk& disk = file_system_->disk;
+  const auto log = disk.files.find(get_database_path() + "-wal");
+  if (log == disk.files.end()) return {};
+  if (disk.sync_file(log->second) != SQLITE_OK) return make_error("cannot sync {}", log->first);
+  if (log->second.changes.empty()) log->second.load_from_device();
+  return {};
 }
 
 bool MemoryVolume::allocate_reserve(std::uint64_t size) {

@@ -14,7 +14,9 @@
 namespace kestrel {
 
 enum class DiskOperation : std::uint8_t { kRead, kWrite, kSync };
-enum class DiskOutcome : std::uint8_t { kSucceed, kFail, kIgnore };
+// kFailAndMarkClean differs from kFail only for a sync. As on Linux, the writes stay readable from the page cache, and
+// no later sync stores them.
+enum class DiskOutcome : std::uint8_t { kSucceed, kFail, kFailAndMarkClean, kIgnore };
 
 class MemoryVolume final : public Volume {
  public:
@@ -36,6 +38,7 @@ class MemoryVolume final : public Volume {
   void restore_snapshot(const Snapshot& snapshot);
 
   Result<> prepare_directory() override { return {}; }
+  Result<> reload_log() override;
   [[nodiscard]] std::string get_database_path() const override { return "store.db"; }
   [[nodiscard]] const char* get_vfs_name() const override;
   [[nodiscard]] std::uint64_t get_available_bytes() const override;

@@ -12,13 +12,15 @@ constexpr Duration kCreditDelay = 250ms;
 
 OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironment& environment,
                      const BulkSettings& settings, RandomSource& random, BulkCounters& counters,
-                     PendingWatermarks& pending_watermarks, StoreAccess access, TimePoint now)
+                     RetainedState& retained_state, StoreAccess access, TimePoint now)
     : buffers_(buffers),
       environment_(environment),
       store_(volume),
-      context_{store_, settings, random, counters, pending_watermarks, access == StoreAccess::kReadOnly, now},
+      context_{store_, settings, random, counters, retained_state.pending_watermarks, access == StoreAccess::kReadOnly,
+               now},
       disk_manager_(context_, volume) {
-  restore_clock();
+  if (!retained_state.first_clock_reading) retained_state.first_clock_reading = {now, environment.read_wall_time()};
+  restore_clock(*retained_state.first_clock_reading);
   store_.load_epochs([&](const std::string& name, Mailbox mailbox, Epoch epoch) {
     open_peer(name).restore_epoch(mailbox, std::move(epoch));
   });
@@ -106,16 +108,18 @@ PeerEndpoint& OpenStore::open_peer(const std::string& name) {
 }
 
 // Within one boot the monotonic clock measures the time since the last commit. Across a reboot only the wall clock
-// does, and if it went backward no time is counted.
-void OpenStore::restore_clock() {
+// does, and if it went backward no time is counted. It is read once, because on a full disk the store opens many times
+// before a commit.
+void OpenStore::restore_clock(const RetainedState::ClockReading& first_reading) {
   const Duration monotonic_time = context_.now.time_since_epoch();
   context_.clock_offset = -monotonic_time;
   const std::optional<StoreHeader> header = store_.load_header();
   if (!header) return;
   const bool is_same_boot = header->boot_id == environment_.boot_id && monotonic_time >= header->monotonic_time;
-  const Duration elapsed =
-      is_same_boot ? monotonic_time - header->monotonic_time : environment_.read_wall_time() - header->wall_time;
-  context_.clock_offset += header->store_time + std::max(elapsed, Duration{});
+  const Duration elapsed = is_same_boot ? monotonic_time - header->monotonic_time
+                                        : std::max(first_reading.wall_time - header->wall_time, Duration{}) +
+                                              (context_.now - first_reading.monotonic_time);
+  context_.clock_offset += header->store_time + elapsed;
   context_.next_key = header->next_key;
 }
 

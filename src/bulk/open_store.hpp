@@ -7,12 +7,23 @@
 
 namespace kestrel {
 
+// What the next OpenStore needs although a read-only store cannot commit it.
+struct RetainedState {
+  struct ClockReading {
+    TimePoint monotonic_time;
+    Duration wall_time;
+  };
+
+  PendingWatermarks pending_watermarks;
+  std::optional<ClockReading> first_clock_reading;
+};
+
 class OpenStore {
  public:
   using PeerMap = std::map<std::string, PeerEndpoint>;
 
   OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironment& environment, const BulkSettings& settings,
-            RandomSource& random, BulkCounters& counters, PendingWatermarks& pending_watermarks, StoreAccess access,
+            RandomSource& random, BulkCounters& counters, RetainedState& retained_state, StoreAccess access,
             TimePoint now);
 
   void set_peers(const std::vector<BulkPeer>& peers);
@@ -33,7 +44,7 @@ class OpenStore {
 
  private:
   PeerEndpoint& open_peer(const std::string& name);
-  void restore_clock();
+  void restore_clock(const RetainedState::ClockReading& first_reading);
   void activate_due_peers();
   void maintain_disk();
 

@@ -10,6 +10,8 @@ constexpr Duration kMinLogInterval = 60s;
 // How long the inbox stays closed for a peer that is unreachable, and for one that is reachable but does not answer.
 constexpr Duration kAbsentPeerTimeout = 5s;
 constexpr Duration kSilentPeerTimeout = 30s;
+// Each watermark restarts both timeouts, because all of them can take minutes on a slow link. This is the limit.
+constexpr Duration kMaxInboxClosedTime = 10min;
 
 }  // namespace
 
@@ -43,14 +45,19 @@ ChannelSnapshot PeerEndpoint::get_channel() const {
 
 void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {
   if (epoch.usage.inbox.count > 0) {
-    inbox_timeout_ = context_.now + kAbsentPeerTimeout;
-    max_inbox_timeout_ = context_.now + kSilentPeerTimeout;
+    max_inbox_timeout_ = context_.now + kMaxInboxClosedTime;
+    restart_inbox_timeouts();
   }
   if (mailbox == Mailbox::kOutbox) {
     outbox_.restore_epoch(std::move(epoch));
   } else {
     inbox_.restore_epoch(std::move(epoch));
   }
+}
+
+void PeerEndpoint::restart_inbox_timeouts() {
+  inbox_timeout_ = std::min(context_.now + kAbsentPeerTimeout, max_inbox_timeout_);
+  silent_peer_timeout_ = std::min(context_.now + kSilentPeerTimeout, max_inbox_timeout_);
 }
 
 void PeerEndpoint::update_store(std::size_t max_input_bytes) {
@@ -73,7 +80,7 @@ void PeerEndpoint::update_store(std::size_t max_input_bytes) {
   }
   outbox_.expire_messages();
   if (context_.now >= inbox_timeout_) {
-    const bool is_waiting = channel.is_reachable && context_.now < max_inbox_timeout_;
+    const bool is_waiting = channel.is_reachable && context_.now < silent_peer_timeout_;
     inbox_timeout_ = is_waiting ? context_.now + kAbsentPeerTimeout : kNever;
   }
   outbox_.get_epochs().save_modified_epochs();
@@ -115,6 +122,7 @@ Result<> PeerEndpoint::handle_input(std::size_t max_bytes) {
 
 Result<> PeerEndpoint::handle_frame(const BulkFrame& frame, TimePoint peer_time) {
   Session& session = *session_;
+  if (std::holds_alternative<EpochFrame>(frame) && !is_inbox_open()) restart_inbox_timeouts();
   return std::visit(
       [&]<typename Frame>(const Frame& fields) -> Result<> {
         if constexpr (std::is_same_v<Frame, SyncEndFrame>) {

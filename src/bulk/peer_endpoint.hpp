@@ -48,6 +48,7 @@ class PeerEndpoint {
     bool has_sent_sync_reply = false;
   };
 
+  void restart_inbox_timeouts();
   void update_session(const ChannelSnapshot& channel);
   Result<> handle_input(std::size_t max_bytes);
   Result<> handle_frame(const BulkFrame& frame, TimePoint peer_time);
@@ -66,6 +67,7 @@ class PeerEndpoint {
   TimePoint next_session_time_ = kDistantPast;
   TimePoint next_log_time_ = kDistantPast;
   TimePoint inbox_timeout_ = kNever;
+  TimePoint silent_peer_timeout_ = kNever;
   TimePoint max_inbox_timeout_ = kNever;
 };
 

@@ -31,7 +31,10 @@ Result<> BulkSender::handle_frame(const AckFrame& frame) {
     transfer.sequence = std::max(frame.resolved_sequence, consumed_sequence) + 1;
     transfer.offset = transfer.sequence == frame.resolved_sequence + 1 ? frame.partial_offset : 0;
   }
-  if (context_.is_read_only) return {};
+  if (context_.is_read_only) {
+    update_read_only_costs(*epoch, transfer, frame);
+    return {};
+  }
 
   if (is_first_ack) {
     // A receiver with an old disk can have skipped a message that a later one committed. The payload must be kept.
@@ -88,6 +91,21 @@ void BulkSender::collect_outbox_changes() {
       activate_stream(epoch->stream);
     }
   }
+}
+
+// A read-only store cannot change the states of its rows, from which has_space_credit otherwise takes the unread cost.
+void BulkSender::update_read_only_costs(const Epoch& epoch, Transfer& transfer, const AckFrame& frame) {
+  // Raises `sequence` to `new_sequence`, and returns the cost of the messages that it passes.
+  const auto advance_sequence = [&](std::uint64_t& sequence, std::uint64_t new_sequence) {
+    const std::uint64_t first = std::max(sequence, epoch.outbound.consumed_sequence) + 1;
+    sequence = std::clamp(new_sequence, first - 1, epoch.last_sequence);
+    return context_.store.sum_message_costs(epoch.key, {first, sequence});
+  };
+  AckFrame& ack = transfer.ack;
+  const std::uint64_t resolved_cost = advance_sequence(ack.resolved_sequence, frame.resolved_sequence);
+  const std::uint64_t consumed_cost = advance_sequence(ack.consumed_sequence, frame.consumed_sequence);
+  transfer.in_flight_cost = subtract_saturating(transfer.in_flight_cost, resolved_cost);
+  transfer.unread_cost = subtract_saturating(transfer.unread_cost + resolved_cost, consumed_cost);
 }
 
 void BulkSender::resolve_messages(Epoch& epoch, Transfer& transfer, std::uint64_t& budget) {
@@ -269,7 +287,11 @@ bool BulkSender::has_space_credit(const Epoch& epoch, const MessageRow& row) con
   // A stream whose reader is slow stops while there is still credit for the others.
   std::uint64_t unread_cost = transfers_.at(epoch.id).in_flight_cost;
   for (const Epoch* other : outbox_.get_epochs().get_stream_epochs(epoch.stream)) {
-    unread_cost += get_total_cost(other->usage.delivered);
+    if (!context_.is_read_only) {
+      unread_cost += get_total_cost(other->usage.delivered);
+    } else if (const auto transfer = transfers_.find(other->id); transfer != transfers_.end()) {
+      unread_cost += transfer->second.unread_cost;
+    }
   }
   return unread_cost / 2 <= credit;
 }

@@ -32,6 +32,7 @@ class BulkSender {
     std::uint64_t offset = 0;
     bool has_begun = false;
     std::uint64_t in_flight_cost = 0;      // Begun and not yet resolved.
+    std::uint64_t unread_cost = 0;         // In a read-only store: resolved and not yet consumed, according to `ack`.
     AckFrame ack;                          // The latest, with all skipped ranges that have not been applied.
     std::uint64_t announced_sequence = 0;  // The resolved_sequence of the last EpochFrame.
 
@@ -46,6 +47,7 @@ class BulkSender {
   Transfer& open_transfer(const Epoch& epoch);
   void activate_stream(const std::string& stream);
   void collect_outbox_changes();
+  void update_read_only_costs(const Epoch& epoch, Transfer& transfer, const AckFrame& frame);
   void resolve_messages(Epoch& epoch, Transfer& transfer, std::uint64_t& budget);
   void release_messages(Epoch& epoch, const Transfer& transfer, std::uint64_t& budget);
 

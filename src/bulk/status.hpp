@@ -50,7 +50,7 @@ struct BulkStreamStatus {
 };
 
 struct BulkStatus {
-  bool is_available = false;  // The store is open.
+  bool is_available = false;  // The store is open for writing.
   bool is_disk_full = false;
   std::string last_error;  // Empty if the store has had no error since the daemon started.
   std::uint64_t max_bytes = 0;

@@ -179,6 +179,13 @@ std::optional<MessageRow> Store::find_retried_message(std::uint64_t epoch_key, M
                             epoch_key, origin.epoch, origin.sequence));
 }
 
+std::uint64_t Store::sum_message_costs(std::uint64_t epoch_key, SequenceRange range) {
+  Query query =
+      database_.start_query("SELECT sum(size + ?) FROM messages WHERE epoch_key = ? AND sequence BETWEEN ? AND ?",
+                            get_message_cost(0), epoch_key, range.first, range.last);
+  return query.fetch_row() ? query.get_integer(0) : 0;
+}
+
 void Store::save_message(std::uint64_t epoch_key, const MessageRow& row) {
   const MessageColumns columns = {epoch_key,           row.sequence,
                                   row.origin.epoch,    row.origin.sequence,

@@ -26,7 +26,7 @@ class Store {
   [[nodiscard]] bool has_uncommitted_writes() const { return database_.has_uncommitted_writes(); }
   // Syncs the log, copies it into the database, and truncates it. Not inside a transaction.
   void flush_log();
-  void make_read_only() { database_.make_read_only(); }
+  void make_read_only() { database_.execute_script("PRAGMA query_only = ON"); }
 
   std::optional<StoreHeader> load_header();
   void save_header(const StoreHeader& header);
@@ -40,6 +40,8 @@ class Store {
   std::vector<MessageRow> load_messages(std::uint64_t epoch_key, SequenceRange range, std::size_t max_count);
   std::optional<MessageRow> find_message(std::uint64_t epoch_key, std::uint64_t sequence);
   std::optional<MessageRow> find_retried_message(std::uint64_t epoch_key, MessageId origin);
+  // What the rows of `range` count toward max_bytes.
+  std::uint64_t sum_message_costs(std::uint64_t epoch_key, SequenceRange range);
   void save_message(std::uint64_t epoch_key, const MessageRow& row);
   void delete_message(std::uint64_t epoch_key, std::uint64_t sequence);
 

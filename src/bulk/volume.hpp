@@ -14,6 +14,9 @@ class Volume {
 
   // Called before each attempt to open the database.
   virtual Result<> prepare_directory() = 0;
+  // Syncs the closed database's write-ahead log and evicts it from the page cache, so that SQLite recovers only durable
+  // commits. After a failed sync, Linux keeps pages that no later sync stores. Needs no free space.
+  virtual Result<> reload_log() = 0;
   [[nodiscard]] virtual std::string get_database_path() const = 0;
   // Null selects SQLite's default.
   [[nodiscard]] virtual const char* get_vfs_name() const = 0;

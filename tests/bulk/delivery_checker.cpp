@@ -33,7 +33,7 @@ void DeliveryChecker::post_message(std::size_t stream_index, std::size_t size) {
   if (!is_repeated) stream.messages.push_back({.size = size, .post_time = network_.get_elapsed_time()});
   const std::size_t index = stream.messages.size() - 1;
   Message& message = stream.messages.back();
-  message.is_reposted = is_repeated;
+  message.advance_stage(SecondIdStage::kPowerLost, SecondIdStage::kReposted);
   const auto receipt = network_.get_core(stream.source)
                            .post_message(stream.outbox, make_message(index, message.size), std::to_string(index),
                                          network_.get_time(stream.source));
@@ -68,18 +68,17 @@ void DeliveryChecker::check_delivery(Stream& stream, const InboxMessage& receive
   }
   Message& message = stream.messages[index];
   if (message.is_refused) add_violation(stream, index, "a refused message arrived");
-  // A copy of the sender's disk can hold a failed post that a power loss then removed from the disk itself.
-  const bool is_other_id = message.id && message.id != received.id;
-  message.has_two_ids |= is_other_id && message.is_reposted && message.has_sender_lost_disk;
-  if (is_other_id && !message.has_two_ids) add_violation(stream, index, "the id changed");
+  const bool is_first_arrival = message.received_ids.empty();
+  const bool is_repeated_id = !message.received_ids.insert(received.id).second;
+  std::set<MessageId> ids = message.received_ids;
+  if (message.id) ids.insert(*message.id);
+  const std::size_t max_id_count = message.second_id_stage == SecondIdStage::kRestored ? 2 : 1;
+  if (ids.size() > max_id_count) add_violation(stream, index, "the id changed");
   if (received.follows_gap && stream.is_expired_count_exact) add_violation(stream, index, "a false gap was reported");
 
-  if (std::exchange(message.is_received, true)) {
-    const bool may_repeat =
-        message.has_receiver_lost_disk || message.has_two_ids || (message.has_sender_lost_disk && message.is_retried);
-    if (!may_repeat) add_violation(stream, index, "the message arrived twice");
-    return;
-  }
+  const bool may_repeat = message.has_receiver_lost_disk || (message.has_sender_lost_disk && message.is_retried);
+  if (is_repeated_id && !may_repeat) add_violation(stream, index, "the message arrived twice");
+  if (!is_first_arrival) return;
   if (index < stream.next_index) {
     // An old disk can bring back a message that was skipped or lost in the meantime.
     const bool may_be_late = message.is_retried || message.has_sender_lost_disk ||
@@ -120,10 +119,28 @@ void DeliveryChecker::retry_expired_messages(std::size_t stream_index) {
   std::ignore = core.retry_messages(filter, {}, now);
 }
 
-void DeliveryChecker::record_disk_loss(std::size_t node) {
+void DeliveryChecker::record_snapshot(std::size_t node) {
+  for (Stream& stream : streams_) {
+    if (stream.source != node) continue;
+    for (Message& message : stream.messages) {
+      if (message.second_id_stage != SecondIdStage::kRestored) message.second_id_stage = SecondIdStage::kNone;
+    }
+    if (is_post_pending(stream)) stream.messages.back().second_id_stage = SecondIdStage::kCopied;
+  }
+}
+
+void DeliveryChecker::record_power_loss(std::size_t node) {
+  for (Stream& stream : streams_) {
+    if (stream.source != node || !is_post_pending(stream)) continue;
+    stream.messages.back().advance_stage(SecondIdStage::kCopied, SecondIdStage::kPowerLost);
+  }
+}
+
+void DeliveryChecker::record_disk_loss(std::size_t node, bool is_wiped) {
   for (Stream& stream : streams_) {
     stream.is_expired_count_exact &= stream.source != node && stream.destination != node;
     for (Message& message : stream.messages) {
+      if (stream.source == node && !is_wiped) message.advance_stage(SecondIdStage::kReposted, SecondIdStage::kRestored);
       message.has_sender_lost_disk |= stream.source == node;
       message.has_receiver_lost_disk |= stream.destination == node;
     }
@@ -151,7 +168,7 @@ void DeliveryChecker::drain_streams() {
   for (const Stream& stream : streams_) {
     for (std::size_t index = 0; index < stream.messages.size(); ++index) {
       const Message& message = stream.messages[index];
-      if (message.id && !message.is_received && !message.has_sender_lost_disk) {
+      if (message.id && message.received_ids.empty() && !message.has_sender_lost_disk) {
         add_violation(stream, index, "a confirmed message was lost");
       }
     }

@@ -18,24 +18,33 @@ class DeliveryChecker {
   // Reads and acknowledges a message, or repeats an acknowledgement that failed. Returns whether it made progress.
   bool read_message(std::size_t stream_index);
   void retry_expired_messages(std::size_t stream_index);
-  // The node has been wiped or rolled back.
-  void record_disk_loss(std::size_t node);
+  // A copy of the node's disk has replaced the previous copy.
+  void record_snapshot(std::size_t node);
+  void record_power_loss(std::size_t node);
+  // The node has been wiped, or rolled back to its last copy.
+  void record_disk_loss(std::size_t node, bool is_wiped);
 
   // Requires a healthy network. Reads and retries until every store is empty, then checks that nothing is lost.
   void drain_streams();
 
  private:
+  // The only events, in order, that give a message a second id. The first two occur while its post is unconfirmed.
+  enum class SecondIdStage : std::uint8_t { kNone, kCopied, kPowerLost, kReposted, kRestored };
+
   struct Message {
     std::size_t size = 0;
     Duration post_time{};
     std::optional<MessageId> id;
     bool is_refused = false;
-    bool is_received = false;
     bool is_retried = false;
-    bool is_reposted = false;  // After a post whose outcome was unknown.
-    bool has_two_ids = false;
+    std::set<MessageId> received_ids;
+    SecondIdStage second_id_stage = SecondIdStage::kNone;
     bool has_sender_lost_disk = false;
     bool has_receiver_lost_disk = false;
+
+    void advance_stage(SecondIdStage previous_stage, SecondIdStage next_stage) {
+      if (second_id_stage == previous_stage) second_id_stage = next_stage;
+    }
   };
 
   struct Stream {

@@ -27,11 +27,12 @@ class FaultSimulation {
       const auto [source, destination] = draw_node_pair();
       checker_.add_stream(source, destination, name);
     }
+    const DiskOutcome failure = seed % 8 >= 4 ? DiskOutcome::kFailAndMarkClean : DiskOutcome::kFail;
     for (std::size_t node = 0; node < faults_.size(); ++node) {
-      network_.get_node(node).volume.set_fault_injector([&fault = faults_[node]](DiskOperation) {
+      network_.get_node(node).volume.set_fault_injector([&fault = faults_[node], failure](DiskOperation) {
         fault.is_failing |= fault.countdown == 1;
         if (fault.countdown > 0) --fault.countdown;
-        return fault.is_failing ? DiskOutcome::kFail : DiskOutcome::kSucceed;
+        return fault.is_failing ? failure : DiskOutcome::kSucceed;
       });
     }
   }
@@ -83,7 +84,7 @@ class FaultSimulation {
       case 0:
         return network_.kill_node(index);
       case 1:
-        return network_.cut_power(index, random_.draw_uniform());
+        return cut_power(index);
       case 2:
         faults_[index].countdown = 1 + draw_index(40);
         return;
@@ -110,19 +111,25 @@ class FaultSimulation {
         return;
       case 11:
         faults_[index].snapshot = node.volume.take_snapshot();
-        return;
+        return checker_.record_snapshot(index);
       default:
         if (!has_disk_loss_) return;
-        network_.restart_node(index, draw_chance(0.4) ? MemoryVolume::Snapshot{} : faults_[index].snapshot);
-        checker_.record_disk_loss(index);
+        const bool is_wiped = draw_chance(0.4);
+        network_.restart_node(index, is_wiped ? MemoryVolume::Snapshot{} : faults_[index].snapshot);
+        checker_.record_disk_loss(index, is_wiped);
     }
+  }
+
+  void cut_power(std::size_t node) {
+    network_.cut_power(node, random_.draw_uniform());
+    checker_.record_power_loss(node);
   }
 
   // A failing disk is followed by a power loss, a kill, or the disk's recovery.
   void recover_node(std::size_t node) {
     if (faults_[node].is_failing && draw_chance(0.5)) {
       const std::size_t outcome = draw_index(3);
-      if (outcome == 0) network_.cut_power(node, random_.draw_uniform());
+      if (outcome == 0) cut_power(node);
       if (outcome == 1) network_.kill_node(node);
       faults_[node].is_failing = false;
     }

@@ -10,6 +10,7 @@ namespace {
 using testing::ElementsAre;
 using testing::ElementsAreArray;
 using testing::IsEmpty;
+using testing::SizeIs;
 
 constexpr std::uint64_t kAmpleBytes = 1'000'000'000;
 
@@ -30,6 +31,32 @@ class BulkReadOnlyTest : public BulkTransferTest {
     network_.run_for(1s);
     EXPECT_TRUE(get_info(id).is_acknowledged);
     return snapshot;
+  }
+
+  void post_with_failed_sync() {
+    post_message(10, "other");
+    get_volume(0).set_fault_injector([](DiskOperation operation) {
+      return operation == DiskOperation::kSync ? DiskOutcome::kFailAndMarkClean : DiskOutcome::kSucceed;
+    });
+    EXPECT_EQ(get_error_code(try_post(100'000, "log", "key")), BulkErrorCode::kUnavailable);
+    get_volume(0).set_fault_injector({});
+  }
+
+  // Posts one message to each of `stream_count` streams, and returns their names.
+  std::vector<std::string> post_to_streams(int stream_count) {
+    std::vector<std::string> streams;
+    for (int index = 0; index < stream_count; ++index) {
+      post_message(10, streams.emplace_back(fmt::format("sensor-readings-{}", index)));
+    }
+    return streams;
+  }
+
+  void connect_nodes(double rate, Duration delay) {
+    for (TestChannel* channel : {&network_.get_channel(0, 1), &network_.get_channel(1, 0)}) {
+      channel->rate = rate;
+      channel->delay = delay;
+    }
+    network_.set_connected(0, 1, true);
   }
 
   void stop_sender() {
@@ -67,11 +94,7 @@ TEST_F(BulkReadOnlyTest, SenderDeliversItsConfirmedMessagesOnASlowChannel) {
   network_.set_connected(0, 1, false);
   const std::vector ids = {post_message(100'000), post_message(20), post_message(150'000)};
   restart_on_full_disk(0);
-  for (TestChannel* channel : {&network_.get_channel(0, 1), &network_.get_channel(1, 0)}) {
-    channel->rate = 8000;
-    channel->delay = 300ms;
-  }
-  network_.set_connected(0, 1, true);
+  connect_nodes(8000, 300ms);
   network_.run_for(45s);
   EXPECT_THAT(consume_inbox(), ElementsAreArray(ids));
   EXPECT_EQ(get_error_code(try_post(10)), BulkErrorCode::kStorageFull);
@@ -86,20 +109,149 @@ TEST_F(BulkReadOnlyTest, SenderDeliversItsConfirmedMessagesOnASlowChannel) {
 }
 
 // After a failed sync, the log can hold a commit that a power loss would remove, together with its idempotency key.
-TEST_F(BulkReadOnlyTest, SenderWithholdsACommitThatMayNotBeDurable) {
-  network_.run_for(2s);
-  post_message(10);
-  network_.run_for(1s);
-  consume_inbox();
-  network_.run_for(1s);
-  get_volume(0).set_fault_injector([](DiskOperation operation) {
-    return operation == DiskOperation::kSync ? DiskOutcome::kFail : DiskOutcome::kSucceed;
-  });
-  EXPECT_EQ(get_error_code(try_post(100'000)), BulkErrorCode::kUnavailable);
-  get_volume(0).set_fault_injector({});
+TEST_F(BulkReadOnlyTest, SenderWithholdsACommitThatIsNotDurable) {
+  post_with_failed_sync();
   get_volume(0).set_capacity(0);
   network_.run_for(20s);
   EXPECT_THAT(consume_inbox(), IsEmpty());
+}
+
+TEST_F(BulkReadOnlyTest, RepeatedPostArrivesOnceAfterAFailedSyncAKillAndAPowerLoss) {
+  post_with_failed_sync();
+  restart_on_full_disk(0);
+  network_.run_for(5s);
+  network_.cut_power(0);
+  get_volume(0).set_capacity(kAmpleBytes);
+  network_.start_node(0);
+  const MessageId id = try_post(100'000, "log", "key").value().id;
+  network_.run_for(5s);
+  EXPECT_THAT(consume_inbox(), ElementsAre(id));
+}
+
+TEST_F(BulkReadOnlyTest, IncompleteCheckpointAfterAFailedSyncDoesNotCorruptTheStore) {
+  network_.set_connected(0, 1, false);
+  const MessageId id = post_message(1000);
+  post_with_failed_sync();
+  get_volume(0).release_reserve();
+  get_volume(0).set_capacity(get_volume(0).get_used_bytes() + 50'000);
+  network_.run_for(3s);
+  network_.cut_power(0, 1);
+  get_volume(0).set_capacity(kAmpleBytes);
+  network_.start_node(0);
+  network_.set_connected(0, 1, true);
+  network_.run_for(5s);
+  EXPECT_EQ(get_status(0).counters.corrupt_store_count, 0);
+  EXPECT_THAT(consume_inbox(), ElementsAre(id));
+}
+
+TEST_F(BulkReadOnlyTest, SenderDeliversAfterAnIoErrorThatAFullDiskFollows) {
+  network_.set_connected(0, 1, false);
+  const MessageId id = post_message(100'000);
+  post_with_failed_sync();
+  get_volume(0).set_capacity(0);
+  network_.set_connected(0, 1, true);
+  network_.run_for(20s);
+  EXPECT_THAT(consume_inbox(), ElementsAre(id));
+}
+
+// At 2 kbit/s, announcing the epochs takes longer than the interval between two attempts to write.
+TEST_F(BulkReadOnlyTest, SenderDeliversAfterALongSynchronization) {
+  network_.set_connected(0, 1, false);
+  const auto streams = post_to_streams(100);
+  restart_on_full_disk(0);
+  connect_nodes(250, 100ms);
+  network_.run_for(120s, 50ms);
+  for (const std::string& stream : streams) ASSERT_THAT(consume_inbox(stream), SizeIs(1)) << stream;
+}
+
+TEST_F(BulkReadOnlyTest, SenderDeliversWhileFreedSpaceIsTakenAgain) {
+  network_.set_connected(0, 1, false);
+  const auto streams = post_to_streams(20);
+  restart_on_full_disk(0);
+  connect_nodes(250, 300ms);
+  // The announcement of this message makes node 0 write in each session.
+  ASSERT_TRUE(network_.get_core(1).post_message({"node-0", "log"}, {}, {}, network_.get_time(1)));
+  // Each attempt to write finds free space, and the next commit does not.
+  MemoryVolume& volume = get_volume(0);
+  for (Duration time{}; time < 120s; time += 10ms) {
+    volume.set_capacity(get_status(0).is_available ? 0 : volume.get_used_bytes() + 1'000'000);
+    network_.advance_time(10ms);
+  }
+  for (const std::string& stream : streams) ASSERT_THAT(consume_inbox(stream), SizeIs(1)) << stream;
+}
+
+TEST_F(BulkReadOnlyTest, SenderWritesAgainWithoutNewFreeSpaceAlthoughItsSessionIsBusy) {
+  network_.set_connected(0, 1, false);
+  post_message(1'000'000);
+  restart_on_full_disk(0);
+  connect_nodes(250, 100ms);
+  network_.run_for(5s);
+  get_volume(0).set_capacity(get_volume(0).get_used_bytes() + 100'000);
+  EXPECT_FALSE(get_status(0).is_available);
+  network_.run_for(300s, 100ms);
+  EXPECT_TRUE(get_status(0).is_available);
+}
+
+TEST_F(BulkReadOnlyTest, UnreadStreamLeavesCreditForTheOtherStreams) {
+  network_.set_connected(0, 1, false);
+  network_.update_settings(1, {.max_bytes = 300'000});
+  for (int index = 0; index < 100; ++index) post_message(2000, "unread");
+  std::vector<MessageId> expected_ids(100);
+  for (MessageId& id : expected_ids) id = post_message(20'000);
+  restart_on_full_disk(0);
+  network_.set_connected(0, 1, true);
+  std::vector<MessageId> ids;
+  for (int round = 0; round < 400; ++round) {
+    network_.run_for(1s, 50ms);
+    std::ranges::copy(consume_inbox(), std::back_inserter(ids));
+  }
+  EXPECT_EQ(ids.size(), expected_ids.size());
+  EXPECT_TRUE(ids == expected_ids);
+}
+
+TEST_F(BulkReadOnlyTest, WallClockStepAfterARebootDoesNotExpireMessages) {
+  network_.set_connected(0, 1, false);
+  const MessageId id = post_message(100'000);
+  network_.cut_power(0);
+  restart_on_full_disk(0);
+  network_.run_for(5s);
+  network_.get_node(0).wall_offset += 24h;
+  network_.run_for(20s);
+  network_.set_connected(0, 1, true);
+  network_.run_for(5s);
+  EXPECT_THAT(consume_inbox(), ElementsAre(id));
+}
+
+TEST_F(BulkReadOnlyTest, StatusReportsTheStoredMessages) {
+  network_.set_connected(0, 1, false);
+  post_message(100'000);
+  const BulkStatus expected_status = get_status(0);
+  restart_on_full_disk(0);
+  network_.run_for(15s);
+  const BulkStatus status = get_status(0);
+  EXPECT_FALSE(status.is_available);
+  EXPECT_TRUE(status.is_disk_full);
+  EXPECT_EQ(status.used_bytes, expected_status.used_bytes);
+  EXPECT_EQ(status.usage, expected_status.usage);
+  EXPECT_THAT(status.peers, SizeIs(1));
+}
+
+// At 2 kbit/s, the watermarks of all epochs take longer than the timeout for a peer that does not answer.
+TEST_F(BulkReadOnlyTest, RolledBackReceiverWaitsWhileWatermarksArrive) {
+  const auto streams = post_to_streams(250);
+  network_.run_for(2s);
+  const MemoryVolume::Snapshot snapshot = get_volume(1).take_snapshot();
+  for (const std::string& stream : streams) ASSERT_THAT(consume_inbox(stream), SizeIs(1));
+  network_.run_for(2s);
+  connect_nodes(250, 100ms);
+  network_.restart_node(1, snapshot);
+  for (int round = 0; round < 60; ++round) {
+    network_.run_for(2s, 50ms);
+    for (const std::string& stream : streams) ASSERT_THAT(consume_inbox(stream), IsEmpty()) << "round " << round;
+  }
+  const MessageId id = post_message(10);
+  network_.run_for(5s);
+  EXPECT_THAT(consume_inbox(), ElementsAre(id));
 }
 
 // The free space of both nodes changes at random, so that their stores fail at every stage of the synchronization.

@@ -185,6 +185,30 @@ TEST_P(BulkFullDiskTest, StartsOnAFullFileSystemAndRecovers) {
   EXPECT_TRUE(wait_until([&] { return service->post_message(address, {}).has_value(); }));
 }
 
+TEST_P(BulkFullDiskTest, DeliversInOrderWhileAnotherProgramTakesAllFreedSpace) {
+  std::array services = {start_service(0), start_service(1)};
+  ASSERT_TRUE(services[1]->list_streams());
+  const std::size_t count = post_messages(*services[0]);
+  std::unique_ptr<BulkService>& full_node = services.at(GetParam());
+  full_node.reset();
+  std::filesystem::remove(get_directory(GetParam()) / "reserve");
+  fill_file_system();
+  std::jthread filler([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) fill_file_system();
+  });
+  full_node = start_service(GetParam());
+  const ServiceNetwork network({services[0].get(), services[1].get()});
+  EXPECT_TRUE(wait_until([&] { return full_node->get_status().is_disk_full; }));
+  if (GetParam() == 0) consume_messages(*services[1], "log", count, kMessageBytes);
+
+  filler = {};
+  std::filesystem::remove(get_mount_point() / "filler");
+  EXPECT_TRUE(wait_until([&] { return full_node->get_status().is_available; }));
+  if (GetParam() == 1) consume_messages(*services[1], "log", count, kMessageBytes);
+  EXPECT_TRUE(wait_until([&] { return services[0]->get_status().used_bytes == 0; }));
+  EXPECT_EQ(services[1]->get_status().counters.received.count, count);
+}
+
 INSTANTIATE_TEST_SUITE_P(Nodes, BulkFullDiskTest, testing::Values(0, 1));
 
 }  // namespace

@@ -340,7 +340,7 @@ TEST_F(BulkTransferTest, RefusesDuringIoErrorsAndRecovers) {
   EXPECT_EQ(get_error_code(try_post(20)), BulkErrorCode::kUnavailable);
   network_.run_for(10s);
   EXPECT_FALSE(get_status(0).is_available);
-  EXPECT_THAT(network_.get_node(0).log, ElementsAre(HasSubstr("disk I/O error")));
+  EXPECT_THAT(network_.get_node(0).log, ElementsAre(HasSubstr("disk I/O error"), HasSubstr("cannot sync")));
   get_volume(0).set_fault_injector({});
   network_.run_for(2s);
   const MessageId second_id = post_message(30);
