@@ -64,4 +64,5 @@ The third is the worst for a crew, and no audit saw it: the audit's disks were f
 the disk was copied with that commit in the page cache, a power loss removed it, the client posted again, and the copy was restored.
 The restored sender cannot know of the second id. The receiver cannot refuse the first either: a confirmed message from a restored copy
 looks the same. The test allows a second id only after exactly those events in that order, and neither id may arrive twice. Its first
-version allowed any number of ids and repetitions after any repeated post and any disk loss, a wipe included.
+version allowed any number of ids and repetitions after any repeated post and any disk loss, a wipe included. With failed syncs
+that lose their writes, one of 22,000 seeds (6070) showed that the failed sync can replace the power loss.

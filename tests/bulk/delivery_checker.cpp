@@ -33,7 +33,7 @@ void DeliveryChecker::post_message(std::size_t stream_index, std::size_t size) {
   if (!is_repeated) stream.messages.push_back({.size = size, .post_time = network_.get_elapsed_time()});
   const std::size_t index = stream.messages.size() - 1;
   Message& message = stream.messages.back();
-  message.advance_stage(SecondIdStage::kPowerLost, SecondIdStage::kReposted);
+  message.advance_stage(SecondIdStage::kWriteLost, SecondIdStage::kReposted);
   const auto receipt = network_.get_core(stream.source)
                            .post_message(stream.outbox, make_message(index, message.size), std::to_string(index),
                                          network_.get_time(stream.source));
@@ -129,10 +129,10 @@ void DeliveryChecker::record_snapshot(std::size_t node) {
   }
 }
 
-void DeliveryChecker::record_power_loss(std::size_t node) {
+void DeliveryChecker::record_write_loss(std::size_t node) {
   for (Stream& stream : streams_) {
     if (stream.source != node || !is_post_pending(stream)) continue;
-    stream.messages.back().advance_stage(SecondIdStage::kCopied, SecondIdStage::kPowerLost);
+    stream.messages.back().advance_stage(SecondIdStage::kCopied, SecondIdStage::kWriteLost);
   }
 }
 

@@ -20,7 +20,8 @@ class DeliveryChecker {
   void retry_expired_messages(std::size_t stream_index);
   // A copy of the node's disk has replaced the previous copy.
   void record_snapshot(std::size_t node);
-  void record_power_loss(std::size_t node);
+  // The node's disk may have lost writes that were not synced.
+  void record_write_loss(std::size_t node);
   // The node has been wiped, or rolled back to its last copy.
   void record_disk_loss(std::size_t node, bool is_wiped);
 
@@ -29,7 +30,7 @@ class DeliveryChecker {
 
  private:
   // The only events, in order, that give a message a second id. The first two occur while its post is unconfirmed.
-  enum class SecondIdStage : std::uint8_t { kNone, kCopied, kPowerLost, kReposted, kRestored };
+  enum class SecondIdStage : std::uint8_t { kNone, kCopied, kWriteLost, kReposted, kRestored };
 
   struct Message {
     std::size_t size = 0;

@@ -22,17 +22,17 @@ class FaultSimulation {
         checker_(network_),
         faults_(network_.get_node_count()),
         has_disk_loss_(seed % 5 < 3),
-        small_capacity_(seed % 7 < 3 ? 100'000 : 4'000'000) {
+        small_capacity_(seed % 7 < 3 ? 100'000 : 4'000'000),
+        failure_(seed % 8 >= 4 ? DiskOutcome::kFailAndMarkClean : DiskOutcome::kFail) {
     for (const char* name : {"a", "b", "c", "d"}) {
       const auto [source, destination] = draw_node_pair();
       checker_.add_stream(source, destination, name);
     }
-    const DiskOutcome failure = seed % 8 >= 4 ? DiskOutcome::kFailAndMarkClean : DiskOutcome::kFail;
     for (std::size_t node = 0; node < faults_.size(); ++node) {
-      network_.get_node(node).volume.set_fault_injector([&fault = faults_[node], failure](DiskOperation) {
+      network_.get_node(node).volume.set_fault_injector([&fault = faults_[node], this](DiskOperation) {
         fault.is_failing |= fault.countdown == 1;
         if (fault.countdown > 0) --fault.countdown;
-        return fault.is_failing ? failure : DiskOutcome::kSucceed;
+        return fault.is_failing ? failure_ : DiskOutcome::kSucceed;
       });
     }
   }
@@ -111,7 +111,10 @@ class FaultSimulation {
         return;
       case 11:
         faults_[index].snapshot = node.volume.take_snapshot();
-        return checker_.record_snapshot(index);
+        checker_.record_snapshot(index);
+        // The copy includes writes that a failed sync has left only in the page cache.
+        if (failure_ == DiskOutcome::kFailAndMarkClean) checker_.record_write_loss(index);
+        return;
       default:
         if (!has_disk_loss_) return;
         const bool is_wiped = draw_chance(0.4);
@@ -122,7 +125,7 @@ class FaultSimulation {
 
   void cut_power(std::size_t node) {
     network_.cut_power(node, random_.draw_uniform());
-    checker_.record_power_loss(node);
+    checker_.record_write_loss(node);
   }
 
   // A failing disk is followed by a power loss, a kill, or the disk's recovery.
@@ -159,6 +162,7 @@ class FaultSimulation {
   std::set<std::size_t> slow_streams_;
   bool has_disk_loss_;
   std::uint64_t small_capacity_;  // With the lower value, releasing the reserve frees nothing.
+  DiskOutcome failure_;
 };
 
 TEST(BulkRandomFaultTest, DeliversEveryConfirmedMessageOnceAndInOrder) {
