@@ -223,8 +223,9 @@ Findings diagnose_daemon(const Json& status, const Config* config) {
       list_names(status.at("peers"), [](const Json& peer) { return peer.at("name").get<std::string>(); });
   if (config && (status.at("name") != config->engine.name ||
                  running_peers != list_names(config->engine.peers, &PeerSettings::name))) {
-    findings.push_back({"daemon", "warning", "its name or peers differ from the file's",
-                        "send SIGHUP to kestreld, or pass the file that it uses"});
+    findings.push_back(
+        {"daemon", "warning", "its name or peers differ from the file's",
+         "run `systemctl reload kestrel` or send SIGHUP, and read the log; or pass the file that it uses"});
   }
   for (const Json& alert : status.at("alerts")) {
     if (alert.at("peers").empty() && config) {

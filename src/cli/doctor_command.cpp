@@ -1,5 +1,6 @@
 #include "cli/command.hpp"
 #include "cli/diagnosis.hpp"
+#include "cli/directory_diagnosis.hpp"
 
 namespace kestrel {
 namespace {
@@ -25,7 +26,12 @@ Findings collect_findings(CommandContext& context, const std::string& config_pat
         {"daemon", "failing", status.error().message, "if it exits at once, `journalctl -u kestrel` shows why"});
     return findings;
   }
-  if (config) add_findings(diagnose_routes(*config));
+  if (config) {
+    add_findings(diagnose_routes(*config));
+    if (const auto process = find_daemon_process(context.socket_path)) {
+      add_findings(diagnose_directories(*config, *process));
+    }
+  }
   add_findings(diagnose_daemon(*status, config ? &*config : nullptr));
   return findings;
 }

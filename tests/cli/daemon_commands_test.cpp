@@ -1,6 +1,7 @@
 // The subcommands that talk to a daemon.
 #include "../api/server_fixture.hpp"
 #include "cli/diagnosis.hpp"
+#include "cli/directory_diagnosis.hpp"
 #include "program_runner.hpp"
 
 namespace kestrel {
@@ -155,6 +156,34 @@ TEST_F(DaemonCommandTest, DoctorFindsStrictFilterAndDivertedRoute) {
   EXPECT_EQ(diagnose_routes(config).at(0).state, "ok");
   config.node.addresses = {*parse_prefix("10.99.0.1/16")};
   EXPECT_THAT(diagnose_routes(config).at(0).message, HasSubstr("not routed to kestrel0: 127.0.5.0/24"));
+}
+
+TEST_F(DaemonCommandTest, DoctorFindsDirectoryThatDaemonUserCannotWrite) {
+  Config config =
+      load_config(write_config("[bulk]\ninbox_directory = \"inbox\"\noutbox_directory = \"outbox\"")).value();
+  config.engine.peers.push_back({.name = "drone-1"});
+  // The daemon's file system is a tree in which the test controls the mode of every directory.
+  const DaemonProcess process{.user_id = getuid() + 1, .root_directory = directory.get_path("root")};
+  const auto set_mode = [&](const std::filesystem::path& path, int mode) {
+    const std::filesystem::path daemon_path = process.root_directory / weakly_canonical(path).relative_path();
+    std::filesystem::create_directories(daemon_path);
+    std::filesystem::permissions(daemon_path, static_cast<std::filesystem::perms>(mode));
+  };
+  for (auto path = config.inbox_directory.parent_path(); path.has_relative_path(); path = path.parent_path()) {
+    set_mode(path, 0755);
+  }
+  const auto get_message = [&] { return diagnose_directories(config, process).at(0).message; };
+  EXPECT_THAT(get_message(), HasSubstr("inbox\": user"));
+  set_mode(config.inbox_directory, 0770);
+  EXPECT_THAT(get_message(), HasSubstr("outbox\": user"));
+  set_mode(config.outbox_directory, 0755);
+  EXPECT_EQ(diagnose_directories(config, process).at(0).state, "ok");
+  set_mode(config.outbox_directory / "drone-1", 0755);
+  EXPECT_THAT(get_message(), HasSubstr("outbox/drone-1\": user"));
+  set_mode(config.outbox_directory / "drone-1", 0777);
+  EXPECT_EQ(diagnose_directories(config, process).at(0).state, "ok");
+  set_mode(config.outbox_directory, 0700);
+  EXPECT_THAT(get_message(), HasSubstr("outbox/drone-1\": user"));
 }
 
 TEST_F(DaemonCommandTest, BashCompletesCommandsOptionsAndQuotedPeers) {

@@ -87,6 +87,28 @@ class UnitTest(unittest.TestCase):
             process.terminate()
             self.assertEqual(process.wait(TIMEOUT_S), 0)
 
+    def test_doctor_finds_inbox_that_is_read_only_for_daemon(self):
+        self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.write_configs()
+        inbox = self.root / "1.state/inbox"
+        inbox.mkdir(parents=True)
+        script = 'mount --bind -o ro "$0" "$0" && exec "$@"'
+        command = ["unshare", "--net", "--mount", "sh", "-c", script, inbox, BIN_DIRECTORY / "kestreld"]
+        process = self.enterContext(subprocess.Popen([*command, "--config", self.root / "1.toml"]))
+        self.addCleanup(process.terminate)
+        run_program(BIN_DIRECTORY / "kestrel", "--socket", self.root / "1.sock", "wait", "--timeout", TIMEOUT_S)
+        output = run_program(BIN_DIRECTORY / "kestrel", "doctor", self.root / "1.toml", check=False).stdout
+        self.assertRegex(output, r"failing +directories .*1.state/inbox.* read-only.*\n.*ReadWritePaths")
+
+    def test_commands_need_only_essential_packages(self):
+        for command in (*list_unit_values("ExecStartPre"), *list_unit_values("ExecReload")):
+            program = command.lstrip("-+").split()[0]
+            if program.startswith("@INSTALL_PREFIX@"):
+                continue
+            package = run_program("dpkg-query", "--search", f"/bin/{program}").stdout.splitlines()[-1].split(":")[0]
+            essential = run_program("dpkg-query", "--show", "--showformat=${Essential}", package).stdout
+            self.assertEqual(essential, "yes", f"{program} is in the package {package}")
+
     def test_reload_changes_owner_as_start_does(self):
         self.assertEqual(list_unit_values("ExecReload")[:1], list_unit_values("ExecStartPre"))
 
