@@ -90,13 +90,12 @@ specification, and the source of the TUN device's UDP offload, which Linux 6.2 a
 
 ### The systemd unit
 
-The unit has still not run under systemd. With systemd 252, `systemd-analyze verify` reports only the manual page, which
-was not installed, and `systemd-analyze security` gives an exposure of 2.2.
+This review did not run the unit under systemd. [The later run](systemd-unit.md) did.
 
 `system.UnitTest` runs two daemons as an ordinary user with the unit's capabilities, and sends a file that root owns. It
 fails if `CAP_LEASE` is removed from the unit. Under `strace`, the daemons of that test made 73 different system calls,
 all within the unit's filter, used exactly its five address families, and mapped nothing writable and executable. That
-run had no serial link, reload or host name. The device policy and the read-only mounts are untested.
+run had no serial link, reload or host name.
 
 Two faults were found by reading: a reload failed after root had replaced a file with one of mode 0600, and a restart
 removed the lock files of running `kestrel send` commands.
