@@ -92,3 +92,21 @@ The machine was shared, so the fuzzers had a fraction of a core. These are first
 | The other eleven fuzzers | 2 minutes each, from 2,924 inputs (`bulk_channel`) to 1.7 million (`position`) | No failure |
 | ThreadSanitizer: bulk service, API, files, daemon | 108 tests | One kind of report, at exit inside the uninstrumented logging library. It is suppressed. |
 | `scenarios/soak.toml`, before and after the fixes | 24 virtual hours each | Every bound held and every safety count was 0. Resident memory, the lab's checkers included, went from 16.1 to 19.6 MB, and in the second run from 20.5 to 22.0 MB. A third run, at eaae7b8, passed with a peak of 23 MB. |
+
+### Ten minutes for each fuzzer
+
+Under both sanitizers, on six shared cores. `media` ran the parser of the
+[third review](dependency-review.md#third-review-media-aead-limits-and-tun-offloads), seeded with encoder output.
+
+| Fuzzer | Inputs in 601 s | Fuzzer | Inputs in 601 s |
+| --- | --- | --- | --- |
+| `bulk_channel` | 64,122 | `media` | 3,675,700 |
+| `config` | 415,219 | `position` | 214,956,182 |
+| `erasure_decoder` | 2,984,147 | `records` | 3,834,932 |
+| `file_protocol` | 16,833,514 | `relay_multicast` | 53,536,246 |
+| `handshake` | 362,498 | `serial` | 26,135,356 |
+| `ip_packet` | 2,056,845 | | |
+
+None of these failed. `faulty_peer` failed after 10,804 inputs: a peer's clock jumped by about 2^57 µs, which overflowed the
+integer sum of a `DelayEstimator` window. With that sum in floating point, two runs of 721 s (14,645 and 15,348 inputs,
+14,560 edges) found nothing more.
