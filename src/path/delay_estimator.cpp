@@ -111,7 +111,7 @@ void DelayEstimator::update_suspected_queue(Duration reverse_queue, TimePoint no
 
 void DelayEstimator::SampleWindow::Direction::add_sample(Duration delay) {
   if (count++ == 0) first = delay;
-  excess_sum += delay - first;
+  excess_sum += static_cast<double>((delay - first).count());
 }
 
 void DelayEstimator::update_window(TimePoint now) {

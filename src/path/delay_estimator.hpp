@@ -101,10 +101,12 @@ class DelayEstimator {
   struct SampleWindow {
     struct Direction {
       void add_sample(Duration delay);
-      [[nodiscard]] Duration get_mean() const { return first + excess_sum / count; }
+      [[nodiscard]] Duration get_mean() const {
+        return first + Duration{static_cast<Duration::rep>(excess_sum / static_cast<double>(count))};
+      }
 
       Duration first{};
-      Duration excess_sum{};  // Over `first`, so that the clock offset cannot overflow the sum.
+      double excess_sum = 0;  // Over `first`, in microseconds. A jump of the peer's clock could overflow an integer.
       std::int64_t count = 0;
     };
 

@@ -65,6 +65,16 @@ TEST(DelayEstimatorTest, AssumesNoDelayUntilAStandingQueueHasDrained) {
   EXPECT_EQ(estimator.get_assumed_delay(0.25, 0us, 25ms), 10ms);
 }
 
+TEST(DelayEstimatorTest, AveragesDelaysAfterAClockJumpWithoutOverflow) {
+  constexpr Duration kClockJump{std::int64_t{1} << 57};
+  DelayEstimator estimator;
+  const TimePoint now{1h};
+  estimator.add_reverse_sample(0us, now);
+  for (int count = 0; count < 100; ++count) estimator.add_reverse_sample(kClockJump, now);
+  for (int count = 0; count < 4; ++count) estimator.add_forward_sample(20ms, 0us, false, now, now + 100ms);
+  EXPECT_NEAR(to_seconds(estimator.get_standing_queue()), to_seconds(kClockJump) * 100 / 101, 1);
+}
+
 TEST(LivenessTest, FailsOnlyAfterSeveralOverdueFramesAndRecoversOnProgress) {
   Liveness liveness;
   TimePoint now{1h};
