@@ -153,8 +153,7 @@ frames, whose blocks now close on the idle timeout.
 
 ### What remains
 
-- A group key has no frame limit, because stopping it without a replacement would silence the group. By calculation, one link
-  at the policer's limit with six copies reaches the volume for an advantage of 2^-57 (2^35 blocks) in about 8 days, and that
-  for 2^-50 in about 3 months.
+- A group key has a time limit instead of a frame limit. By calculation, one link at the policer's limit with six copies reaches the
+  volume for an advantage of 2^-57 (2^35 blocks) in about 8 days. The key is now replaced after an hour of use.
 - At its limit a session still sends its frames, filled with zeros, until the paths fail.
 - A PES packet with several access units counts as one frame.

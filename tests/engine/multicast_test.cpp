@@ -111,6 +111,16 @@ TEST_F(MulticastTest, ReplacesTheKeyWhenAPeerIsRevoked) {
   EXPECT_NE(read_group_key_id(broadcasts_.at(0).bytes), old_key_id);
 }
 
+TEST_F(MulticastTest, ReplacesTheKeyAfterAnHourWithoutLosingAPacket) {
+  send_stream(kVoicePort, 10);
+  const std::uint32_t old_key_id = read_group_key_id(broadcasts_.at(0).bytes);
+  network_.run_for(1h - 5s);
+  send_stream(kVoicePort, 400);
+  for (const int member : {1, 2, 3}) network_.expect_arrivals(member, 400, 150ms);
+  EXPECT_EQ(read_group_key_id(broadcasts_.front().bytes), old_key_id);
+  EXPECT_NE(read_group_key_id(broadcasts_.back().bytes), old_key_id);
+}
+
 TEST_F(MulticastTest, ReplacesTheKeyAtARestart) {
   send_stream(kVoicePort, 10);
   const std::uint32_t old_key_id = read_group_key_id(broadcasts_.at(0).bytes);

@@ -6,6 +6,8 @@ namespace {
 // Further flows share one stream for each class, and so one order.
 constexpr std::size_t kMaxStreamCount = 256;
 constexpr Duration kIdleStreamLifetime = 20s;
+// Far below the volume that one key may encrypt, at any rate that the broadcasters' policers allow.
+constexpr Duration kGroupKeyLifetime = 1h;
 
 }  // namespace
 
@@ -24,8 +26,18 @@ void GroupSender::update_members(std::span<const std::unique_ptr<Link>> links) {
     if (can_broadcast(link)) broadcasters_.try_emplace(link->get_id(), node_, *link, key_);
   }
   const auto removed_count = static_cast<std::size_t>(std::ranges::count(peers_, std::unique_ptr<Peer>{}));
-  if (std::exchange(removed_peer_count_, removed_count) != removed_count) key_ = GroupKey(node_.random);
+  if (std::exchange(removed_peer_count_, removed_count) != removed_count) replace_key();
   std::erase_if(members_, [&](const auto& entry) { return !peers_[to_index(entry.first)]; });
+  update_audiences();
+}
+
+void GroupSender::replace_key() {
+  key_ = GroupKey(node_.random);
+  key_use_time_ = kNever;
+}
+
+// A member gets unicast copies until it has confirmed the current key.
+void GroupSender::update_audiences() {
   groups_.clear();
   for (auto& [peer, member] : members_) {
     join_audiences(peer, member);
@@ -101,6 +113,11 @@ void GroupSender::sample_audience(Audience& audience, Broadcaster& broadcaster) 
 
 std::optional<DropReason> GroupSender::offer_packet(ByteView packet, const PacketInfo& info,
                                                     const Classification& classification, TimePoint ingress_time) {
+  key_use_time_ = std::min(key_use_time_, node_.now);
+  if (node_.now - key_use_time_ >= kGroupKeyLifetime) {
+    replace_key();
+    update_audiences();
+  }
   const auto group = groups_.find(info.key.destination);
   if (group == groups_.end()) return DropReason::kNoRoute;
   const TrafficClass traffic_class = classification.traffic_class;

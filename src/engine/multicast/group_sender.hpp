@@ -49,6 +49,8 @@ class GroupSender {
   };
 
   [[nodiscard]] std::uint32_t get_key_id() const { return broadcasters_.empty() ? 0 : key_.id; }
+  void replace_key();
+  void update_audiences();
   void join_audiences(PeerId peer, Member& member);
   void leave_audiences(PeerId peer, const Member& member);
   void send_key_grant(PeerId peer);
@@ -58,6 +60,7 @@ class GroupSender {
   NodeContext& node_;
   const PeerList& peers_;
   GroupKey key_;
+  TimePoint key_use_time_ = kNever;  // Of the first packet under `key_`.
   std::size_t removed_peer_count_ = 0;
   std::map<LinkId, Broadcaster> broadcasters_;
   std::map<PeerId, Member> members_;
