@@ -195,7 +195,7 @@ void write_streams(MetricWriter& writer, const std::vector<PeerStatus>& peers) {
 
 void write_bulk(MetricWriter& writer, const BulkStatus& bulk) {
   const BulkCounters& counters = bulk.counters;
-  writer.add_scalar("bulk_store_available", "Whether the store is open.", bulk.is_available);
+  writer.add_scalar("bulk_store_available", "Whether the store is open for writing.", bulk.is_available);
   writer.add_scalar("bulk_disk_full", "Whether the store's file system is full.", bulk.is_disk_full);
   writer.add_scalar("bulk_max_bytes", "Quota of the store.", bulk.max_bytes);
   writer.add_scalar("bulk_used_bytes", "Bytes that count toward the quota.", bulk.used_bytes);

@@ -95,7 +95,7 @@ CommandAssessment assess_commands(const ConnectionState& state, PathSelector& se
   const double deadline = to_milliseconds(state.node.get_class(TrafficClass::kCommand).deadline);
   assessment.warning = paths.is_stretched
                            ? fmt::format("commands take longer than {:.0f} ms, because no fast link is alive", deadline)
-                           : fmt::format("about {:.2g}% of commands ({:.0f} bytes at {:.0f} Hz) will miss {:.0f} ms",
+                           : fmt::format("about {:.3g}% of commands ({:.0f} bytes at {:.0f} Hz) will miss {:.0f} ms",
                                          100 * assessment.predicted_miss_ratio, payload_size, packet_rate, deadline);
   for (const PathOption& option : paths.usable) {
     const PeerPath& path = *option.path;
