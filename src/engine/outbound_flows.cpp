@@ -21,6 +21,10 @@ constexpr double kMinVideoDemand = 25'000;
 constexpr double kJitterCapacityFactor = 1.7;
 // On a route, commands would wait behind a faster keyframe at every hop.
 constexpr double kMaxRelayedDemandFactor = 2.5;
+// The pace of video exceeds its ceiling by up to a tenth while the queue is empty.
+constexpr double kVideoBottleneckShare = 0.9;
+// On a shared link the measured bottleneck is only this sender's share at one moment, which would starve video.
+constexpr double kMinVideoCapacityShare = 0.4;
 
 }  // namespace
 
@@ -84,6 +88,7 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
     }
     command_count_.add_value(1, state_.get_now());
     command_bytes_.add_value(size, state_.get_now());
+    context_.selector.protect_command_paths();
   }
   offer_packet(*flow, offered);
 }
@@ -252,7 +257,9 @@ void OutboundFlows::update_video_ceilings() {
     const double demand = video_demand_ * kVideoOverheadFactor / std::max(0.3, 1 - path->model.get_radio_loss());
     const double limit = std::min(capacity > 0 ? capacity : HUGE_VAL,
                                   path->link.is_relayed() ? kMaxRelayedDemandFactor * demand : HUGE_VAL);
-    path->model.get_controller(Tier::kVideo).set_demand(demand, limit, now);
+    const double queueless_limit = std::max(kVideoBottleneckShare * path->model.get_bottleneck_limit(now),
+                                            kMinVideoCapacityShare * path->model.get_capacity());
+    path->model.get_controller(Tier::kVideo).set_demand(demand, std::min(limit, queueless_limit), now);
   }
 }
 

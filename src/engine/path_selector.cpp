@@ -16,6 +16,11 @@ constexpr double kUrgentPriceFactor = 0.3;
 constexpr Duration kFinalReserve = 25ms;
 constexpr Duration kFullWindowWait = 40ms;
 
+// The rate controllers' overshoot queues up to about this much.
+constexpr Duration kMinCommandSlack = 30ms;
+// Covers the interval of sparse commands, such as a heartbeat.
+constexpr Duration kCommandProtectionTime = 10s;
+
 // Each silent failure can cost a frame, so a path that has failed more than once recently is a last choice.
 Duration get_flapping_price(const PeerPath& path, TimePoint now) {
   return scale_duration(kFlappingPrice, std::clamp(path.model.liveness.count_recent_failures(now) - 1, 0.0, 1.0));
@@ -81,6 +86,15 @@ ClassPaths PathSelector::list_elastic_paths() const {
                             path->model.estimate_stall_delay(state_.get_now())});
   }
   return paths;
+}
+
+void PathSelector::protect_command_paths() {
+  const ClassPaths paths = list_real_time_paths(TrafficClass::kCommand);
+  const Duration max_delay = state_.node.get_class(TrafficClass::kCommand).deadline - kMinCommandSlack;
+  const auto has_slack = [&](const PathOption& option) { return option.base_delay <= max_delay; };
+  if (paths.is_stretched || std::ranges::any_of(paths.usable, has_slack)) return;
+  for (const PathOption& option : paths.usable)
+    option.path->model.avoid_queue_until(state_.get_now() + kCommandProtectionTime);
 }
 
 std::string_view PathSelector::get_avoidance_reason(const PeerPath& path, TrafficClass traffic_class) {

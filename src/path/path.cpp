@@ -31,11 +31,6 @@ constexpr double kLossPerExcessLoss = 1.2;
 // Elastic traffic fills a policed path only to this share, so that the bucket is full when a keyframe comes.
 constexpr double kPolicedRateShare = 0.97;
 
-// Returns bytes per second, or 0 if no policer is known.
-double get_policer_limit(const PolicedRateEstimator& estimator, TimePoint now) {
-  return kPolicedRateShare * estimator.get_rate(now);
-}
-
 }  // namespace
 
 Path::Path(std::uint64_t first_packet_number, PolicerDetector& policer, SendListener& listener,
@@ -58,13 +53,22 @@ double Path::get_own_share(TimePoint now) const {
   return std::clamp((get_send_rate(now) * seconds_per_byte_ - 0.2) / 0.25, 0.0, 1.0);
 }
 
+double Path::get_bottleneck_limit(TimePoint now) const {
+  return now < queue_avoidance_time_ ? bottleneck_.get_limit(now) : HUGE_VAL;
+}
+
+// Returns the bytes per second that elastic traffic may fill the path to, or infinity.
+double Path::get_elastic_path_limit(TimePoint now) const {
+  const double policed_rate = policed_rate_.get_rate(now);
+  return std::min(policed_rate > 0 ? kPolicedRateShare * policed_rate : HUGE_VAL, get_bottleneck_limit(now));
+}
+
 // A higher tier's burst displaces elastic traffic at once, to the degree that the two together would fill the path.
 void Path::charge_bytes(Tier tier, std::size_t byte_count, TimePoint now) {
   get_controller(tier).add_sent_bytes(byte_count, now);
   if (tier == Tier::kElastic) return;
   RateController& elastic = get_controller(Tier::kElastic);
-  const double policer_limit = get_policer_limit(policed_rate_, now);
-  const double share = elastic.get_rate() * std::max(seconds_per_byte_, policer_limit > 0 ? 1 / policer_limit : 0);
+  const double share = elastic.get_rate() * std::max(seconds_per_byte_, 1 / get_elastic_path_limit(now));
   elastic.add_displaced_bytes(static_cast<double>(byte_count) * std::min(1.0, share), now);
 }
 
@@ -73,9 +77,8 @@ bool Path::handle_ack(const AckRecord& ack, TimePoint ack_timestamp, TimePoint r
   if (!has_fixed_rate_ && ack.seconds_per_byte > 0) seconds_per_byte_ = ack.seconds_per_byte;
   has_video_shortage_ = ack.has_video_shortage;
   has_elastic_limit_ = ack.elastic_limit > 0;
-  const double policer_limit = get_policer_limit(policed_rate_, now);
-  const auto [lower_limit, higher_limit] = std::minmax(ack.elastic_limit, policer_limit);
-  get_controller(Tier::kElastic).set_rate_limit(lower_limit > 0 ? lower_limit : higher_limit, now);
+  get_controller(Tier::kElastic)
+      .set_rate_limit(std::min(has_elastic_limit_ ? ack.elastic_limit : HUGE_VAL, get_elastic_path_limit(now)), now);
   // Acknowledgements may come back on any path. The estimate follows the slower ones.
   const double ack_delay = to_seconds(receive_time - ack_timestamp);
   if (!ack_path_delay_) ack_path_delay_ = ack_delay;
@@ -132,6 +135,10 @@ void Path::add_delay_sample(const SentFrame& frame, TimePoint peer_receive_time,
     service_rate_ = *service_rate;
     service_time_ = now;
   }
+  bottleneck_.add_sample(
+      {peer_receive_time, frame.cumulative_bytes, recent_own_share_ > 0.5 ? delay.get_latest_queue_delay() : 0us,
+       delay.get_jitter(), get_capacity()},
+      now);
   predicted_queue_delay_ = predict_queue_delay(frame, now);
   const CongestionSample sample{.send_time = frame.send_time,
                                 .queue_delay = delay.get_latest_queue_delay() + get_policer_delay(),
@@ -205,10 +212,8 @@ void Path::handle_frame_outcome(const SentFrame& frame, std::optional<bool> is_l
   loss.add_outcome(*is_lost, is_congested, frame.send_time);
   if (frame.wire_size >= kMinTrainFrameSize && !is_congested) {
     policer_.add_outcome(frame.is_first_on_link, *is_lost);
-    // Fades can pass for an overload. An overload also looks like a fade, so only those before it count.
-    if (!policed_rate_.is_in_overload()) had_fades_ = loss.has_fades();
-    if (policed_rate_.add_outcome(frame.wire_size, *is_lost, policer_.get_excess_loss() > 0 && !had_fades_,
-                                  frame.send_time)) {
+    policed_rate_.set_has_fades(loss.has_fades());
+    if (policed_rate_.add_outcome(frame.wire_size, *is_lost, policer_.get_excess_loss() > 0, frame.send_time)) {
       // The limit deals with that overload, so its losses must not hold video back as well.
       policer_ = {};
     }

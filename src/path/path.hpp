@@ -1,6 +1,7 @@
 // Everything that the sender measures and controls on one path.
 #pragma once
 
+#include "path/bottleneck_limiter.hpp"
 #include "path/delay_estimator.hpp"
 #include "path/drain_schedule.hpp"
 #include "path/foreign_queue.hpp"
@@ -64,6 +65,11 @@ class Path : private SendLog::Observer {
   [[nodiscard]] RateController& get_controller(Tier tier) { return controllers_[to_index(tier)]; }
   [[nodiscard]] const RateController& get_controller(Tier tier) const { return controllers_[to_index(tier)]; }
 
+  // Call while commands depend on this path and have little time for a queue.
+  void avoid_queue_until(TimePoint time) { queue_avoidance_time_ = time; }
+  // Returns the bytes per second that video and elastic traffic must then stay below, or infinity.
+  [[nodiscard]] double get_bottleneck_limit(TimePoint now) const;
+
   void set_fixed_rate(double rate) { seconds_per_byte_ = 1 / rate; }
   [[nodiscard]] double get_send_rate(TimePoint now) const { return sent_bytes_.get_rate(now); }
   // Returns 1 if this path's own traffic is enough to explain a queue, and 0 if it is negligible.
@@ -92,19 +98,21 @@ class Path : private SendLog::Observer {
   [[nodiscard]] Duration get_window_duration() const;
   [[nodiscard]] Duration predict_queue_delay(const SentFrame& frame, TimePoint now) const;
   [[nodiscard]] CongestionSample make_elastic_sample(CongestionSample sample) const;
+  [[nodiscard]] double get_elastic_path_limit(TimePoint now) const;
   [[nodiscard]] Duration get_policer_delay() const;
   [[nodiscard]] Duration get_drain_duration() const;
   [[nodiscard]] Duration get_ack_loss_allowance() const;
 
   PolicerDetector& policer_;
   PolicedRateEstimator policed_rate_;
+  BottleneckLimiter bottleneck_;
+  TimePoint queue_avoidance_time_ = kDistantPast;
   SendListener& listener_;
   std::array<RateController, kTierCount> controllers_{RateController(Tier::kUrgent), RateController(Tier::kVideo),
                                                       RateController(Tier::kElastic)};
   const bool has_fixed_rate_;
   double seconds_per_byte_;
   bool has_video_shortage_ = false;
-  bool had_fades_ = false;
   bool has_elastic_limit_ = false;
   Duration base_feedback_delay_ = 200ms;
   Duration steady_feedback_delay_ = base_feedback_delay_;

@@ -47,7 +47,7 @@ bool PolicedRateEstimator::add_outcome(std::size_t wire_size, bool is_lost, bool
     add_background(interval);
   } else if (overload_interval_count_ >= kMinOverloadIntervalCount) {
     overload_.add_totals(previous_interval_);
-    if (has_excess_loss) update_rate(send_time);
+    if (has_excess_loss && !had_fades_) update_rate(send_time);
   }
   previous_interval_ = interval;
   return false;

@@ -18,7 +18,10 @@ class PolicedRateEstimator {
   // Returns bytes per second, or 0 if no policer is known. An estimate expires, so that a higher rate is found.
   [[nodiscard]] double get_rate(TimePoint now) const { return now < expiry_time_ ? rate_ : 0; }
 
-  [[nodiscard]] bool is_in_overload() const { return overload_interval_count_ > 0; }
+  // Fades can pass for an overload. An overload also looks like a fade, so only those before it count.
+  void set_has_fades(bool has_fades) {
+    if (overload_interval_count_ == 0) had_fades_ = has_fades;
+  }
 
  private:
   struct Totals {
@@ -43,6 +46,7 @@ class PolicedRateEstimator {
   Totals overload_;
   int overload_interval_count_ = 0;
   bool has_overload_estimate_ = false;
+  bool had_fades_ = false;
 
   double rate_ = 0;
   Duration lifetime_{};

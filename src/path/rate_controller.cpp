@@ -200,7 +200,7 @@ void RateController::set_demand(double demand, double limit, TimePoint now) {
 }
 
 void RateController::set_rate_limit(double limit, TimePoint now) {
-  ceiling_ = limit > 0 ? limit : kMaxRate;
+  ceiling_ = std::min(limit, kMaxRate);
   if (rate_ > ceiling_) apply_rate(now);
 }
 

@@ -46,7 +46,7 @@ class RateController {
   // Video is paced at a multiple of `demand`, its mean rate on the wire, but never above `limit`.
   void set_demand(double demand, double limit, TimePoint now);
 
-  // Elastic traffic stays below `limit`, or has no limit if that is 0.
+  // Elastic traffic stays below `limit`, which may be infinity.
   void set_rate_limit(double limit, TimePoint now);
 
   // Returns kNever while the window is full. Frames leave in bursts of `burst_bytes`.
