@@ -32,7 +32,7 @@ a restart of networkd, and after `networkctl reconfigure`.
 | Without a configuration, `systemctl start` succeeded and started nothing. | `AssertPathExists` replaces `ConditionPathExists`. |
 | `kestrel doctor` reported no failure for an inbox outside `ReadWritePaths`, or for an outbox directory that root had created. It looked with root's permissions and mounts. | The check `directories` takes the daemon's user and process from the control socket, and looks through its mount namespace. |
 | In the README's order, `scripts/package` failed in the build directory that `sudo scripts/demo` had created. | The README runs it with `sudo`. |
-| A dashboard address that no interface has stops the whole daemon from starting. | The manual gives `ip_nonlocal_bind`, with which it started. |
+| A dashboard address that no interface has stopped the whole daemon from starting. | The listener sets `IP_FREEBIND`. |
 
 The first recipe for sharing the inbox used a set-group-ID directory of the users' own group. Received files still had
 the group `kestrel`, so the manual adds the users to that group instead.

@@ -120,6 +120,8 @@ class AsioHttpServer final : public HttpServer {
     const asio::ip::tcp::endpoint address(asio::ip::make_address(format_address(endpoint.address)), endpoint.port);
     Acceptor acceptor(io_context_.get_executor(), Protocol(address.protocol()));
     acceptor.set_option(Acceptor::reuse_address(true));
+    // The address may belong to a LAN that appears after the start. IPv6 sockets accept this option too.
+    acceptor.set_option(asio::detail::socket_option::boolean<IPPROTO_IP, IP_FREEBIND>(true));
     acceptor.bind(address);
     add_listener(std::move(acceptor), std::move(settings));
     return {};

@@ -64,6 +64,11 @@ TEST_F(DashboardTest, ListenerIsReadOnly) {
   }
 }
 
+TEST_F(DashboardTest, StartsBeforeAnyInterfaceHasItsAddress) {
+  start_server(Endpoint{parse_prefix("192.0.2.1/32")->address, endpoint.port});
+  EXPECT_TRUE(get_json("/v1/status").contains("peers"));
+}
+
 TEST_F(DashboardTest, RefusesDomainsInHostHeader) {
   for (const char* host : {"localhost:80", "127.0.0.1", "192.168.1.5:7471", "[::1]", "[::1]:7471"}) {
     EXPECT_THAT(request_header("GET /v1/status", host), StartsWith("HTTP/1.1 200")) << host;
