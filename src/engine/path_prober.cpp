@@ -17,6 +17,9 @@ constexpr Duration kDetectionInterval = 12ms;
 constexpr Duration kFastEvidenceInterval = 20ms;
 constexpr Duration kSlowEvidenceInterval = 105ms;
 constexpr std::size_t kTrainFrameSize = 1200;
+// Commands wait behind a train, so it is shorter on a path that they depend on.
+constexpr Duration kTrainDuration = 20ms;
+constexpr Duration kShortTrainDuration = 8ms;
 
 }  // namespace
 
@@ -159,7 +162,12 @@ void PathProber::send_train(PeerPath& path, const Needs& needs) {
   const double capacity = path.model.get_capacity();
   const bool is_urgent = capacity == 0 || needs.is_shedding;
   const bool is_slow = path.model.get_controller(Tier::kVideo).get_nominal_rate() < 2 * needs.video_demand;
-  const double frame_count = capacity > 0 ? std::clamp(capacity * 0.02 / kTrainFrameSize, 3.0, 10.0) : 6;
+  const bool is_short = capacity > 0 && path.model.avoids_queue(now);
+  const double train_bytes = capacity * to_seconds(is_short ? kShortTrainDuration : kTrainDuration);
+  const double frame_count = capacity > 0 ? std::clamp(train_bytes / kTrainFrameSize, 3.0, 10.0) : 6;
+  const std::size_t frame_size =
+      is_short ? std::clamp(static_cast<std::size_t>(train_bytes / 3), kMinTrainFrameSize, kTrainFrameSize)
+               : kTrainFrameSize;
   const Duration interval =
       std::max<Duration>(is_urgent ? 80ms : (is_slow ? 250ms : 1s),
                          from_seconds(frame_count * kTrainFrameSize / (0.08 * needs.video_demand)));
@@ -172,7 +180,7 @@ void PathProber::send_train(PeerPath& path, const Needs& needs) {
   }
   schedule.train_time = now;
   for (int index = 0; index < static_cast<int>(frame_count); ++index) {
-    writer_.send_padding(path, std::min(kTrainFrameSize, path.model.mtu.get_mtu()), Tier::kVideo);
+    writer_.send_padding(path, std::min(frame_size, path.model.mtu.get_mtu()), Tier::kVideo);
   }
 }
 

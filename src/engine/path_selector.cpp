@@ -16,7 +16,7 @@ constexpr double kUrgentPriceFactor = 0.3;
 constexpr Duration kFinalReserve = 25ms;
 constexpr Duration kFullWindowWait = 40ms;
 
-// The rate controllers' overshoot queues up to about this much.
+// With this much time for a queue on one of several paths, a command rarely meets too long a queue on all of them.
 constexpr Duration kMinCommandSlack = 30ms;
 // Covers the interval of sparse commands, such as a heartbeat.
 constexpr Duration kCommandProtectionTime = 10s;
@@ -92,7 +92,7 @@ void PathSelector::protect_command_paths() {
   const ClassPaths paths = list_real_time_paths(TrafficClass::kCommand);
   const Duration max_delay = state_.node.get_class(TrafficClass::kCommand).deadline - kMinCommandSlack;
   const auto has_slack = [&](const PathOption& option) { return option.base_delay <= max_delay; };
-  if (paths.is_stretched || std::ranges::any_of(paths.usable, has_slack)) return;
+  if (paths.is_stretched || (paths.usable.size() > 1 && std::ranges::any_of(paths.usable, has_slack))) return;
   for (const PathOption& option : paths.usable)
     option.path->model.avoid_queue_until(state_.get_now() + kCommandProtectionTime);
 }

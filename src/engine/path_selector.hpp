@@ -54,7 +54,7 @@ class PathSelector {
   void invalidate_cache() { is_cached_.fill(false); }
   const ClassPaths& get_paths(TrafficClass traffic_class);
 
-  // Call for each command. If no path leaves it time for a queue, other traffic stays below their bottlenecks.
+  // Call for each command. If it has only one path, or only slow ones, other traffic stays below their bottlenecks.
   void protect_command_paths();
 
   PathChoice choose_path(const PathRequest& request);

@@ -17,6 +17,8 @@ constexpr Duration kBurstyQueueDelay = 1ms;
 constexpr Duration kAssumedFadeDuration = 20ms;
 constexpr double kSerialFrameOverhead = 18;
 constexpr double kContendedWindowShare = 0.4;
+// A parity symbol repairs only one packet. Spread over a long deadline, the symbols would be fewer than the losses.
+constexpr Duration kMaxRadioSpread = 60ms;
 
 Duration get_max_spread(const ConnectionState& state, TrafficClass traffic_class) {
   return is_real_time(traffic_class) ? state.node.get_class(traffic_class).deadline * 3 / 4 : 50ms;
@@ -29,7 +31,10 @@ double get_window_seconds(const ConnectionState& state, const ClassPaths& paths,
   if (!is_real_time(traffic_class)) return to_seconds(max_spread);
   const Duration deadline =
       paths.is_stretched ? *paths.stretched_deadline : state.node.get_class(traffic_class).deadline;
-  return to_seconds(std::min(max_spread, deadline - option.get_delay() - 2ms));
+  const bool is_radio_command =
+      option.path->link.is_serial() && traffic_class == TrafficClass::kCommand && !paths.is_stretched;
+  return to_seconds(std::min(is_radio_command ? std::min(max_spread, kMaxRadioSpread) : max_spread,
+                             deadline - option.get_delay() - 2ms));
 }
 
 // A dedicated radio carries nothing else while another path is alive. Its extra repeats do not replace any of theirs.

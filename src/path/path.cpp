@@ -54,7 +54,7 @@ double Path::get_own_share(TimePoint now) const {
 }
 
 double Path::get_bottleneck_limit(TimePoint now) const {
-  return now < queue_avoidance_time_ ? bottleneck_.get_limit(now) : HUGE_VAL;
+  return avoids_queue(now) ? bottleneck_.get_limit(now) : HUGE_VAL;
 }
 
 // Returns the bytes per second that elastic traffic may fill the path to, or infinity.
@@ -135,10 +135,10 @@ void Path::add_delay_sample(const SentFrame& frame, TimePoint peer_receive_time,
     service_rate_ = *service_rate;
     service_time_ = now;
   }
-  bottleneck_.add_sample(
-      {peer_receive_time, frame.cumulative_bytes, recent_own_share_ > 0.5 ? delay.get_latest_queue_delay() : 0us,
-       delay.get_jitter(), get_capacity()},
-      now);
+  const bool is_own_queue = recent_own_share_ > 0.5 && !foreign_queue.is_present(now);
+  bottleneck_.add_sample({peer_receive_time, frame.cumulative_bytes,
+                          is_own_queue ? delay.get_latest_queue_delay() : 0us, delay.get_jitter(), get_capacity()},
+                         now);
   predicted_queue_delay_ = predict_queue_delay(frame, now);
   const CongestionSample sample{.send_time = frame.send_time,
                                 .queue_delay = delay.get_latest_queue_delay() + get_policer_delay(),
@@ -250,7 +250,7 @@ TimePoint Path::get_ready_time(Tier tier, const DrainSchedule& schedule, TimePoi
   // Bursts save wake-ups and feed the packet trains and the policer detector, but must not delay a command for long.
   const double frame_count = seconds_per_byte_ > 0 ? 0.004 / (kFrameBytes * seconds_per_byte_) : 2;
   const double max_frame_count = controller.get_rate() < 100 * kFrameBytes && tier == Tier::kElastic ? 1.5 : 2.5;
-  const double min_frame_count = controller.get_burst_count() % 8 == 0 ? 1.5 : 0.5;
+  const double min_frame_count = controller.get_burst_count() % (avoids_queue(now) ? 64 : 8) == 0 ? 1.5 : 0.5;
   const double burst_bytes = std::max(kFrameBytes * std::clamp(frame_count, min_frame_count, max_frame_count),
                                       std::min(controller.get_rate() * 0.001, 48 * kFrameBytes));
   Duration window = get_window_duration();

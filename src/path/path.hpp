@@ -65,8 +65,12 @@ class Path : private SendLog::Observer {
   [[nodiscard]] RateController& get_controller(Tier tier) { return controllers_[to_index(tier)]; }
   [[nodiscard]] const RateController& get_controller(Tier tier) const { return controllers_[to_index(tier)]; }
 
-  // Call while commands depend on this path and have little time for a queue.
+  // Call while commands depend on this path.
   void avoid_queue_until(TimePoint time) { queue_avoidance_time_ = time; }
+  // Yielding would not shorten a queue that traffic outside the tunnel holds.
+  [[nodiscard]] bool avoids_queue(TimePoint now) const {
+    return now < queue_avoidance_time_ && !foreign_queue.is_present(now);
+  }
   // Returns the bytes per second that video and elastic traffic must then stay below, or infinity.
   [[nodiscard]] double get_bottleneck_limit(TimePoint now) const;
 
