@@ -1,35 +1,26 @@
 #include "engine/connection_state.hpp"
 
+#include "engine/clock_bound.hpp"
+
 namespace kestrel {
 namespace {
 
 constexpr Duration kSuspectDuration = 1s;
 // A queue in a provisional round trip must not make the receiver honor stretched deadlines.
 constexpr Duration kProvisionalQueueAllowance = 250ms;
-// A smaller standing queue may be jitter, and a slow path that counted as fast could deliver no stretched packet.
-constexpr Duration kMinStandingQueue = 20ms;
-// A path that has never been idle has some queue in its lowest round trip. This much of it is harmless.
-constexpr Duration kHiddenQueue = 12ms;
-constexpr Duration kLongPathHiddenQueue = 100ms;
 // Well above the loss of a radio, so a full queue is the likely cause.
 constexpr double kMinOverflowLoss = 0.55;
 // No drain pauses the urgent tier, and a few peers that each take this share of a link fill it.
 constexpr double kMinSaturatingShare = 0.25;
 
-Duration get_max_fast_delay(const ClassSettings& settings) { return settings.deadline * 3 / 4 + 5ms; }
-
 // Returns how much of the minimum round trip the receiver discounts. A full queue has a constant delay, like a longer
 // route, so on a path that has never been idle a rise of the minimum is discounted too.
 Duration get_queue_allowance(const DelayEstimator& delay, TimePoint now) {
   if (delay.get_standing_queue() < kMinStandingQueue) {
-    return delay.is_provisional(now) ? kProvisionalQueueAllowance : 0us;
+    return delay.is_provisional(now) ? kProvisionalQueueAllowance : delay.get_standing_queue();
   }
   return kProvisionalQueueAllowance + delay.get_min_round_trip().value_or(0us) -
          delay.get_lowest_round_trip().value_or(0us);
-}
-
-void keep_minimum(std::optional<Duration>& minimum, Duration value) {
-  minimum = std::min(minimum.value_or(value), value);
 }
 
 }  // namespace
@@ -82,7 +73,8 @@ void InboundPath::check_saturation(std::uint64_t packet_number, std::size_t urge
   }
 }
 
-// A path that has only ever worked in one direction is paired with the best path of the other direction.
+// A path that has only ever worked in one direction is paired with the best path of the other direction, or counts
+// twice if that one is slower.
 std::optional<Duration> ConnectionState::estimate_round_trip(const PeerPath& path) const {
   const DelayEstimator& delay = path.model.delay;
   if (delay.get_min_round_trip()) return delay.get_min_round_trip();
@@ -94,6 +86,11 @@ std::optional<Duration> ConnectionState::estimate_round_trip(const PeerPath& pat
     }
     if (delay.has_reverse_delay() && other_delay.has_forward_delay()) {
       keep_minimum(round_trip, delay.get_reverse_base(node.now) + other_delay.get_forward_base(node.now));
+    }
+    for (const PathDirection direction : {PathDirection::kForward, PathDirection::kReverse}) {
+      if (const auto estimate = delay.estimate_one_way_delay(other_delay, direction, node.now)) {
+        keep_minimum(round_trip, 2 * *estimate);
+      }
     }
   }
   return round_trip;
@@ -116,41 +113,12 @@ bool ConnectionState::is_fast(const InboundPath& path, TrafficClass traffic_clas
          delay.get_reverse_base(node.now) + *offset_bound <= get_max_fast_delay(node.get_class(traffic_class));
 }
 
-// The limit bounds the harm of a round trip that was measured behind a queue. Only a long path gets a higher one,
-// which it needs: a satellite is a fast path for positions, and with 25 ms every position on it would look late.
-Duration ConnectionState::get_assumed_delay(const PeerPath& path, TrafficClass traffic_class) const {
-  const Duration deadline = node.get_class(traffic_class).deadline;
-  const bool needs_higher_limit = deadline >= 400ms && path.model.delay.get_min_round_trip() > deadline * 4 / 5;
-  const Duration hidden_queue =
-      path.link.is_serial() ? 0us : (needs_higher_limit ? kLongPathHiddenQueue : kHiddenQueue);
-  return path.model.delay.get_assumed_delay(node.settings.min_delay_fraction, hidden_queue,
-                                            needs_higher_limit ? deadline * 2 / 5 : 25ms);
-}
-
-// A queue on the way back inflates a path's round trip. So the quickest way back over any path limits the assumption.
 std::optional<Duration> ConnectionState::get_offset_bound(TrafficClass traffic_class) const {
-  std::optional<Duration> reverse;
-  for (const auto& path : paths) {
-    if (path->model.delay.has_reverse_delay()) keep_minimum(reverse, path->model.delay.get_reverse_base(node.now));
-  }
-  std::optional<Duration> bound;
-  for (const auto& path : paths) {
-    if (!path->model.delay.has_forward_delay()) continue;
-    const Duration forward = path->model.delay.get_offset_bound(node.now);
-    const Duration limit = reverse ? scale_duration(forward + *reverse, node.settings.min_delay_fraction) : 0us;
-    const Duration assumed_delay = get_assumed_delay(*path, traffic_class) - path->model.delay.get_suspected_queue();
-    keep_minimum(bound, forward - std::max(0us, std::min(limit, assumed_delay)));
-  }
-  return bound;
+  return compute_offset_bound(*this, traffic_class, PathDirection::kReverse);
 }
 
 std::optional<Duration> ConnectionState::get_reverse_offset_bound(TrafficClass traffic_class) const {
-  std::optional<Duration> bound;
-  for (const auto& path : paths) {
-    if (!path->model.delay.has_reverse_delay()) continue;
-    keep_minimum(bound, path->model.delay.get_reverse_base(node.now) - get_assumed_delay(*path, traffic_class));
-  }
-  return bound;
+  return compute_offset_bound(*this, traffic_class, PathDirection::kForward);
 }
 
 // Three one-way delays allow for the time to notice the failure, the transit and the clock uncertainty.

@@ -13,6 +13,8 @@ namespace kestrel {
 
 // The receiver keeps this much of each deadline for the host to deliver the packet.
 inline constexpr Duration kDeliveryMargin = 3ms;
+// A smaller standing queue may be jitter, and a slow path that counted as fast could deliver no stretched packet.
+inline constexpr Duration kMinStandingQueue = 20ms;
 // A path with a longer one-way delay carries few probes, and reports only about itself.
 inline constexpr Duration kSlowPathDelay = 100ms;
 
@@ -71,6 +73,12 @@ struct InboundPath {
   DecayingSum urgent_bytes{500ms};
 };
 
+inline Duration get_max_fast_delay(const ClassSettings& settings) { return settings.deadline * 3 / 4 + 5ms; }
+
+inline void keep_minimum(std::optional<Duration>& minimum, std::optional<Duration> value) {
+  if (value) minimum = std::min(minimum.value_or(*value), *value);
+}
+
 struct ConnectionState {
   [[nodiscard]] TimePoint get_now() const { return node.now; }
   // Returns null if there is none.
@@ -117,7 +125,6 @@ struct ConnectionState {
   std::array<TimePoint, kRealTimeClassCount> stretch_times{kDistantPast, kDistantPast, kDistantPast, kDistantPast};
   TimePoint wakeup_time = kNever;
 
-  [[nodiscard]] Duration get_assumed_delay(const PeerPath& path, TrafficClass traffic_class) const;
   [[nodiscard]] std::optional<Duration> estimate_round_trip(const PeerPath& path) const;
 };
 

@@ -11,10 +11,6 @@ constexpr std::size_t kSerialFrameOverhead =
 constexpr Duration kAckTimerSlack = 5ms;
 constexpr Duration kLongHeaderInterval = 50ms;
 
-void keep_shortest(std::optional<Duration>& allowance, Duration value) {
-  allowance = std::min(allowance.value_or(value), value);
-}
-
 bool can_use_short_header(const PeerPath& path, TimePoint now) {
   const SendLog& log = path.model.log;
   const DelayEstimator& delay = path.model.delay;
@@ -83,7 +79,7 @@ void FrameWriter::charge_record(PeerPath& path, std::size_t size, std::size_t pa
   const Duration burst_interval = tier == Tier::kElastic && urgency.traffic_class == TrafficClass::kBulk
                                       ? std::min<Duration>(from_seconds(3500 / controller.get_rate()), 1s)
                                       : 0us;
-  keep_shortest(frame.ack_allowance, kMaxAckDelays[to_index(tier)] + burst_interval);
+  keep_minimum(frame.ack_allowance, kMaxAckDelays[to_index(tier)] + burst_interval);
   path.link.statistics.sent_bytes[to_index(use)] += payload_size;
   path.link.statistics.sent_bytes[to_index(ByteUse::kHeader)] += size - payload_size;
 }
@@ -160,14 +156,14 @@ void FrameWriter::append_data(PeerPath& path, const ParityRecord& record, const 
 
 void FrameWriter::append_data(PeerPath& path, const RelayRecord& record) {
   append_control(path, record, ByteUse::kRelayed);
-  keep_shortest(frames_[path.id]->ack_allowance, kMaxAckDelays[to_index(get_tier(record.traffic_class))]);
+  keep_minimum(frames_[path.id]->ack_allowance, kMaxAckDelays[to_index(get_tier(record.traffic_class))]);
 }
 
 void FrameWriter::append_ping(PeerPath& path, PingRecord record, bool is_drain_probe) {
   append_control(path, record);
   OpenFrame& frame = *frames_[path.id];
   frame.sent.is_drain_probe = is_drain_probe;
-  keep_shortest(frame.ack_allowance, 0us);
+  keep_minimum(frame.ack_allowance, 0us);
 }
 
 void FrameWriter::send_padding(PeerPath& path, std::size_t wire_size, std::optional<Tier> tier) {

@@ -166,6 +166,20 @@ Duration DelayEstimator::get_forward_base(TimePoint now) const {
   return forward_.get_value(now) - (has_recent_reverse ? get_base_uncertainty(now) / 2 : 0us);
 }
 
+std::optional<Duration> DelayEstimator::get_base(PathDirection direction, TimePoint now) const {
+  if (direction == PathDirection::kForward) {
+    return has_forward_delay() ? std::optional(get_forward_base(now)) : std::nullopt;
+  }
+  return has_reverse_delay() ? std::optional(get_reverse_base(now)) : std::nullopt;
+}
+
+std::optional<Duration> DelayEstimator::estimate_one_way_delay(const DelayEstimator& reference, PathDirection direction,
+                                                               TimePoint now) const {
+  const std::optional<Duration> base = get_base(direction, now);
+  if (!base || !reference.min_round_trip_) return std::nullopt;
+  return std::max(0us, *base - *reference.get_base(direction, now) + *reference.min_round_trip_ / 2);
+}
+
 Duration DelayEstimator::get_assumed_delay(double fraction, Duration hidden_queue, Duration limit) const {
   if (!lowest_round_trip_ || !lowest_mean_round_trip_) return 0us;
   return std::max(0us,

@@ -5,11 +5,15 @@
 // journal/congestion-control.md.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "base/time.hpp"
 
 namespace kestrel {
+
+// Toward the peer, or from it.
+enum class PathDirection : std::uint8_t { kForward, kReverse };
 
 // The lowest recent value of a delay that contains a drifting clock offset.
 class DriftingMinimum {
@@ -45,6 +49,7 @@ class DelayEstimator {
 
   [[nodiscard]] bool has_forward_delay() const { return forward_.has_value(); }
   [[nodiscard]] bool has_reverse_delay() const { return reverse_.has_value(); }
+  [[nodiscard]] bool has_reverse_sample_since(TimePoint time) const { return reverse_time_ > time; }
   // True until the first probes have measured the jitter.
   [[nodiscard]] bool needs_samples() const;
 
@@ -52,11 +57,18 @@ class DelayEstimator {
   [[nodiscard]] Duration get_forward_base(TimePoint now) const;
   [[nodiscard]] Duration get_reverse_base(TimePoint now) const { return reverse_.get_value(now); }
 
+  // Returns nothing without a sample.
+  [[nodiscard]] std::optional<Duration> get_base(PathDirection direction, TimePoint now) const;
+  // Returns the base delay without the clock offset, assuming that `reference` takes as long in each direction.
+  [[nodiscard]] std::optional<Duration> estimate_one_way_delay(const DelayEstimator& reference, PathDirection direction,
+                                                               TimePoint now) const;
+
   [[nodiscard]] std::optional<Duration> get_min_round_trip() const { return min_round_trip_; }
   [[nodiscard]] std::optional<Duration> get_lowest_round_trip() const { return lowest_round_trip_; }
   // True while the minimum round trip may still include a queue: it is new or has just risen, or the path has been
   // congested ever since.
   [[nodiscard]] bool is_provisional(TimePoint now) const;
+  [[nodiscard]] bool is_minimum_unconfirmed() const { return is_minimum_unconfirmed_; }
   // Call when a queue may be full, or held by traffic that no drain pauses. Its delay is then constant, like that of a
   // long route.
   void mark_saturated(TimePoint now);
