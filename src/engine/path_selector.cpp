@@ -93,8 +93,9 @@ void PathSelector::protect_command_paths() {
   const Duration max_delay = state_.node.get_class(TrafficClass::kCommand).deadline - kMinCommandSlack;
   const auto has_slack = [&](const PathOption& option) { return option.base_delay <= max_delay; };
   if (paths.is_stretched || (paths.usable.size() > 1 && std::ranges::any_of(paths.usable, has_slack))) return;
-  for (const PathOption& option : paths.usable)
+  for (const PathOption& option : paths.usable) {
     option.path->model.avoid_queue_until(state_.get_now() + kCommandProtectionTime);
+  }
 }
 
 std::string_view PathSelector::get_avoidance_reason(const PeerPath& path, TrafficClass traffic_class) {
