@@ -111,44 +111,55 @@ waits for the store's lock and for the space. Any failure of a fault or a client
 
 ## Long runs on one machine
 
-53 nodes on 14 of the host's 32 cores; other jobs used the rest. Every run was drained.
+53 nodes on 14 of the host's 32 cores (16 at 7fc4d5e); other jobs used the rest. Every run was drained.
 
-| | f4bee1a, seed 6 | 2b974cc, seed 7 | d8175d7, seed 8 |
-| --- | --- | --- | --- |
-| Duration | 1,800 s | 900 s | 1,800 s |
-| Mean load average | 23 | 18 | 24 |
-| Kills; pauses; wipes; rollbacks; full disks | 266; 133; 133; 133; 133 | 133; 67; 66; 66; 66 | 266; 133; 133; 133; 132 |
-| Real-time packets delivered | 9,694,556 | 4,811,295 | 9,645,667 |
-| Messages confirmed | 399,570 | 204,442 | 398,955 |
-| Delivered; expired; lost with the sender's disk | 387,511; 183; 11,876 | 197,672; 86; 6,684 | 391,256; 198; 7,501 |
-| Repeats that the loss of the receiver's disk allows | 1,296 | 557 | 1,428 |
-| **Safety violations** | 0 | 0 | 0 |
-| Commands missed | 2,967 of 1,535,675 | 1,202 of 768,817 | 220 of 1,511,114 |
-| Worst pair; pairs over 0.1%; gaps over 500 ms | 0.27%; 50; 3 | 0.28%; 35; 2 | 0.038%; 0; 0 |
+| | f4bee1a, seed 6 | 2b974cc, seed 7 | d8175d7, seed 8 | 7fc4d5e, seed 12 |
+| --- | --- | --- | --- | --- |
+| Duration | 1,800 s | 900 s | 1,800 s | 1,800 s |
+| Mean load average | 23 | 18 | 24 | 11 |
+| Kills; pauses; wipes; rollbacks; full disks | 266; 133; 133; 133; 133 | 133; 67; 66; 66; 66 | 266; 133; 133; 133; 132 | 266; 133; 133; 133; 133 |
+| Real-time packets delivered | 9,694,556 | 4,811,295 | 9,645,667 | 9,550,688 |
+| Messages confirmed | 399,570 | 204,442 | 398,955 | 398,736 |
+| Delivered; expired; lost with the sender's disk | 387,511; 183; 11,876 | 197,672; 86; 6,684 | 391,256; 198; 7,501 | 390,549; 167; 8,020 |
+| Repeats that the loss of the receiver's disk allows | 1,296 | 557 | 1,428 | 1,262 |
+| **Safety violations** | 0 | 0 | 0 | 0 |
+| Commands missed | 2,967 of 1,535,675 | 1,202 of 768,817 | 220 of 1,511,114 | 1,340 of 1,516,792 |
+| Worst pair; pairs over 0.1%; gaps over 500 ms | 0.27%; 50; 3 | 0.28%; 35; 2 | 0.038%; 0; 0 | 0.15%; 26; 36 |
 
-**P1 failed in the first two runs, mostly while the emulator lagged, and held in the third.** Most misses start 20 to 50 ms after LTE returns to half of the fleet, on
+**P1 failed in the first two runs, mostly while the emulator lagged, and held in the third.** [The fourth](#p1-failed-at-7fc4d5e) failed differently.
+In the first three, most misses start 20 to 50 ms after LTE returns to half of the fleet, on
 many pairs at once. The emulator's one thread then goes from about 72% busy to 89 to 100%, while the post's data plane does not
 get busier. Raw UDP on an idle satellite link, outside the tunnel, was delayed by 6 to 31 ms extra at each of 11 returns, against a median of
 0.5 ms. The check was left as it is. The 99th percentile of a probe's lag was 10.2 ms in the second run and 3.4 ms in the third.
 Each commit ran once, with its own seed on a shared host, so the gain cannot be assigned to the code alone.
 
-| Commands missed | f4bee1a | 2b974cc | d8175d7 |
-| --- | --- | --- | --- |
-| Within 0.5 s of LTE's return (1 s on the radio alone) | 2,678 of 109,701 | 1,055 of 56,349 | 183 of 109,192 |
-| Otherwise, with mesh or LTE up | 186 of 1,396,903 | 79 of 696,806 | 17 of 1,368,787 |
-| Otherwise, the post cut to the radio | 62 of 19,167 | 5 of 9,459 | 3 of 21,202 |
-| Otherwise, **one node cut to the radio** | 41 of 9,904 | 63 of 6,203 | 17 of 11,933 |
-| With mesh or LTE up, and a probe's lag of at most 10 ms | | 26 of 668,830 | 26 of 1,380,148 |
-| The same with more lag | | 942 of 45,330 | 128 of 24,105 |
+| Commands missed | f4bee1a | 2b974cc | d8175d7 | 7fc4d5e |
+| --- | --- | --- | --- | --- |
+| Within 0.5 s of LTE's return (1 s on the radio alone) | 2,678 of 109,701 | 1,055 of 56,349 | 183 of 109,192 | 159 of 109,247 |
+| Otherwise, with mesh or LTE up | 186 of 1,396,903 | 79 of 696,806 | 17 of 1,368,787 | 1,125 of 1,364,873 |
+| Otherwise, the post cut to the radio | 62 of 19,167 | 5 of 9,459 | 3 of 21,202 | 30 of 26,984 |
+| Otherwise, **one node cut to the radio** | 41 of 9,904 | 63 of 6,203 | 17 of 11,933 | 26 of 15,688 |
+| With mesh or LTE up, and a probe's lag of at most 10 ms | | 26 of 668,830 | 26 of 1,380,148 | Not measured |
+| The same with more lag | | 942 of 45,330 | 128 of 24,105 | |
 
-**One node on the radio alone misses P1, and the cause is not established.** The simulator predicts under 0.1% for that link. When the post
-is cut, the emulator and the post are nearly idle, so small scheduling delays may be the difference. At d8175d7 it is 0.14%, and 2.1% just after LTE's return. Each pair
-passes only because it spends little time in that state.
+**One node on the radio alone misses P1.** Each pair passes only because it spends little time in that state.
+[commands.md](commands.md#a-stall-of-30-ms-cost-140-ms-of-commands) has the cause: a radio merges the frames that a stall has queued, and
+the queue then persists. Since that finding, a radio keeps idle time after a stall. The audit shows no clear gain from it:
+
+| Missed on the radio alone | d8175d7, seed 8 | eaae7b8, seed 10 | 7fc4d5e, seed 12, with idle time |
+| --- | --- | --- | --- |
+| One node cut | 0.14% | 0.019% | 0.17% |
+| The same, within 1 s of LTE's return | 2.1% | 1.8% | 1.2% |
+| The post cut | 0.014% | 0.079% | 0.11% |
+
+Each figure rests on 2 to 44 misses in one run, and the two runs without idle time differ by a factor of seven.
+
+### A duplicate after a full disk
 
 The rate control changed after the long runs, in eaae7b8. That code first had a run of 240 s, with seed 9: 108 node faults, 1,425,672
 packets, 58,214 messages, and no violation. 20 of 221,753 commands missed.
 
-**Its run of 1,800 s, with seed 10, failed: 15 `P3.duplicate`, not yet fixed.** It had 798 node faults and 406,660 confirmed messages,
+**Its run of 1,800 s, with seed 10, failed: 15 `P3.duplicate`.** It had 798 node faults and 406,660 confirmed messages,
 and no other violation; 144 of 1,531,276 commands missed, and 0.026% on the worst pair. All 15 belong to one stream. For the first:
 
 | Time, s | Event |
@@ -161,10 +172,40 @@ and no other violation; 144 of 1,531,276 commands missed, and 0.026% on the wors
 | 9.1 | The sender is killed, for 27 s. |
 | 12.3 | The post's inbox opens, and returns the message again. |
 
-The sender ran for 7 s after the post's start, so the documented exception does not apply, and the checker is right. Probably it
-sent no watermarks in that time, because a failed commit closes the store and resets its sessions (`close_store` in
-`src/bulk/core.cpp`). The inbox would then have opened by its timeout. That is from reading, and was not reproduced. eaae7b8 changed
+The sender ran for 7 s after the post's start, so the documented exception does not apply, and the checker is right. The full disk had
+closed the sender's store, so it sent no watermarks. [full-disk.md](full-disk.md) has the reproduction and the fix. eaae7b8 changed
 nothing in the bulk store, so the earlier runs probably never met this combination.
+
+### P1 failed at 7fc4d5e
+
+1,106 of the 1,340 misses, and all 36 gaps, fell within 28 s, starting 782 s into the run. They hit the whole fleet, mostly with every link up.
+
+| | Those 28 s | The rest |
+| --- | --- | --- |
+| Commands missed | 1,106 of 19,989 | 234 of 1,496,803; 0.028% on the worst pair |
+| One node cut to the radio, outside LTE's returns | 3 of 34 | 23 of 15,654 |
+
+In the worst seconds the audit's own 50 Hz senders paused for up to 149 ms, and positions between vehicles, which do not pass the post's daemon,
+took twice as long. The host's load average rose from 10 to 16. That suggests contention for the cores, but no process was identified, and
+the run counts as a failure of P1.
+
+## Overlapping faults
+
+The default schedule met the duplicate once in several long runs, so [`--overlap`](../audit/README.md#overlapping-faults) injects faults
+on both ends of a stream at once.
+
+| Commit | Runs | Messages | Safety violations |
+| --- | --- | --- | --- |
+| c4b2b31, before the full-disk fix | 18 | 81,409 | 125 `P3.duplicate`, with seeds 41, 43 and 51 |
+| f8da304 and e1b9dee, after it | 19 | 84,113 | 0 |
+| 7fc4d5e, 7 nodes, 200 s each, seeds 71 to 76 | 6 | 26,309 | 0 |
+
+The last six had 365 node faults and 1,613,792 real-time packets, and passed the timing checks too, with the short form's 1 s deadlines.
+
+The mode also found two timing faults, both since fixed:
+
+- With a command deadline of 1 s and only the radio left, 30% of commands were lost, which is the link's own loss.
+- A node that restarted while the post could not receive on its fast links got no command for as long as that cut lasted.
 
 ## 53 machines
 
@@ -172,14 +213,16 @@ One daemon on each virtual machine, with ext4, 10% loss, 10 ms of jitter, 1% dup
 but the post. Wall clocks differed by years. Power losses hit one node, the post, or all 53 at once. Partitions cut off half of
 the fleet, or one direction between the post and 13 nodes. The network's conditions were lifted for the end of the drain.
 
-| | f4bee1a, rehearsal | f4bee1a | d8175d7 |
-| --- | --- | --- | --- |
-| Duration of the load | 642 s | 506 s | 1,815 s |
-| Power losses of a node; kills; pauses; clock steps | 602; 175; 185; 189 | 167; 170; 142; 150 | 1,098; 489; 509; 514 |
-| Real-time packets delivered | 3,169,806 | 2,706,610 | 9,845,121 |
-| Messages confirmed, and delivered once and in order | 187,711 | 111,711 | 394,714 |
-| **Safety violations** | Only the audit's own, below | 0 | 0, and one error of the audit, below |
-| Commands missed; worst pair | Invalid | 78 of 393,395; 0.053% | 16 of 1,441,662; 0.020% |
+| | f4bee1a, rehearsal | f4bee1a | d8175d7 | 7fc4d5e |
+| --- | --- | --- | --- | --- |
+| Duration of the load | 642 s | 506 s | 1,815 s | 1,810 s |
+| Power losses of a node; kills; pauses; clock steps | 602; 175; 185; 189 | 167; 170; 142; 150 | 1,098; 489; 509; 514 | 1,101; 482; 468; 522 |
+| Real-time packets delivered | 3,169,806 | 2,706,610 | 9,845,121 | 10,145,968 |
+| Messages confirmed, and delivered once and in order | 187,711 | 111,711 | 394,714 | 386,572 |
+| **Safety violations** | Only the audit's own, below | 0 | 0, and one error of the audit, below | 0 |
+| Commands missed; worst pair | Invalid | 78 of 393,395; 0.053% | 16 of 1,441,662; 0.020% | 12 of 1,449,556; 0.0078% |
+
+The run at 7fc4d5e passed every check, timing included. It had 51 partitions. 20 power losses hit all machines, 20 the post alone, and 21 one other node.
 
 ## Errors of the audit
 
@@ -193,6 +236,6 @@ the fleet, or one direction between the post and 13 nodes. The network's conditi
 - It converted a timestamp from before a clock step with the offset from after it, if a newer packet on another socket was read
   first. On 53 machines, 13 such probes and 2 video packets gave 6,165 false `P2.late` and 4,491 false `P4.stale`.
 - The post's receiver crashed 16 times in that run, on a probe that arrived before the kernel had enabled timestamps.
-- In the 30-minute run on 53 machines, one node's probe socket drew an ephemeral port that its receiver needed. The checker
+- In the 30-minute run on 53 machines at d8175d7, one node's probe socket drew an ephemeral port that its receiver needed. The checker
   therefore fails that record with `record.error`. That node's real-time reception is unrecorded for 206 s, and it got no
-  further kills, pauses or clock steps. Probes now leave from a fixed port; the run was not repeated.
+  further kills, pauses or clock steps. Probes now leave from a fixed port, and the run at 7fc4d5e had no such error.
