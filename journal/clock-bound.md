@@ -33,6 +33,48 @@ of a satellite's. A radio is exempt: the daemon paces it, and its commands need 
 The sender computes the same bound from its own samples. It therefore knows how old a packet will look on each path, and
 does not spend repeats that the receiver would discard.
 
+## Where the bound discarded every command
+
+Two cases had no scenario, and in both the receiver dropped all commands while a fast link carried them on time.
+
+**A round trip of 105 to 130 ms.** Such a path is fast, so the deadline is 80 ms. With at most 25 ms assumed for the way back, a command
+that took 55 ms looked 85 ms old. Voice had the same fault from a round trip of 175 ms. It came to light while asking why a late packet
+in the random test had a round trip just over the threshold. Commands on time at 5% and at 30% loss, in one run of 40 s each:
+
+| One-way delay, ms | 45 ± 10 | 50 | 50 ± 5 | 50 ± 10 | 55 | 60 | 60 ± 5 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.964, 0.773 | 0.951, 0.701 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+| **A third of the round trip without the other margins, and always 8 ms for repeats** | 1, 0.996 | 1, 0.998 | 1, 0.976 | 0.877, 0.007 | 1, 0.992 | 1, 0.992 | 0.998, 0.806 |
+| *Rejected:* always twice the jitter for repeats | 1, 0.996 | 1, 0.998 | 1, 0.970 | 1, 0.998 | 1, 0.992 | 1, 0.992 | 0.998, 0.976 |
+
+The rejected row delivered late packets in 302 of 48,000 random seeds, on LTE that takes 35 ms one way and 70 ms the other. So a very
+jittery path in this range still delivers few commands.
+
+The 8 ms give up something too. Above a round trip of 104 ms, they assume less than 2:1 asymmetry, and a path that has more can deliver
+late. The alternative is to deliver nothing on any such path, symmetric or not. Applying the rule to every path that qualified left late
+packets in 2 of about 30,000 seeds, because a doubtful path overrode the good bound of a radio. It now applies only if the quickest working path needs it.
+
+**Fast links that work in one direction.** The audit restarted a drone whose only way back was the satellite, and no command arrived again.
+The bound was 287 ms too wide. The sender stretched its commands, but the receiver heard the fast links and refused that. Without a restart the
+same happens after 2.5 minutes, as the old bound widens.
+
+The receiver still sees that one path is about 290 ms quicker than the satellite. It assumes that this path takes 65 ms, the most that a fast
+path can: if it takes more, no fast path is alive and the deadline is stretched anyway. That leaves 12 ms for repeats.
+
+| Version | Commands on time at 30% loss | Random seeds with a late packet |
+| --- | --- | --- |
+| Before | 0 | 0 of 32,000 |
+| The receiver alone applies the rule | 0.90 | not run |
+| Both ends, for any class and any path that seems fast beside any slow one | 1 | 10 of 4,000 |
+| Only the quickest path, and only if every two-way path is slow and agrees | 0.98 | 2 of 32,000 |
+| **Commands only; a slow path counts for 10 s after its last frame** | 0.992 to 0.9997 | 0 of 32,000 |
+
+**Wrong guess: that argument is complete.** Of two satellites with opposite asymmetry, one seemed fast beside the other, and its bound then
+applied to the packets of a link that really was. The gaps in the fourth row came from three lost pings on the idle satellite.
+
+One of that row's two seeds was an older fault. A saturated LTE path measured 131 ms where it has 105, and so passed for slow. The receiver now
+discounts a standing queue of any size, not only one of 20 ms or more.
+
 ## Stretched deadlines
 
 When no fast path is alive, the deadline follows the slow one. The danger is a false alarm, because every packet that is

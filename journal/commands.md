@@ -108,6 +108,12 @@ it is not always on. With a stall every 40 s, 73 misses became 41. `serial-stall
 
 A stall of 45 ms still costs six commands at 50 Hz (13 before). With the merged packet's airtime it exceeds the deadline by itself.
 
+## A longer deadline lost more commands
+
+Repeats were spread over three quarters of the deadline. On a radio each is one parity symbol, which repairs one packet, so at 400 ms there were
+fewer symbols than losses. At 30% loss, deadlines of 200, 400 and 1,000 ms delivered 0.992, 0.709 and 0.693. A radio now spaces its repairs as
+for 80 ms, and delivers all. The audit found it by accident, having raised the deadline to tolerate a slow host.
+
 ## Half-duplex radios
 
 Frames that wait for a time slot leave in one air packet and are lost together. With 10 ms slots a deadline holds fewer than

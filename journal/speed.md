@@ -108,5 +108,6 @@ those runs. Answering every such frame was rejected: a corrupted frame would the
 ## After the tuning of congestion control
 
 In alternating runs on an idle machine, six each, `tcp-stripe` gave 3.1 to 3.8 Gbit/s at f4bee1a (median 3.4) and 2.5 to 3.4 at
-eaae7b8 (median 3.1). `tcp-fec50` and `udp-1200-stripe` did not change beyond their spread. The cause was not looked for; the
-shorter window is a candidate. In the first benchmark, on another machine, `tcp-stripe` was 4.0 Gbit/s and 1.66 times the baseline.
+eaae7b8 (median 3.1). `tcp-fec50` and `udp-1200-stripe` did not change beyond their spread. Seven more runs each, on a busy
+machine, gave 4.15 and 4.04 Gbit/s, with 10% more CPU time for each Gbit. The profiles differ in no function but `check_saturation`
+(1.1%), which runs only on a new path, so the rest is unexplained. In the first benchmark, on another machine, `tcp-stripe` was 4.0 Gbit/s and 1.66 times the baseline.
