@@ -75,3 +75,38 @@ eaae7b8 passed 69, with every safety count at 0. `fleet-serial-only` now carries
 | `pair-smoke-fades` | 0/3 | 0.99786 / 0.99857 / 0.99929 | 0.845 / 0.742 / 0.839 | 29.6 / 32.4 / 31.4 | 3/3 | 0.99929 / 1 / 1 | 0.974 / 1 / 1 | 32.4 / 34 / 33.5 |
 | `pair-tcp` | 2/3 | - | - | 55.8 / 56.2 / 58.5 | 3/3 | - | - | 58.5 / 59.9 / 59.7 |
 | `pair-tcp-smoke` | 2/3 | - | - | 33.4 / 37.7 / 30.8 | 3/3 | - | - | 37.9 / 36.7 / 38.7 |
+
+## Seeds 51 to 53
+
+The same method, with 7fc4d5e in the last four columns. The baseline passed 31 of 72 runs, and had a safety count above 0 in six. 7fc4d5e passed 66,
+with every safety count at 0. The host was busy during seed 52: the machine's processors waited 181 s for it in the baseline's round and 38 s in the
+other, so the baseline's fleet figures for that seed understate it.
+
+`fleet-no-lte` missed its video bound in all three runs, by 0.001 to 0.012. In the simulator, eaae7b8 and 7fc4d5e both average 0.460 on eight seeds.
+
+| Scenario | Passed | Commands | Decodable | Mbit/s | Passed | Commands | Decodable | Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `congestion-bulk` | 0/3 | 0.8825 / 0.865 / 0.92688 | 0.556 / 0.454 / 0.651 | 12.3 / 12.4 / 12.2 | 3/3 † | 1 / 1 / 1 | 0.993 / 0.971 / 0.959 | 9.64 / 9.82 / 9.76 |
+| `congestion-policer` | 0/3 | 1 / 1 / 1 | 0.0823 / 0.0748 / 0.0989 | - | 3/3 | 1 / 1 / 1 | 0.242 / 0.238 / 0.232 | - |
+| `fault-expiry` | 3/3 | - | - | 3.13 / 3.13 / 3.08 | 3/3 † | - | - | 3.25 / 3.13 / 3.23 |
+| `fault-restarts` | 0/3 † | 1 / 1 / 1 | 1 / 1 / 1 | 21.9 / 21.9 / 21.9 | 3/3 † | 1 / 1 / 1 | 1 / 1 / 1 | 21.9 / 21.9 / 21.9 |
+| `fault-store-full` | 2/3 | - | - | 5.7 / 3.19 / 5.62 | 3/3 | - | - | 5.87 / 5.87 / 5.79 |
+| `fault-wipe` | 3/3 | 1 / 1 / 1 | - | 9.94 / 9.96 / 9.96 | 3/3 | 1 / 1 / 1 | - | 9.95 / 9.9 / 9.93 |
+| `fleet-no-lte` | 0/3 † | 0.98562 / 0.47937 / 0.975 | 0.0797 / 0.0609 / 0.111 | 41.4 / 3.1 / 41.3 | 0/3 | 1 / 0.99938 / 1 | 0.438 / 0.448 / 0.449 | 41 / 41.2 / 41 |
+| `fleet-serial-only` | 0/3 † | 0.99062 / 0.79013 / 0.9875 | 0.465 / 0.277 / 0.454 | 68.8 / 5.44 / 67.1 | 1/3 † | 0.99687 / 0.99687 / 1 | 0.467 / 0.468 / 0.476 | 57.8 / 58 / 61.1 |
+| `fleet-smoke` | 0/3 † | 0.99062 / 0.94937 / 0.98438 | 0.684 / 0.567 / 0.69 | 71.7 / 52.8 / 69.9 | 2/3 † | 0.99687 / 0.99875 / 1 | 0.934 / 0.968 / 0.962 | 74.5 / 75.5 / 76 |
+| `pair-clear` | 2/3 † | 1 / 1 / 1 | 1 / 1 / 1 | 59.3 / 48.9 / 59.2 | 3/3 † | 1 / 1 / 1 | 1 / 1 / 1 | 60.7 / 58.7 / 60.5 |
+| `pair-link-cuts` | 1/3 | 0.99357 / 0.99857 / 0.99929 | 0.949 / 0.965 / 0.979 | - | 3/3 † | 1 / 0.99929 / 1 | 1 / 1 / 1 | - |
+| `pair-lte-only` | 3/3 | 0.99947 / 1 / 1 | - | - | 3/3 | 1 / 0.99947 / 1 | - | - |
+| `pair-lte-swing` | 0/3 | 0.99733 / 0.99867 / 0.99933 | 0.497 / 0.473 / 0.37 | 1.57 / 1.57 / 3.8 | 3/3 † | 1 / 1 / 1 | 0.559 / 0.592 / 0.514 | 5.7 / 5.31 / 5.77 |
+| `pair-mesh-satellite` | 3/3 | 1 / 1 / 1 | 1 / 1 / 1 | - | 3/3 † | 1 / 1 / 1 | 1 / 1 / 1 | - |
+| `pair-one-way` | 3/3 | 1 / 1 / 1 | 1 / 1 / 1 | - | 3/3 † | 1 / 1 / 1 | 1 / 1 / 1 | - |
+| `pair-satellite-cold` | 0/3 † | 1 / 1 / 1 | - | 0.69 / 0.717 / 0.712 | 3/3 | 1 / 1 / 1 | - | 0.861 / 0.883 / 0.843 |
+| `pair-satellite-only` | 0/3 | 1 / 1 / 1 | - | 2.94 / 3.01 / 3.01 | 3/3 | 1 / 1 / 1 | - | 3.01 / 3.01 / 3.01 |
+| `pair-serial-only` | 0/3 † | 0.99357 / 0.98929 / 0.995 | 0.332 / 0.309 / 0.347 | 1.54 / 0.769 / 0.769 | 3/3 | 1 / 0.99929 / 1 | 0.399 / 0.363 / 0.411 | 1.75 / 2.03 / 0.979 |
+| `pair-serial-smoke` | 0/3 † | 0.99712 / 0.9961 / 0.99593 | - | - | 3/3 | 1 / 1 / 1 | - | - |
+| `pair-six-links` | 3/3 † | 1 / 1 / 1 | 1 / 1 / 1 | 67.4 / 61.3 / 67.7 | 3/3 | 1 / 1 / 1 | 1 / 1 / 1 | 68.9 / 68.9 / 68.9 |
+| `pair-smoke` | 3/3 † | 1 / 1 / 1 | 1 / 1 / 1 | - | 3/3 | 1 / 1 / 1 | 1 / 1 / 1 | - |
+| `pair-smoke-fades` | 0/3 † | 0.99857 / 0.99286 / 0.99857 | 0.792 / 0.618 / 0.708 | 29 / 26 / 32.6 | 3/3 | 1 / 1 / 1 | 1 / 1 / 1 | 32.9 / 33.2 / 33.4 |
+| `pair-tcp` | 2/3 † | - | - | 57.8 / 54.9 / 58.8 | 3/3 | - | - | 59.8 / 59.5 / 58.4 |
+| `pair-tcp-smoke` | 3/3 † | - | - | 38.1 / 36.1 / 35.8 | 3/3 | - | - | 37.4 / 35.1 / 37.7 |
