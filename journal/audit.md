@@ -189,6 +189,10 @@ In the worst seconds the audit's own 50 Hz senders paused for up to 149 ms, and 
 took twice as long. The host's load average rose from 10 to 16. That suggests contention for the cores, but no process was identified, and
 the run counts as a failure of P1.
 
+**A replay of the first 840 s of that seed passed every check**, so the schedule alone does not cause the episode. It had 372 node faults, 4,612,410
+packets and 187,797 messages, at a mean load average of 21. 44 of 715,097 commands missed, and 0.022% on the worst pair. Outside LTE's
+returns, 5 of 6,224 missed with one node cut to the radio (0.08%), and 5 of 9,578 with the post cut. Just after a return, 6 of 855 missed with one node cut.
+
 ## Overlapping faults
 
 The default schedule met the duplicate once in several long runs, so [`--overlap`](../audit/README.md#overlapping-faults) injects faults
