@@ -146,7 +146,7 @@ Each commit ran once, with its own seed on a shared host, so the gain cannot be 
 [commands.md](commands.md#a-stall-of-30-ms-cost-140-ms-of-commands) has the cause: a radio merges the frames that a stall has queued, and
 the queue then persists. Since that finding, a radio keeps idle time after a stall. The audit shows no clear gain from it:
 
-| Missed on the radio alone | d8175d7, seed 8 | eaae7b8, seed 10 | 7fc4d5e, seed 12, with idle time |
+| Missed on the radio alone | d8175d7, seed 8 | e99dc06, seed 10 (below) | 7fc4d5e, seed 12, with idle time |
 | --- | --- | --- | --- |
 | One node cut | 0.14% | 0.019% | 0.17% |
 | The same, within 1 s of LTE's return | 2.1% | 1.8% | 1.2% |
