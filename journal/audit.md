@@ -193,6 +193,10 @@ the run counts as a failure of P1.
 packets and 187,797 messages, at a mean load average of 21. 44 of 715,097 commands missed, and 0.022% on the worst pair. Outside LTE's
 returns, 5 of 6,224 missed with one node cut to the radio (0.08%), and 5 of 9,578 with the post cut. Just after a return, 6 of 855 missed with one node cut.
 
+**A second full run, with seed 13, passed every check.** It had 797 node faults, 9,594,631 packets and 386,587 messages. 580 of 1,500,437 commands
+missed, and 0.093% on the worst pair. Compilers and tests used the machine's other 16 cores during its second half, and nearly all seconds with six or
+more misses fell there. Outside LTE's returns, 18 of 14,234 missed with one node cut to the radio, and 28 of 20,517 with the post cut.
+
 ## Overlapping faults
 
 The default schedule met the duplicate once in several long runs, so [`--overlap`](../audit/README.md#overlapping-faults) injects faults

@@ -21,7 +21,10 @@ Mbit/s) and satellite; 0 to 30% loss; and any mix of video, bulk in each directi
 | Stay below the measured bottleneck if no path leaves 30 ms for a queue | 51 | 29 | 0.51% | 0.679 | 12.1 |
 | Also on any only path, with fewer bursts and shorter packet trains | 33 | 12 | 0.17% | 0.674 | 11.8 |
 
-The same scenarios chose the last row, so its figures are optimistic. [Results](../docs/results.md#known-misses) has 400 fresh ones.
+The same scenarios chose the last row, so its figures are optimistic. On 400 fresh ones, those below 99.9% went from 77 to 32, those below 99% from 53
+to 14, and the mean from 1.55% to 0.36%. The six worst are on links of 1 or 5 Mbit/s, and miss 17 to 37% in one direction.
+
+Real daemons confirm the first case: in two runs of 100 s, 412 and 570 of 9,600 commands missed before, and 0 and 7 after.
 
 ## The limit
 

@@ -108,6 +108,10 @@ it is not always on. With a stall every 40 s, 73 misses became 41. `serial-stall
 
 A stall of 45 ms still costs six commands at 50 Hz (13 before). With the merged packet's airtime it exceeds the deadline by itself.
 
+Real daemons agree only in part. In two runs of 4,800 commands at 50 Hz, stalls of 30 ms cost 220 and 212 before, and 59 and 82 after. Stalls of 15 ms
+cost 9 and 18 before, and 11 and 11 after. **The audit shows no gain:** outside LTE's returns, one node on its radio missed 0.17% and 0.13%, against
+0.14% and 0.019% before. There every radio has had a queue within the last minute, and the idle time alone costs about 0.1% at 50 Hz in the simulator.
+
 ## A longer deadline lost more commands
 
 Repeats were spread over three quarters of the deadline. On a radio each is one parity symbol, which repairs one packet, so at 400 ms there were
