@@ -24,6 +24,10 @@ Duration get_max_spread(const ConnectionState& state, TrafficClass traffic_class
   return is_real_time(traffic_class) ? state.node.get_class(traffic_class).deadline * 3 / 4 : 50ms;
 }
 
+bool is_fast_radio(const ClassPaths& paths, TrafficClass traffic_class, const PathOption& option) {
+  return option.path->link.is_serial() && traffic_class == TrafficClass::kCommand && !paths.is_stretched;
+}
+
 // Returns the time during which a packet can be sent on the path and still arrive.
 double get_window_seconds(const ConnectionState& state, const ClassPaths& paths, TrafficClass traffic_class,
                           const PathOption& option) {
@@ -31,10 +35,9 @@ double get_window_seconds(const ConnectionState& state, const ClassPaths& paths,
   if (!is_real_time(traffic_class)) return to_seconds(max_spread);
   const Duration deadline =
       paths.is_stretched ? *paths.stretched_deadline : state.node.get_class(traffic_class).deadline;
-  const bool is_radio_command =
-      option.path->link.is_serial() && traffic_class == TrafficClass::kCommand && !paths.is_stretched;
-  return to_seconds(std::min(is_radio_command ? std::min(max_spread, kMaxRadioSpread) : max_spread,
-                             deadline - option.get_delay() - 2ms));
+  const Duration spread =
+      is_fast_radio(paths, traffic_class, option) ? std::min(max_spread, kMaxRadioSpread) : max_spread;
+  return to_seconds(std::min(spread, deadline - option.get_delay() - 2ms));
 }
 
 // A dedicated radio carries nothing else while another path is alive. Its extra repeats do not replace any of theirs.
@@ -63,7 +66,7 @@ RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& p
     const double efficiency = (model.loss.has_fades() ? 0.6 : 1) * (option.path->link.is_serial() ? 0.8 : 1);
     plan.entries.push_back({.option = option,
                             .score = -std::log(loss) * efficiency,
-                            .is_fast_radio = option.path->link.is_serial() && is_command && !paths.is_stretched});
+                            .is_fast_radio = is_fast_radio(paths, traffic_class, option)});
   }
   // Commands use every fast path. Two are enough for the other real-time classes.
   if (!is_command && is_real_time(traffic_class) && plan.entries.size() > 2) {
