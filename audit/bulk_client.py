@@ -1,59 +1,23 @@
 """Posts and consumes bulk messages through the local API, and records each response."""
 
 import collections
-import http.client
-import json
-import os
+import functools
 import random
-import socket
-import threading
 import time
 import zlib
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, NamedTuple
 
+from audit.api import NO_RESPONSE, ApiConnection
 from audit.plan import Plan, Stream
 from audit.record import append_event, is_stop_requested, read_events
 
 MAX_MESSAGE_BYTES = 4 << 20
 INDEX_BYTES = 8
-NO_RESPONSE = 0
+CONFLICT_OFFSET = 1 << 40  # Added to the index in a body that is posted under the key of another body.
 REFUSAL_STATUSES = (429, 507)
 RETRY_INTERVAL_S = 0.2
-
-
-class Response(NamedTuple):
-    status: int
-    headers: http.client.HTTPMessage
-    body: bytes
-    start: int
-    end: int
-
-
-class ApiConnection(http.client.HTTPConnection):
-    def __init__(self, log_path: Path) -> None:
-        super().__init__("localhost")
-        self.log_path = log_path
-
-    def connect(self) -> None:
-        self.sock = socket.socket(socket.AF_UNIX)
-        self.sock.connect(os.environ["KESTREL_SOCKET"])
-
-    def call_api(self, method: str, path: str, body: bytes | None = None, key: str = "") -> Response:
-        start = time.monotonic_ns()
-        try:
-            self.request(method, path, body, {"Idempotency-Key": key} if key else {})
-            response = self.getresponse()
-            return Response(response.status, response.headers, response.read(), start, time.monotonic_ns())
-        except (OSError, http.client.HTTPException):
-            self.close()
-            return Response(NO_RESPONSE, http.client.HTTPMessage(), b"", start, time.monotonic_ns())
-
-    def record_response(self, operation: str, response: Response, **fields: Any) -> None:
-        append_event(
-            self.log_path, operation=operation, status=response.status, start=response.start, end=response.end, **fields
-        )
+OLD_KEY_PROBABILITY = 0.2
 
 
 def build_message(stream: Stream, index: int) -> bytes:
@@ -63,19 +27,29 @@ def build_message(stream: Stream, index: int) -> bytes:
     return index.to_bytes(INDEX_BYTES, "big") + generator.randbytes(min(int(size), MAX_MESSAGE_BYTES - INDEX_BYTES))
 
 
+def get_overload_path(directory: Path, node: str) -> Path:
+    """While this file exists, node posts as fast as its daemon accepts."""
+    return directory / f"{node}.bulk_overload"
+
+
 class Producer:
     """Posts a stream's messages, and follows each to its final state. It resumes from its own record."""
 
     def __init__(self, stream: Stream, directory: Path) -> None:
         self.stream = stream
         self.directory = directory
-        self.url = f"/v1/outbox/{stream.receiver}/audit"
+        self.url = f"/v1/outbox/{stream.receiver}/{stream.api_name}"
         self.api = ApiConnection(directory / f"{stream.name}.sent")
         self.events = read_events(self.api.log_path)
+        posts = [event for event in self.events if event["operation"] == "post" and "id" in event]
+        repeated_indexes = {event["index"] for event in self.events if event["operation"] == "repeat_attempt"}
+        self.old_indexes = list({event["index"] for event in posts} - repeated_indexes)
         final_ids = {event["id"] for event in self.events if event.get("is_final")}
         self.pending_ids = collections.OrderedDict(
-            (event["id"], event["index"]) for event in self.events if event.get("id") and event["id"] not in final_ids
+            (event["id"], event["index"]) for event in posts if event["id"] not in final_ids
         )
+        # may_have_arrived is permanent if the receiver lost its record, so these are not polled until the drain.
+        self.uncertain_ids: dict[str, int] = {}
         self.next_poll_time = 0.0
 
     def post_message(self, index: int, may_be_stored: bool) -> bool:
@@ -85,32 +59,54 @@ class Producer:
         while True:
             response = self.api.call_api("POST", self.url, body, str(index))
             if response.status in (200, 201):
-                message_id = json.loads(response.body)["id"]
+                message_id = response.parse_body()["id"]
                 self.api.record_response("post", response, index=index, id=message_id)
                 self.pending_ids[message_id] = index
                 return True
             is_refused = response.status in REFUSAL_STATUSES and not may_be_stored
-            self.api.record_response("post", response, index=index, is_refused=is_refused)
+            retry_after = response.headers.get("Retry-After")
+            self.api.record_response("post", response, index=index, is_refused=is_refused, retry_after=retry_after)
             time.sleep(RETRY_INTERVAL_S)
             if is_refused:
                 return False
             may_be_stored = True
+
+    def repeat_old_key(self) -> None:
+        """Posts an earlier key once more, with its body or another. Restarts may have happened since its first use."""
+        index = self.old_indexes.pop(random.randrange(len(self.old_indexes) - 1))
+        is_conflict = random.random() < 0.5
+        append_event(self.api.log_path, operation="repeat_attempt", index=index, end=time.monotonic_ns())
+        body = build_message(self.stream, index + CONFLICT_OFFSET * is_conflict)
+        response = self.api.call_api("POST", self.url, body, str(index))
+        message_id = response.parse_body().get("id")
+        self.api.record_response("repeat", response, index=index, id=message_id, is_conflict=is_conflict)
 
     def poll_states(self) -> None:
         """Records the states of the oldest pending messages, at most once a second."""
         if time.monotonic() < self.next_poll_time:
             return
         self.next_poll_time = time.monotonic() + 1
-        while self.pending_ids:
+        for _ in range(len(self.pending_ids)):
             message_id, index = next(iter(self.pending_ids.items()))
             response = self.api.call_api("GET", f"{self.url}/{message_id}")
-            fields = json.loads(response.body) if response.status == 200 else {}
+            fields = response.parse_body()
             state = "acknowledged" if fields.get("acknowledged") else fields.get("state")
             if fields.get("may_have_arrived"):
                 state = "may_have_arrived"
-            is_final = response.status == 404 or state in ("acknowledged", "expired")
+            if fields.get("damaged"):
+                state = "damaged"
+            needs_retry = self.stream.has_retries and state in ("expired", "may_have_arrived")
+            is_final = response.status == 404 or state in ("acknowledged", "expired", "damaged") and not needs_retry
             self.api.record_response("state", response, index=index, id=message_id, state=state, is_final=is_final)
-            if not is_final:
+            if needs_retry:
+                url = f"/v1/bulk/retry?peer={self.stream.receiver}&stream={self.stream.api_name}&id={message_id}"
+                response = self.api.call_api("POST", url)
+                self.api.record_response("retry", response, index=index, count=response.parse_body().get("count"))
+                self.pending_ids.move_to_end(message_id)
+                continue
+            if state == "may_have_arrived":
+                self.uncertain_ids[message_id] = index
+            elif not is_final:
                 return
             del self.pending_ids[message_id]
 
@@ -124,9 +120,15 @@ class Producer:
             due_time = time.monotonic() + interval_s
             is_confirmed = self.post_message(index, may_be_stored=False)
             self.poll_states()
-            time.sleep(max(0, due_time - time.monotonic()))
+            if not get_overload_path(self.directory, self.stream.sender).exists() or self.stream.has_retries:
+                time.sleep(max(0, due_time - time.monotonic()))
             if is_confirmed and random.random() < 0.2:
                 self.post_message(index, may_be_stored=True)
+            if is_confirmed and self.stream.has_retries:
+                self.old_indexes.append(index)
+                if len(self.old_indexes) > 1 and random.random() < OLD_KEY_PROBABILITY:
+                    self.repeat_old_key()
+        self.pending_ids.update(self.uncertain_ids)
         while self.pending_ids:
             self.poll_states()
             time.sleep(RETRY_INTERVAL_S)
@@ -135,7 +137,7 @@ class Producer:
 
 def consume_messages(stream: Stream, directory: Path) -> None:
     api = ApiConnection(directory / f"{stream.name}.received")
-    url = f"/v1/inbox/{stream.sender}/audit"
+    url = f"/v1/inbox/{stream.sender}/{stream.api_name}"
     pause_time = 0.0
     while True:
         if stream.read_pause_s and time.monotonic() > pause_time:
@@ -153,6 +155,7 @@ def consume_messages(stream: Stream, directory: Path) -> None:
                 checksum=zlib.crc32(response.body),
                 expired_count=int(response.headers.get("Kestrel-Expired-Count", 0)),
                 follows_gap="Kestrel-Gap" in response.headers,
+                is_marked_as_repeat="Kestrel-Possible-Repeat" in response.headers,
                 **fields,
             )
             response = api.call_api("DELETE", f"{url}/{fields['id']}")
@@ -163,22 +166,23 @@ def consume_messages(stream: Stream, directory: Path) -> None:
             time.sleep(RETRY_INTERVAL_S)
 
 
-def run_streams(plan: Plan, node: str, directory: Path) -> None:
-    def start_thread(target: Callable[..., None], *arguments: Any) -> None:
-        threading.Thread(target=target, args=arguments).start()
-
-    for stream in plan.streams:
-        if stream.sender == node:
-            start_thread(Producer(stream, directory).produce_messages)
-        if stream.receiver == node:
-            start_thread(consume_messages, stream, directory)
+def build_stream_tasks(plan: Plan, node: str, directory: Path) -> list[Callable[[], None]]:
+    return [
+        *(Producer(stream, directory).produce_messages for stream in plan.streams if stream.sender == node),
+        *(functools.partial(consume_messages, stream, directory) for stream in plan.streams if stream.receiver == node),
+    ]
 
 
 def wait_until_drained(
-    streams: list[Stream], directory: Path, timeout_s: float, check_clients: Callable[[], None] = lambda: None
-) -> None:
-    """Returns when every message of streams has a final state, or after timeout_s. The checker reports the rest."""
+    plan: Plan, senders: list[str], directory: Path, timeout_s: float, check_clients: Callable[[], None] = lambda: None
+) -> bool:
+    """Waits up to timeout_s until every message and file of senders has a final state. Returns whether it has."""
+    names = [stream.name for stream in plan.streams if stream.sender in senders]
+    names += [transfer.name for transfer in plan.transfers if transfer.sender in senders]
     deadline = time.monotonic() + timeout_s
-    while time.monotonic() < deadline and not all((directory / f"{item.name}.drained").exists() for item in streams):
+    while not all((directory / f"{name}.drained").exists() for name in names):
+        if time.monotonic() > deadline:
+            return False
         check_clients()
         time.sleep(RETRY_INTERVAL_S)
+    return True

@@ -8,58 +8,79 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from audit.check_flow import check_flow
+from audit.availability import load_pair
+from audit.check_files import check_transfer
+from audit.check_fleet import check_fleet
+from audit.check_flow import FlowChecker, exceeds_miss_ratio
 from audit.check_stream import check_stream
-from audit.findings import TIMING_KINDS, Findings
-from audit.plan import CLASS_PORTS, Flow, Plan, Stream, load_plan
-from audit.probes import ClockBound, find_outages
-from audit.record import SECOND, Fault, read_events, read_faults, read_packets
+from audit.faults import FAULT_KINDS
+from audit.findings import Findings, classify_kind
+from audit.plan import OVERLOADS, Plan, load_plan
+from audit.record import SECOND, Event, read_events, read_faults, read_packets
 
 EXAMPLE_COUNT = 5
+# The count that shows that faults of a kind took effect, once there were MIN_FAULT_COUNT of them.
+EFFECT_COUNTS = {
+    "disk_full": "bulk.post.507",
+    "read_errors": "injected.failed_reads",
+    "foreign_queue": "injected.foreign_packets",
+    "roster": "roster.apply.200",
+    **{f"overload_{name}": f"overload.{name}.sent" for name in OVERLOADS},
+}
+MIN_FAULT_COUNT = 3
 
 
-def check_flow_files(plan: Plan, directory: Path, flow: Flow) -> Findings:
-    received = read_packets(directory / f"{flow.name}.received")
-    faults = read_faults(directory, flow.receiver)
-    if plan.nodes[flow.sender].host_address:
-        forward_probes = read_packets(directory / f"probe.{flow.sender}.{flow.receiver}.received")
-        reverse_probes = read_packets(directory / f"probe.{flow.receiver}.{flow.sender}.received")
-        convert_time = ClockBound(forward_probes).convert_time
-        received = [(sequence, convert_time(time), checksum) for sequence, time, checksum in received]
-        for fault in faults:
-            fault.start, fault.end = convert_time(fault.start), convert_time(fault.end)
-        outages = find_outages([convert_time(time) for _, time, _ in forward_probes])
-        outages += find_outages([time for _, time, _ in reverse_probes])
-        faults += [Fault("link", flow.sender, start, end, flow.fast_media[0]) for start, end in outages]
-    faults += read_faults(directory, flow.sender)
-    return check_flow(flow, read_packets(directory / f"{flow.name}.sent"), received, faults)
+def check_pair(plan: Plan, directory: Path, ends: tuple[str, str]) -> Findings:
+    """Checks all traffic from the first of ends to the second."""
+    findings, pair = Findings(), load_pair(plan, directory, *ends)
+
+    def read_both_ends(name: str) -> tuple[list[Event], list[Event]]:
+        return read_events(directory / f"{name}.sent"), [
+            event | {key: pair.convert_time(event[key]) for key in ("start", "end") if key in event}
+            for event in read_events(directory / f"{name}.received")
+        ]
+
+    statuses = read_events(directory / f"{ends[0]}.status")
+    total_video_rate_kbit = sum(flow.rate_kbit for flow in plan.flows if flow.category == "video")
+    for flow in (flow for flow in plan.flows if (flow.sender, flow.receiver) == ends):
+        packets = read_packets(directory / f"{flow.name}.received")
+        received = [(sequence, pair.convert_time(time), checksum) for sequence, time, checksum in packets]
+        checker = FlowChecker(flow, read_packets(directory / f"{flow.source_name}.sent"), received, pair)
+        findings.merge_findings(checker.check_flow(statuses, total_video_rate_kbit))
+    lifetime = int(plan.nodes[ends[0]].lifetime_s * SECOND)
+    for stream in (stream for stream in plan.streams if (stream.sender, stream.receiver) == ends):
+        findings.merge_findings(check_stream(stream, lifetime, *read_both_ends(stream.name), pair))
+    for transfer in (transfer for transfer in plan.transfers if (transfer.sender, transfer.receiver) == ends):
+        findings.merge_findings(check_transfer(transfer, *read_both_ends(transfer.name), pair.faults))
+    return findings
 
 
-def check_stream_files(plan: Plan, directory: Path, stream: Stream) -> Findings:
-    return check_stream(
-        stream,
-        int(plan.nodes[stream.sender].lifetime_s * SECOND),
-        read_events(directory / f"{stream.name}.sent"),
-        read_events(directory / f"{stream.name}.received"),
-        read_faults(directory, stream.sender) + read_faults(directory, stream.receiver),
-    )
+def check_single_links(plan: Plan, findings: Findings) -> None:
+    """Applies P1 to the times with one fast link, which are too short to affect a pair's ratio."""
+    for medium in plan.media:
+        name = f"command.only_{medium['name']}"
+        miss_count, packet_count = findings.counts[f"{name}.missed"], findings.counts[f"{name}.sent"]
+        if exceeds_miss_ratio(miss_count, packet_count):
+            findings.add_violation("P1.single_link", f"{name}: {miss_count} of {packet_count} missed")
 
 
 def check_record(directory: Path) -> Findings:
     plan = load_plan(directory)
-    findings = Findings()
-    with ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as executor:
-        for result in executor.map(functools.partial(check_flow_files, plan, directory), plan.flows):
+    findings = check_fleet(plan, directory)
+    pairs = [(name, peer) for name, node in plan.nodes.items() for peer in node.peers]
+    with ProcessPoolExecutor(min(8, len(pairs), len(os.sched_getaffinity(0)))) as executor:
+        for result in executor.map(functools.partial(check_pair, plan, directory), pairs):
             findings.merge_findings(result)
-        for result in executor.map(functools.partial(check_stream_files, plan, directory), plan.streams):
-            findings.merge_findings(result)
+    check_single_links(plan, findings)
     findings.counts.update(f"faults.{fault.kind}" for node in plan.nodes for fault in read_faults(directory, node))
-    for path in directory.glob("*.injected"):
-        findings.counts.update(f"faults.{event['kind']}" for event in read_events(path))
+    for event in (event for path in directory.glob("*.injected") for event in read_events(path)):
+        findings.counts[f"injected.{event['kind']}"] += event["count"]
     for path in directory.glob("*.errors"):
         if errors := path.read_text().strip():
             findings.add_violation("record.error", f"{path.name}: {errors[-300:]}")
-    for name in ("bulk.delivered", *(f"{traffic_class}.received" for traffic_class in CLASS_PORTS)):
+    flow_counts = {f"{flow.category}.received" for flow in plan.flows if not flow.is_overload}
+    effects = [name for kind, name in EFFECT_COUNTS.items() if findings.counts[f"faults.{kind}"] >= MIN_FAULT_COUNT]
+    for name in ("bulk.delivered", "file.delivered", *sorted(flow_counts), *effects):
         if not findings.counts[name]:
             findings.add_violation("record.empty", f"{name} is 0, so the record shows nothing about it")
     return findings
@@ -69,21 +90,24 @@ def report_record(directory: Path, safety_only: bool) -> int:
     """Prints the report, and returns the exit status."""
     findings = check_record(directory)
     (directory / "violations.txt").write_text("".join(f"{kind} {text}\n" for kind, text in findings.violations))
+    (directory / "misses.txt").write_text("".join(f"{text}\n" for text in findings.misses))
     for name, value in sorted((dict(findings.counts) | findings.maxima).items()):
         print(f"{name:48}{round(value, 6):>16,}")
+    if absent_kinds := [kind for kind in FAULT_KINDS if not findings.counts[f"faults.{kind}"]]:
+        print(f"\nNot injected: {', '.join(absent_kinds)}")
     evidence_by_kind = collections.defaultdict(list)
     for kind, evidence in findings.violations:
         evidence_by_kind[kind].append(evidence)
     for kind, examples in sorted(evidence_by_kind.items()):
-        print(f"\n{kind} ({'timing' if kind in TIMING_KINDS else 'safety'}): {len(examples)}")
+        print(f"\n{kind} ({classify_kind(kind)}): {len(examples)}")
         print("\n".join(f"  {example}" for example in examples[:EXAMPLE_COUNT]))
-    failed_kinds = sorted(kind for kind in evidence_by_kind if not (safety_only and kind in TIMING_KINDS))
+    failed_kinds = sorted(kind for kind in evidence_by_kind if not safety_only or classify_kind(kind) == "safety")
     print(f"\nFAIL: {', '.join(failed_kinds)}" if failed_kinds else "\nPASS")
     return int(bool(failed_kinds))
 
 
 def add_verdict_option(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--safety-only", action="store_true", help="report violations of timing, but do not fail")
+    parser.add_argument("--safety-only", action="store_true", help="fail only on the kinds that are marked safety")
 
 
 def main() -> int:

@@ -7,7 +7,6 @@ import itertools
 import os
 import random
 import shutil
-import subprocess
 import tempfile
 import threading
 import time
@@ -16,28 +15,22 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import IO, NamedTuple
 
+from audit.bulk_client import get_overload_path
+from audit.fleet import NodeOperator
+from audit.link_faults import CUT_KINDS, LINK_KINDS, NARROW_RATE_KBIT, LinkInjector, Trace, run_client, run_lab
+from audit.plan import CLASSES, POST, Plan, find_allocating_node
 from audit.record import AuditError, Fault, append_fault
 
-FAULT_KINDS = (
-    "kill",
-    "pause",
-    "wipe",
-    "rollback",
-    "disk_full",
-    "partition",
-    "satellite_only",
-    "serial_only",
-    "one_way",
-)
-CUT_MEDIA = {
-    "partition": ("radio", "mesh", "lte", "sat"),
-    "satellite_only": ("radio", "mesh", "lte"),
-    "serial_only": ("mesh", "lte", "sat"),
-    "one_way": ("radio", "mesh", "lte"),
-}
+DAEMON_KINDS = ("kill", "pause", "wipe", "rollback", "reload")
+DISK_KINDS = ("disk_full", "read_errors")
+OVERLOAD_KINDS = tuple(f"overload_{name}" for name in CLASSES)
+POST_KINDS = ("allocator_death", *DAEMON_KINDS, *DISK_KINDS, "roster", "clock_step", *CUT_KINDS)
+FAULT_KINDS = tuple(dict.fromkeys(POST_KINDS + LINK_KINDS + OVERLOAD_KINDS))
+SHORT_KINDS = (*DAEMON_KINDS, *DISK_KINDS, "partition")  # The others show nothing unless they last for seconds.
+CLOCK_STEPS_S = (300, 7200, 3 * 86400)  # Each exceeds the minute that TimestampConverter requires.
 POLL_INTERVAL_S = 0.25
 RELEASE_TIMEOUT_S = 10
-POST_FAULT_PERIOD = 10  # Coprime to the number of kinds, so that the post gets each kind in turn.
+POST_FAULT_PERIOD = 10
 MIN_DISK_FAULT_S = 2  # Added to the duration of a full disk, and to the age of a snapshot.
 DISK_LOSS_TIME_S = 10  # From the start of a round of overlapping faults.
 
@@ -56,22 +49,25 @@ class ScheduledFault(NamedTuple):
     start_s: float
     kind: str
     duration_s: float
-    direction: str = "tx"
+    seed: int = 0
 
 
-# The ranges extend past the 5 s and the 30 s after which a restarted node opens its inbox.
 FAULT_GROUPS = {
-    "daemon": FaultGroup(("kill", "pause", "wipe", "rollback"), (-4, 16), 12, 0.8, 0.3),
-    "disk": FaultGroup(("disk_full",), (-6, 1), 45, 0.8, 0.3),
-    "links": FaultGroup(tuple(CUT_MEDIA), (-6, 16), 12, 0.3, 0.3),
+    "daemon": FaultGroup(DAEMON_KINDS, (-4, 16), 12, 0.8, 0.3),
+    "disk": FaultGroup(DISK_KINDS, (-6, 1), 45, 0.8, 0.3),
+    "links": FaultGroup(CUT_KINDS, (-6, 16), 12, 0.3, 0.3),
 }
 
 
-def run_lab(*arguments: str) -> str:
-    result = subprocess.run(["kestrel-lab", *arguments], capture_output=True, text=True)
-    if result.returncode != 0:
-        raise AuditError(f"kestrel-lab {' '.join(arguments)} exited with {result.returncode}: {result.stderr.strip()}")
-    return result.stdout
+def draw_clock_step(generator: random.Random) -> int:
+    return generator.choice((-1, 1)) * generator.choice(CLOCK_STEPS_S)
+
+
+def draw_duration(kind: str, node: str, run_duration_s: float, generator: random.Random) -> float:
+    longest_s = min(4 if node == POST and kind != "allocator_death" else 30, run_duration_s / 5)
+    if kind in SHORT_KINDS:
+        return generator.choice((0.05, 0.5, longest_s, longest_s)) * generator.uniform(0.2, 1)
+    return longest_s * generator.uniform(0.3, 0.8)
 
 
 def kill_daemon(node: str, state_directory: Path) -> None:
@@ -101,7 +97,7 @@ def draw_round(
     loss_kinds = [kind for kind in ("rollback", "rollback", "wipe") if kind in kinds]
     schedule = collections.defaultdict(list)
     for node in nodes:
-        is_target = (node == "post-1") == is_post_target
+        is_target = (node == POST) == is_post_target
         if is_target and loss_kinds:
             schedule[node, "daemon"].append(
                 ScheduledFault(0, "rollback", DISK_LOSS_TIME_S - MIN_DISK_FAULT_S)
@@ -112,9 +108,9 @@ def draw_round(
             group_kinds = [kind for kind in group.kinds if kind in kinds]
             if group_kinds and generator.random() < (group.target_probability if is_target else group.peer_probability):
                 start_s = DISK_LOSS_TIME_S + generator.uniform(*group.start_range_s)
-                kind, direction = generator.choice(group_kinds), generator.choice(("tx", "rx"))
+                kind, seed = generator.choice(group_kinds), generator.getrandbits(32)
                 duration_s = generator.uniform(0, group.longest_s)
-                schedule[node, name].append(ScheduledFault(start_s, kind, duration_s, direction))
+                schedule[node, name].append(ScheduledFault(start_s, kind, duration_s, seed))
     return schedule
 
 
@@ -156,8 +152,18 @@ class Disk:
 
 
 class FaultInjector:
-    def __init__(self, state_directories: dict[str, Path], record_directory: Path) -> None:
+    def __init__(
+        self,
+        plan: Plan,
+        state_directories: dict[str, Path],
+        operators: dict[str, NodeOperator],
+        record_directory: Path,
+        traces: list[Trace],
+    ) -> None:
         """Each of state_directories is on its own file system, which has room for temporary files beside it."""
+        self.links = LinkInjector(plan, record_directory, traces, self.wait_or_abort)
+        self.plan = plan
+        self.operators = operators
         self.state_directories = state_directories
         self.record_directory = record_directory
         self.disks = {node: Disk(directory.parent) for node, directory in state_directories.items()}
@@ -170,25 +176,17 @@ class FaultInjector:
             raise CancelledError
 
     @contextlib.contextmanager
-    def record_fault(self, kind: str, nodes: list[str], medium: str = "", snapshot_time: int = 0) -> Iterator[None]:
+    def record_fault(self, kind: str, node: str, snapshot_time: int = 0) -> Iterator[None]:
         start = time.monotonic_ns()
         yield
-        for node in nodes:
-            append_fault(self.record_directory, Fault(kind, node, start, time.monotonic_ns(), medium, snapshot_time))
+        append_fault(self.record_directory, Fault(kind, node, start, time.monotonic_ns(), snapshot_time))
 
     @contextlib.contextmanager
     def stop_daemon(self, kind: str, node: str, snapshot_time: int = 0) -> Iterator[None]:
-        with self.record_fault(kind, [node], snapshot_time=snapshot_time):
+        with self.record_fault(kind, node, snapshot_time):
             kill_daemon(node, self.state_directories[node])
             yield
             run_lab("start", node)
-
-    @contextlib.contextmanager
-    def cut_medium(self, node: str, medium: str, options: list[str]) -> Iterator[None]:
-        with self.record_fault("link", [node], medium):
-            run_lab("cut", medium, "--nodes", node, *options)
-            yield
-            run_lab("restore", medium, "--nodes", node, *options)
 
     def roll_back_disk(self, node: str, duration_s: float) -> None:
         state_directory = self.state_directories[node]
@@ -202,49 +200,57 @@ class FaultInjector:
 
     def fill_disk(self, node: str, duration_s: float) -> None:
         """Fills the file system, and keeps taking the space that the daemon frees."""
-        with self.record_fault("disk_full", [node]), self.disks[node].open_filler():
+        with self.disks[node].open_filler():
             end_time = time.monotonic() + duration_s
             while time.monotonic() < end_time:
                 self.disks[node].allocate_free_space()
                 self.wait_or_abort(0.2)
 
-    def inject_fault(self, kind: str, node: str, duration_s: float, direction: str) -> None:
-        if kind in ("kill", "wipe"):
+    def overload_class(self, traffic_class: str, node: str, duration_s: float, generator: random.Random) -> None:
+        """Floods the post from node, through all links or through one narrow link."""
+        with contextlib.ExitStack() as stack:
+            if generator.random() < 0.7:
+                stack.enter_context(self.links.isolate_on_lte(node, generator.uniform(0.3, 1) * NARROW_RATE_KBIT))
+            if traffic_class == "bulk":
+                get_overload_path(self.record_directory, node).touch()
+                self.wait_or_abort(duration_s)
+                get_overload_path(self.record_directory, node).unlink()
+            else:
+                run_client("overload", node, self.record_directory, traffic_class, duration_s)
+
+    def disturb_running_daemon(self, kind: str, node: str, duration_s: float, generator: random.Random) -> None:
+        if kind == "pause":
+            run_lab("pause", node)
+            self.wait_or_abort(duration_s)
+            run_lab("resume", node)
+        elif kind == "disk_full":
+            self.fill_disk(node, MIN_DISK_FAULT_S + duration_s)
+        elif kind == "read_errors":
+            with self.operators[node].inject_read_errors(generator):
+                self.wait_or_abort(MIN_DISK_FAULT_S + duration_s)
+        elif kind == "reload":
+            self.operators[node].reload_config()
+        elif kind == "roster":
+            self.operators[node].change_roster()
+        elif kind == "clock_step":
+            run_lab("event", "step_wall_clock", f"step_s={draw_clock_step(generator)}", f"--nodes={node}")
+        elif kind in OVERLOAD_KINDS:
+            self.overload_class(kind.removeprefix("overload_"), node, duration_s, generator)
+        else:
+            self.links.inject_fault(kind, node, duration_s, generator)
+
+    def inject_fault(self, kind: str, node: str, duration_s: float, seed: int) -> None:
+        if kind in ("kill", "allocator_death", "wipe"):
             with self.stop_daemon(kind, node):
                 if kind == "wipe":
                     with self.disks[node].replace_directory(self.state_directories[node]):
                         self.state_directories[node].mkdir(mode=0o700)
                 self.wait_or_abort(duration_s)
-        elif kind == "pause":
-            with self.record_fault(kind, [node]):
-                run_lab("pause", node)
-                self.wait_or_abort(duration_s)
-                run_lab("resume", node)
         elif kind == "rollback":
             self.roll_back_disk(node, duration_s)
-        elif kind == "disk_full":
-            self.fill_disk(node, MIN_DISK_FAULT_S + duration_s)
         else:
-            with contextlib.ExitStack() as stack:
-                for medium in CUT_MEDIA[kind]:
-                    stack.enter_context(self.cut_medium(node, medium, ["--direction", direction] * (kind == "one_way")))
-                self.wait_or_abort(duration_s)
-
-    def swing_lte(self, end_time: float) -> None:
-        """Takes the LTE rate of each half of the fleet in turn from 20 Mbit/s to 0 and back."""
-        nodes = [node for node in self.state_directories if node != "post-1"]
-        for half in itertools.cycle((nodes[0::2], nodes[1::2])):
-            if time.monotonic() + 8 > end_time:
-                return
-            selector = ("--nodes", ",".join(half))
-            for rate_kbit in (8000, 2000):
-                self.wait_or_abort(2)
-                run_lab("set", "lte", f"rate_kbit={rate_kbit}", *selector)
-            self.wait_or_abort(2)
-            with self.record_fault("link", half, "lte"):
-                run_lab("set", "lte", "rate_kbit=0", *selector)
-                self.wait_or_abort(2)
-                run_lab("set", "lte", "rate_kbit=20000", *selector)
+            with self.record_fault(kind, node):
+                self.disturb_running_daemon(kind, node, duration_s, random.Random(seed))
 
     def supervise_until(self, deadline: float, check_clients: Callable[[], None]) -> None:
         """Raises within POLL_INTERVAL_S if a fault fails or check_clients raises: the record is then invalid."""
@@ -265,7 +271,7 @@ class FaultInjector:
         thread_count = len(self.state_directories) * len(FAULT_GROUPS) + 1
         with ThreadPoolExecutor(thread_count) as executor, contextlib.ExitStack() as stack:
             stack.callback(self.abort_event.set)
-            self.futures["all nodes"] = ("swing_lte on all nodes", executor.submit(self.swing_lte, end_time))
+            self.futures["all nodes"] = ("swing_lte on all nodes", executor.submit(self.links.swing_lte, end_time))
             yield executor
             while self.futures or time.monotonic() < end_time:
                 self.supervise_until(time.monotonic() + POLL_INTERVAL_S, check_clients)
@@ -276,32 +282,35 @@ class FaultInjector:
         """Starts a fault every interval_s on a node that has none, and returns when all have ended."""
         generator = random.Random(seed)
         end_time = time.monotonic() + duration_s
+        post_kinds = collections.deque(kind for kind in kinds if kind in POST_KINDS)
+        other_kinds = collections.deque(kind for kind in kinds if kind != "allocator_death")
+        generator.shuffle(other_kinds)
         with self.open_executor(end_time, check_clients) as executor:
-            for index, kind in enumerate(itertools.cycle(kinds), 1):
+            for index in itertools.count(1):
                 self.supervise_until(time.monotonic() + interval_s, check_clients)
                 if time.monotonic() > end_time:
                     break
-                candidates = [
-                    node
-                    for node in self.state_directories
-                    if node not in self.futures and (node == "post-1") == (index % POST_FAULT_PERIOD == 0)
-                ]
-                if candidates:
-                    node = generator.choice(candidates)
-                    longest_s = min(4 if node == "post-1" else 30, duration_s / 5)
-                    fault_duration_s = generator.choice((0.05, 0.5, longest_s / 2, longest_s)) * generator.uniform(
-                        0.2, 1
+                queue = other_kinds if index % POST_FAULT_PERIOD else post_kinds
+                nodes = [node for node in self.state_directories if (node == POST) == (queue is post_kinds)]
+                if queue and queue[0] == "allocator_death":
+                    nodes = [find_allocating_node(self.plan)]
+                if queue and (candidates := [node for node in nodes if node not in self.futures]):
+                    kind, node = queue[0], generator.choice(candidates)
+                    queue.rotate(-1)
+                    arguments = (
+                        kind,
+                        node,
+                        draw_duration(kind, node, duration_s, generator),
+                        generator.getrandbits(32),
                     )
-                    direction = generator.choice(("tx", "rx"))
-                    future = executor.submit(self.inject_fault, kind, node, fault_duration_s, direction)
-                    self.futures[node] = (f"{kind} on {node}", future)
+                    self.futures[node] = (f"{kind} on {node}", executor.submit(self.inject_fault, *arguments))
 
     def inject_sequence(self, node: str, faults: list[ScheduledFault]) -> None:
         """Injects each of faults at its start_s from now, or when the previous one ends."""
         start_time = time.monotonic()
         for fault in faults:
             self.wait_or_abort(start_time + fault.start_s - time.monotonic())
-            self.inject_fault(fault.kind, node, fault.duration_s, fault.direction)
+            self.inject_fault(fault.kind, node, fault.duration_s, fault.seed)
 
     def inject_overlapping_faults(
         self, kinds: list[str], duration_s: float, interval_s: float, seed: int, check_clients: Callable[[], None]

@@ -5,13 +5,23 @@ from dataclasses import dataclass, field
 
 from audit.record import MILLISECOND, SECOND, Fault
 
-# A slow or overloaded host can cause these. Every other kind of violation counts on any host.
-TIMING_KINDS = ("P1.miss_ratio", "P1.gap", "P1.slow_path", "P3.overdue", "P4.suppressed")
+# A slow or overloaded host can cause these.
+TIMING_KINDS = (
+    *("P1.miss_ratio", "P1.single_link", "P1.gap", "P1.slow_path", "P1.unreported", "flow.blackout"),
+    *("P3.overdue", "P3.stalled", "P3.unavailable", "P4.suppressed", "target.memory"),
+)
+# The manual states these as exceptions, and the requirements do not allow them.
+DOCUMENTED_KINDS = ("P3.repeat_after_disk_loss", "roster.revoked_after_disk_loss")
+
+
+def classify_kind(kind: str) -> str:
+    return "timing" if kind in TIMING_KINDS else "documented" if kind in DOCUMENTED_KINDS else "safety"
 
 
 @dataclass
 class Findings:
     violations: list[tuple[str, str]] = field(default_factory=list)  # Kind and evidence.
+    misses: list[str] = field(default_factory=list)  # Each run of commands that missed although a link was fast.
     counts: collections.Counter[str] = field(default_factory=collections.Counter)
     maxima: dict[str, float] = field(default_factory=dict)
 
@@ -23,6 +33,7 @@ class Findings:
 
     def merge_findings(self, other: "Findings") -> None:
         self.violations += other.violations
+        self.misses += other.misses
         self.counts.update(other.counts)
         for name, value in other.maxima.items():
             self.update_maximum(name, value)
@@ -31,8 +42,7 @@ class Findings:
 def describe_time(time: int, faults: list[Fault]) -> str:
     """Formats time with the faults within 2 s of it, whose bounds are relative to time."""
     descriptions = [
-        f"{fault.node} {fault.medium or fault.kind} "
-        f"{(fault.start - time) // MILLISECOND:+}..{(fault.end - time) // MILLISECOND:+} ms"
+        f"{fault.node} {fault.kind} {(fault.start - time) // MILLISECOND:+}..{(fault.end - time) // MILLISECOND:+} ms"
         for fault in faults
         if fault.overlaps(time - 2 * SECOND, time + 2 * SECOND)
     ]

@@ -26,16 +26,15 @@ class AuditError(Exception):
 class Fault:
     """A fault whose whole effect lies between start and end."""
 
-    kind: str  # kill, wipe, rollback, pause, disk_full or link.
+    kind: str  # A kind of audit.faults.FAULT_KINDS, or power_loss.
     node: str
     start: int
     end: int
-    medium: str = ""
     snapshot_time: int = 0  # For wipe and rollback: whatever the node stored after this time is lost.
 
     @property
     def is_restart(self) -> bool:
-        return self.kind == "kill" or self.is_disk_loss
+        return self.kind in ("kill", "allocator_death", "power_loss") or self.is_disk_loss
 
     @property
     def is_disk_loss(self) -> bool:

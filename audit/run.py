@@ -3,6 +3,7 @@
 import argparse
 import functools
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -15,99 +16,123 @@ from typing import Any
 from audit.bulk_client import wait_until_drained
 from audit.check import add_verdict_option, report_record
 from audit.client import check_clients, start_client
-from audit.faults import FAULT_KINDS, FaultInjector, run_lab
-from audit.plan import DEFAULT_DEADLINES_MS, Flow, Node, Plan, build_plan, format_rules, save_plan
+from audit.faults import FAULT_KINDS, FaultInjector, kill_daemon
+from audit.fleet import NodeOperator, build_read_error_library, create_fleet, run_command
+from audit.link_faults import parse_trace, run_lab
+from audit.plan import DEFAULT_DEADLINES_MS, POST, Node, Plan, build_plan, save_plan
 from audit.record import AuditError, request_stop
 
 AUDIT_ERROR_STATUS = 2
 SKIP_STATUS = 77
 OVERLAP_READ_PAUSE_S = 3  # Only a snapshot with unacknowledged messages can repeat them.
+ROSTER_INTERVAL_S = 20  # The fleet gets one roster version for each such part of the run.
 ROOT = Path(__file__).parent.parent
 UNSHARE_COMMAND = ["unshare", "--mount-proc", "--pid", "--fork", "--kill-child"]
 
-
-def assign_media(flow: Flow, media: list[dict[str, Any]]) -> None:
-    """Sorts the media between the ends of flow into fast and slow. Every node is on every medium."""
-    includes_post = "post-1" in (flow.sender, flow.receiver)
-    for medium in media:
-        if medium["type"] == "serial" and not (includes_post and flow.traffic_class == "command"):
-            continue
-        hop_count = 2 if medium["type"] == "access" and not includes_post else 1
-        delay_ms = hop_count * (medium["delay_ms"] + medium.get("jitter_ms", 0))
-        if delay_ms <= 0.75 * flow.deadline_ms:
-            flow.fast_media.append(medium["name"])
-        else:
-            flow.slow_media_delay_ms[medium["name"]] = delay_ms
+DAEMON_WRAPPER = """#!/bin/sh
+export AUDIT_READ_ERROR_FILE="${2%/*}/read_errors" LD_PRELOAD="$LD_PRELOAD ${0%/*}/read_errors.so"
+exec "${0%/*}/../bin/kestreld" "$@"
+"""
 
 
-def build_fleet_plan(scenario: dict[str, Any], configs: dict[str, Any], seed: int) -> Plan:
-    nodes = {
-        name: Node(
-            config["node"]["address"][0].split("/")[0],
-            [peer["name"] for peer in config["peer"]],
-            config["bulk"]["lifetime_s"],
-        )
-        for name, config in configs.items()
+def copy_programs(bin_directory: Path, directory: Path) -> None:
+    """Puts a copy of the programs on PATH, so that a rebuild does not affect the run."""
+    (directory / "bin").mkdir(parents=True)
+    for name in ("kestreld", "kestrel", "kestrel-lab"):
+        shutil.copy(bin_directory / name, directory / "bin")
+    shutil.copytree(bin_directory / "../lib/kestrel", directory / "lib/kestrel")
+    build_read_error_library(directory / "fleet")
+    (directory / "fleet/kestreld").write_text(DAEMON_WRAPPER)
+    (directory / "fleet/kestreld").chmod(0o755)
+    os.environ["PATH"] = f"{directory}/bin:{os.environ['PATH']}"
+
+
+def convert_config(node: str, configs: dict[str, Any], state_directory: Path) -> dict[str, Any]:
+    """Returns the keys of the fleet file that give node the links of the lab's configuration."""
+    endpoints, serial_names = {}, {}
+    for name, config in configs.items():
+        for peer, path in ((table["name"], item) for table in config["peer"] for item in table["paths"]):
+            if "endpoint" in path and peer == node:
+                endpoints[path["link"]] = {"endpoint": path["endpoint"]}
+            if "endpoint" not in path and name == node:
+                serial_names[path["link"]] = {"name": f"radio-{peer if node == POST else node}"}
+    return {
+        "links": [link | (endpoints | serial_names)[link["name"]] for link in configs[node]["link"]],
+        "control_socket": configs[node]["node"]["control_socket"],
+        "state_directory": str(state_directory),
     }
-    overrides = {
-        name: (keys["deadline_ms"], keys["max_deadline_ms"]) for name, keys in scenario.get("class", {}).items()
-    }
-    plan = build_plan(nodes, DEFAULT_DEADLINES_MS | overrides, seed)
-    for flow in plan.flows:
-        assign_media(flow, scenario["medium"])
-    return plan
 
 
-def start_fleet(arguments: argparse.Namespace, directory: Path) -> tuple[dict[str, Any], dict[str, Path]]:
-    """Starts the daemons, each with its state on its own tmpfs. Returns their configurations and state directories."""
-    state_directories = {}
-    for group in tomllib.loads(arguments.scenario.read_text())["group"]:
-        for number in range(1, group["count"] + 1):
-            node = f"{group['name']}-{number}"
-            disk = directory / "disks" / node
-            disk.mkdir(parents=True)
-            size = "512m" if group["name"] == "post" else "96m"
-            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", disk], check=True)
-            state_directories[node] = disk / "state"
-    (directory / "rules.toml").write_text(format_rules())
+def mount_disks(counts: dict[str, int], directory: Path) -> None:
+    """Must precede `kestrel-lab up`, whose mount namespace does not see later mounts."""
+    for node in (f"{group}-{number}" for group, count in counts.items() for number in range(1, count + 1)):
+        disk = directory / "disks" / node
+        disk.mkdir(parents=True)
+        run_command("mount", "-t", "tmpfs", "-o", "size=512m" if node == POST else "size=96m", "tmpfs", disk)
+        (disk / "state").mkdir(mode=0o700)
+
+
+def start_fleet(arguments: argparse.Namespace, directory: Path) -> tuple[Plan, FaultInjector]:
+    """Starts the lab, and restarts each daemon with a roster and with its state on its own tmpfs."""
+    mount_disks({"post": 1, "drone": arguments.drones, "vehicle": arguments.vehicles}, directory)
     run_lab(
         *("up", str(arguments.scenario), "--quiet", f"--seed={arguments.seed}"),
-        *("--set", "group.drone.bulk_lifetime_s=15"),  # Shorter than the longest partition, so that messages expire.
-        *(f"--output-directory={directory}/nodes", f"--extra-config={directory}/rules.toml"),
+        *("--set", f"group.drone.count={arguments.drones}", "--set", f"group.vehicle.count={arguments.vehicles}"),
+        *(f"--output-directory={directory}/nodes", f"--bin-directory={directory}/fleet"),
     )
-    configs = {}
-    for node, state_directory in state_directories.items():
-        configs[node] = tomllib.loads((directory / "nodes" / node / "kestrel.toml").read_text())
-        run_lab("kill", node)
-        configured_directory = Path(configs[node]["node"]["state_directory"])
-        configured_directory.rename(configured_directory.with_name("unused"))
-        state_directory.mkdir(mode=0o700)
-        configured_directory.symlink_to(state_directory)
-        run_lab("start", node)
-    return configs, state_directories
+    paths = {path.parent.name: path for path in sorted(directory.glob("nodes/*/kestrel.toml"))}
+    configs = {name: tomllib.loads(path.read_text()) for name, path in paths.items()}
+    settings = {name: convert_config(name, configs, directory / "disks" / name / "state") for name in configs}
+    nodes = {name: Node(config["node"]["address"][0].split("/")[0]) for name, config in configs.items()}
+    for name, node in nodes.items():
+        endpoint = next(link["endpoint"] for link in settings[name]["links"] if link["name"] == "lte")
+        node.host_address, node.inbox_directory = endpoint.split(":")[0], str(paths[name].with_name("inbox"))
+    deadlines_ms = DEFAULT_DEADLINES_MS
+    if arguments.deadline_ms:
+        deadlines_ms = dict.fromkeys(deadlines_ms, (arguments.deadline_ms, arguments.deadline_ms))
+    plan = build_plan(nodes, deadlines_ms, arguments.seed)
+    plan.media = tomllib.loads(arguments.scenario.read_text())["medium"]
+    for stream in plan.streams:
+        stream.read_pause_s = OVERLAP_READ_PAUSE_S * arguments.overlap
+    save_plan(plan, directory)
+    create_fleet(plan, settings, directory / "fleet", 4 + int(arguments.duration / ROSTER_INTERVAL_S))
+    state_directories, operators = {}, {}
+    for name, path in paths.items():
+        state_directory = Path(settings[name]["state_directory"])
+        kill_daemon(name, Path(configs[name]["node"]["state_directory"]))
+        shutil.copytree(directory / "fleet/nodes" / name, path.parent, dirs_exist_ok=True)
+        run_lab("start", name)
+        if not nodes[name].revoked_version:
+            state_directories[name] = state_directory
+            operators[name] = NodeOperator(name, directory, directory / "fleet", path, settings[name]["control_socket"])
+    texts = [path.read_text() for path in arguments.traces] or [
+        run_lab("trace", "lte", f"--rate={rate_kbit}", f"--seed={arguments.seed + rate_kbit}")
+        for rate_kbit in (6000, 13000)
+    ]
+    injector = FaultInjector(plan, state_directories, operators, directory, [parse_trace(text) for text in texts])
+    injector.links.apply_event("down", "carrier", injector.links.nodes)
+    return plan, injector
 
 
 def record_fleet(arguments: argparse.Namespace, directory: Path) -> None:
+    copy_programs(arguments.bin_directory, directory)
     try:
-        configs, state_directories = start_fleet(arguments, directory)
-        plan = build_fleet_plan(tomllib.loads(arguments.scenario.read_text()), configs, arguments.seed)
-        if arguments.overlap:
-            for stream in plan.streams:
-                stream.read_pause_s = OVERLAP_READ_PAUSE_S
-        save_plan(plan, directory)
+        plan, injector = start_fleet(arguments, directory)
         clients = {}
-        for roles in (["receive"], ["send", "bulk"]):
+        for role in ("receive", "api", "send"):
             for node in plan.nodes:
-                for role in roles:
-                    clients[role, node] = start_client(role, node, directory, ["kestrel-lab", "exec", node])
-            time.sleep(3)
+                clients[role, node] = start_client(role, node, directory, ["kestrel-lab", "exec", node])
+            time.sleep(2)
+        for state_directory in injector.state_directories.values():
+            if not any(state_directory.iterdir()):
+                raise AuditError(f"no daemon uses {state_directory}, so faults of its disk would have no effect")
         supervise = functools.partial(check_clients, clients, directory)
-        injector = FaultInjector(state_directories, directory)
         inject_faults = injector.inject_overlapping_faults if arguments.overlap else injector.inject_faults
         inject_faults(arguments.faults, arguments.duration, arguments.fault_interval, arguments.seed, supervise)
         time.sleep(3)
         request_stop(directory)
-        wait_until_drained(plan.streams, directory, arguments.drain_timeout, supervise)
+        wait_until_drained(plan, list(plan.nodes), directory, arguments.drain_timeout, supervise)
+        time.sleep(2)  # The readers take the last files, and each node reports its last status.
     finally:
         result = subprocess.run(["kestrel-lab", "down"], capture_output=True, text=True)
         if result.returncode != 0:
@@ -116,7 +141,11 @@ def record_fleet(arguments: argparse.Namespace, directory: Path) -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenario", type=Path, default=ROOT / "scenarios/fleet-smoke.toml", help="nodes and links")
+    parser.add_argument("--scenario", type=Path, default=ROOT / "audit/wifi-links.toml", help="the link models")
+    parser.add_argument("--drones", type=int, default=12)
+    parser.add_argument("--vehicles", type=int, default=40)
+    parser.add_argument("--deadline-ms", type=int, help="replaces both deadlines of every class")
+    parser.add_argument("--traces", type=Path, nargs=2, default=[], help="two carriers' rates; default: generated")
     parser.add_argument("--bin-directory", type=Path, default=ROOT / "build/release/bin")
     parser.add_argument("--output-directory", type=Path, help="a new directory that keeps the record and the logs")
     parser.add_argument("--duration", type=float, default=1800, help="seconds of faults")
@@ -141,7 +170,6 @@ def main() -> int:
         with tempfile.TemporaryDirectory(prefix="kestrel-audit-") as temporary_directory:
             options = ["--output-directory", f"{temporary_directory}/record", *sys.argv[1:]]
             return subprocess.run([*UNSHARE_COMMAND, sys.executable, "-B", "-m", "audit.run", *options]).returncode
-    os.environ["PATH"] = f"{arguments.bin_directory.resolve()}:{os.environ['PATH']}"
     os.environ["KESTREL_LAB_NAME"] = f"audit-{uuid.uuid4().hex[:8]}"
     directory = arguments.output_directory.resolve()
     try:

@@ -3,11 +3,13 @@
 import contextlib
 import errno
 import heapq
+import math
 import os
 import random
 import selectors
 import socket
 import struct
+import threading
 import time
 import zlib
 from pathlib import Path
@@ -15,6 +17,7 @@ from pathlib import Path
 from audit.plan import CLASS_PORTS, Flow, Plan
 from audit.record import PACKET_FORMAT, SECOND, is_stop_requested
 
+IP_PKTINFO = 8
 SO_RCVBUFFORCE = 33
 SO_TIMESTAMPING = 37
 TIMESTAMP_ON_RECEIVE = 1 << 3 | 1 << 4  # RX_SOFTWARE, SOFTWARE
@@ -27,6 +30,8 @@ MINUTE = 60 * SECOND
 PROBE_SOURCE_PORT = 7479  # An ephemeral port could be one that the receiver, which starts at the same time, needs.
 PROBE_PORT = 7480
 PROBE_INTERVAL_S = 0.02
+TUN_INTERFACE = "kestrel0"
+MEMBERSHIP_POLL_INTERVAL_S = 0.05
 
 
 def measure_clock_offset() -> int:
@@ -73,9 +78,11 @@ class FlowSender:
     def __init__(self, plan: Plan, flow: Flow, directory: Path) -> None:
         self.flow = flow
         self.source_address = plan.nodes[flow.sender].address
-        self.destination = (plan.nodes[flow.receiver].address, flow.port)
+        self.packet_info = struct.pack("i4s4x", 0, socket.inet_aton(self.source_address))
+        self.destination = (flow.group_address or plan.nodes[flow.receiver].address, flow.port)
         self.socket = open_socket(TIMESTAMP_ON_SEND)
-        self.file = (directory / f"{flow.name}.sent").open("ab", buffering=0)
+        self.socket.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_LOOP, 0)
+        self.file = (directory / f"{flow.source_name}.sent").open("ab", buffering=0)
         self.converter = TimestampConverter()
         self.sequence = time.monotonic_ns() // 1000  # Exceeds every number that an earlier process used.
         self.frame_index = random.randrange(GOP_FRAME_COUNT)
@@ -84,7 +91,8 @@ class FlowSender:
         filler = os.urandom(size - len(header) - SEQUENCE_FORMAT.size)
         payload = header + filler + SEQUENCE_FORMAT.pack(self.sequence)
         try:
-            self.socket.sendto(payload, self.destination)
+            # The kernel refuses this source address while the TUN device is absent, so no other route is used.
+            self.socket.sendmsg([payload], [(socket.IPPROTO_IP, IP_PKTINFO, self.packet_info)], 0, self.destination)
             _, ancillary_data, _, _ = self.socket.recvmsg(0, 256, socket.MSG_ERRQUEUE)
         except OSError as error:
             if error.errno in (errno.ENETUNREACH, errno.EHOSTUNREACH, errno.ENETDOWN, errno.EINVAL, errno.EAGAIN):
@@ -109,10 +117,11 @@ class FlowSender:
         self.frame_index += 1
 
 
-def send_flows(plan: Plan, node: str, directory: Path) -> None:
-    senders = [FlowSender(plan, flow, directory) for flow in plan.flows if flow.sender == node]
-    queue = sorted((time.monotonic() + random.random(), index) for index in range(len(senders)))
-    while not is_stop_requested(directory):
+def run_senders(plan: Plan, flows: list[Flow], directory: Path, duration_s: float) -> None:
+    senders = [FlowSender(plan, flow, directory) for flow in {flow.port: flow for flow in flows}.values()]
+    now = time.monotonic()
+    queue = sorted((now + random.random() / sender.flow.rate_hz, index) for index, sender in enumerate(senders))
+    while time.monotonic() < now + duration_s and not is_stop_requested(directory):
         due_time, index = queue[0]
         time.sleep(max(0, due_time - time.monotonic()))
         sender = senders[index]
@@ -122,6 +131,29 @@ def send_flows(plan: Plan, node: str, directory: Path) -> None:
             sender.send_packet(b"", sender.flow.payload_bytes)
         # A delayed client skips packets, so that it does not send a burst.
         heapq.heapreplace(queue, (max(due_time + 1 / sender.flow.rate_hz, time.monotonic()), index))
+
+
+def send_flows(plan: Plan, node: str, directory: Path) -> None:
+    flows = [flow for flow in plan.flows if flow.sender == node and not flow.is_overload]
+    run_senders(plan, flows, directory, math.inf)
+
+
+def send_overload(plan: Plan, node: str, directory: Path, traffic_class: str, duration_s: str) -> None:
+    flows = [flow for flow in plan.flows if flow.sender == node and flow.category == f"overload.{traffic_class}"]
+    run_senders(plan, flows, directory, float(duration_s))
+
+
+def maintain_memberships(group_addresses: set[str]) -> None:
+    """Joins the groups on each new TUN device. Every socket of the host then receives their packets."""
+    while True:
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket, contextlib.suppress(OSError):
+            index = socket.if_nametoindex(TUN_INTERFACE)
+            for address in group_addresses:
+                request = struct.pack("4s4xi", socket.inet_aton(address), index)
+                udp_socket.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, request)
+            while socket.if_nametoindex(TUN_INTERFACE) == index:
+                time.sleep(MEMBERSHIP_POLL_INTERVAL_S)
+        time.sleep(MEMBERSHIP_POLL_INTERVAL_S)
 
 
 def record_arrivals(paths_by_port: dict[int, Path]) -> None:
@@ -143,7 +175,9 @@ def record_arrivals(paths_by_port: dict[int, Path]) -> None:
 
 def receive_flows(plan: Plan, node: str, directory: Path) -> None:
     paths = {flow.port: directory / f"{flow.name}.received" for flow in plan.flows if flow.receiver == node}
-    if plan.nodes[node].host_address:
+    if group_addresses := {flow.group_address for flow in plan.flows if flow.receiver == node} - {""}:
+        threading.Thread(target=maintain_memberships, args=(group_addresses,), daemon=True).start()
+    if plan.has_separate_machines:
         for index, peer in enumerate(plan.nodes):
             if peer in plan.nodes[node].peers:
                 paths[PROBE_PORT + index] = directory / f"probe.{peer}.{node}.received"

@@ -22,6 +22,7 @@ from testbed import (
     read_cpu_seconds,
     read_peak_rss_mib,
     run_command,
+    start_process,
     wait_until,
 )
 
@@ -66,6 +67,23 @@ def measure_bulk(
         }
 
 
+def measure_rsync_ms(directory: str, hosts: Hosts) -> float:
+    """Copies `directory` to an rsync daemon on the receiver's tunnel address."""
+    with tempfile.TemporaryDirectory(dir=hosts[1].directory) as output_directory:
+        config_path = hosts[1].directory / "rsyncd.conf"
+        config_path.write_text(
+            f"uid = 0\ngid = 0\nuse chroot = no\n[output]\npath = {output_directory}\nread only = no\n"
+        )
+        server = hosts[1].build_command("rsync", "--daemon", "--no-detach", f"--config={config_path}")
+        url = f"rsync://{hosts[1].address}/"
+        with start_process(server, hosts[1].directory / "rsync.log"):
+            probe = hosts[0].build_command("rsync", url)
+            wait_until(lambda: subprocess.run(probe, capture_output=True, check=False).returncode == 0, "rsync")
+            return measure_ms(
+                lambda: hosts[0].run_command("rsync", "--recursive", "--fsync", directory, url + "output")
+            )
+
+
 def measure_send(file_size: int, file_count: int, kestrel: Kestrel, hosts: Hosts, _duration_s: int) -> dict[str, float]:
     client = kestrel.bin_directory / "kestrel"
     if "\n  send " not in run_command(client, "--help"):
@@ -80,7 +98,7 @@ def measure_send(file_size: int, file_count: int, kestrel: Kestrel, hosts: Hosts
         duration_ms = measure_ms(lambda: run_command(*command))
         received_directory = next((hosts[1].state_directory / "inbox").rglob(Path(directory).name))
         run_command("diff", "--recursive", "--brief", directory, received_directory)
-        return {"seconds": duration_ms / 1e3}
+        return {"seconds": duration_ms / 1e3, "rsync seconds": measure_rsync_ms(directory, hosts) / 1e3}
 
 
 def measure_control(peer_count: int, kestrel: Kestrel, hosts: Hosts, _duration_s: int) -> dict[str, float]:

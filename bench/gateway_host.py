@@ -5,6 +5,7 @@ import json
 import os
 import socket
 import struct
+import subprocess
 import threading
 import time
 from collections import Counter
@@ -15,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 import gateway_plan as schedule
-from gateway_plan import GATEWAY, Plan, get_node_name, get_overlay_address
+from gateway_plan import GATEWAY, Plan, get_link_address, get_node_name, get_overlay_address
 from testbed import (
     SO_RCVBUFFORCE,
     ApiConnection,
@@ -36,20 +37,27 @@ def sleep_until(monotonic_time: float) -> None:
 
 
 def send_commands(plan: Plan, start_time: float) -> None:
+    """If the peers are on this machine, also sends one probe in each tick."""
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))  # A preemption would count in a command's age.
+    has_local_peers = plan.gateway_address == get_link_address(GATEWAY)
     destinations: list[list[tuple[str, int]]] = [[] for _ in range(TICK_RATE_HZ)]
     for peer in range(plan.peer_count):
         period = TICK_RATE_HZ // plan.get_command_rate_hz(peer)
         for tick in range(peer % period, TICK_RATE_HZ, period):
             destinations[tick].append((get_overlay_address(peer), schedule.COMMAND_PORT))
-    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket, socket.socket(type=socket.SOCK_DGRAM) as probe_socket:
         udp_socket.bind(("", schedule.POSITION_PORT))  # Positions would otherwise cause ICMP errors.
-        # Without this option, a command would follow the host's default route during the outage.
+        # An older daemon leaves no routes while it is stopped, and a command must not follow the default route.
         udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_DONTROUTE, 1)
         for tick in range(plan.end_time_s * TICK_RATE_HZ):
             sleep_until(start_time + tick / TICK_RATE_HZ)
             for destination in destinations[tick % TICK_RATE_HZ]:
                 with suppress(OSError):
                     udp_socket.sendto(schedule.COMMAND_FORMAT.pack(tick / TICK_RATE_HZ, time.time()), destination)
+            if has_local_peers:
+                destination = (get_link_address(tick % plan.peer_count), schedule.COMMAND_PORT)
+                probe_socket.sendto(schedule.COMMAND_FORMAT.pack(schedule.PROBE_TIME, time.time()), destination)
+    os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
 
 
 def receive_video(plan: Plan, start_time: float) -> dict[str, float]:
@@ -67,13 +75,19 @@ def receive_video(plan: Plan, start_time: float) -> dict[str, float]:
                 while True:
                     header, (source, _) = udp_socket.recvfrom(15)
                     packet_counts[source, header[4:8], header[14]] += 1
-    complete_counts = Counter(
-        source
+    frames = [
+        (source, count == expected_count)
         for (source, timestamp, expected_count), count in packet_counts.items()
-        if count == expected_count and 0 <= struct.unpack("!I", timestamp)[0] // 3000 - first_frame < frame_count
-    )
+        if 0 <= struct.unpack("!I", timestamp)[0] // 3000 - first_frame < frame_count
+    ]
+    complete_counts = Counter(source for source, is_complete in frames if is_complete)
     ratios = [complete_counts[get_overlay_address(peer)] / frame_count for peer in range(plan.stream_count)]
-    return {"video.complete_ratio": sum(ratios) / len(ratios), "video.worst_complete_ratio": min(ratios)}
+    return {
+        "video.complete_ratio": sum(ratios) / len(ratios),
+        "video.worst_complete_ratio": min(ratios),
+        # Leaves out the frames of which nothing arrived, such as those of refused streams.
+        "video.started_complete_ratio": complete_counts.total() / max(1, len(frames)),
+    }
 
 
 def consume_messages(plan: Plan, socket_path: Path, start_time: float) -> dict[str, float]:
@@ -131,14 +145,17 @@ def run_gateway(
                 log_end = (directory / "log").read_text()[-1000:]
                 raise RuntimeError(f"the gateway exited with status {process.returncode}: {log_end}")
 
-    def are_peers_connected() -> bool:
+    connected_names: set[str] = set()
+
+    def have_peers_connected() -> bool:
         time.sleep(1)
-        return all(peer["connected"] for peer in fetch_status(socket_path)["peers"])
+        connected_names.update(peer["name"] for peer in fetch_status(socket_path)["peers"] if peer["connected"])
+        return all(get_node_name(peer) in connected_names for peer in range(plan.peer_count))
 
     with ProcessPoolExecutor(3, initializer=os.setsid) as pool:
         with start_daemon() as daemon:
             wait_until(lambda: has_resource(socket_path, "/v1/status"), "the gateway to start")
-            wait_until(are_peers_connected, "all peers to connect", 300)
+            wait_until(have_peers_connected, "all peers to connect", 300)
             start_time = time.monotonic() + 1
             commands = pool.submit(send_commands, plan, start_time)
             consumers = [pool.submit(consume_messages, plan, socket_path, start_time)]
@@ -152,9 +169,12 @@ def run_gateway(
             for name, value in read_counters(daemon).items():
                 metrics[f"gateway.{name}"] = (value - start_counters[name]) / plan.duration_s
             metrics["gateway.peak_rss_mib"] = read_peak_rss_mib(daemon)
-        sleep_until(start_time + plan.restart_time_s)
-        with start_daemon():
-            commands.result()
-            for consumer in consumers:
-                metrics |= consumer.result()
+        for restart_time_s in plan.restart_times_s:
+            sleep_until(start_time + restart_time_s)
+            with start_daemon():
+                sleep_until(start_time + restart_time_s + schedule.RECOVERY_S)
+        commands.result()
+        for consumer in consumers:
+            metrics |= consumer.result()
+    subprocess.run(["ip", "link", "delete", "kestrel0"], capture_output=True, check=False)  # It outlives the daemon.
     return metrics

@@ -1,11 +1,12 @@
 """Loads one gateway with real peers, kills it, restarts it, and prints what arrived as JSON.
 
 By default everything runs in private namespaces of this machine. With --role, each machine runs one part, and all take
-the same other options. A machine with --role peers gets IP forwarding and the nftables table kestrel_bench, so use
-disposable machines.
+the same other options. A machine with --role peers gets IP forwarding and the nftables table kestrel_bench, and its
+iptables mangle table is replaced, so use disposable machines.
 """
 
 import argparse
+import itertools
 import json
 import math
 import os
@@ -18,6 +19,7 @@ from contextlib import nullcontext
 from pathlib import Path
 
 import gateway_plan as schedule
+from gateway_delay import start_delay
 from gateway_host import run_gateway
 from gateway_network import create_network, enter_namespace, steer_gateway_packets
 from gateway_peers import run_peers
@@ -25,17 +27,37 @@ from gateway_plan import GATEWAY, Plan, get_link_address
 from testbed import enter_sandbox
 
 COMMAND_DEADLINE_S = 0.08
+RECOVERY_LIMIT_S = 2
 # Commands that are sent this close to the kill may be lost with the daemon.
 KILL_MARGIN_S = 0.2
 PEERS_PER_PROCESS = 50
 STREAMS_PER_PROCESS = 10
+CORES_PER_DELAY_PROCESS = 4
 
 
-def summarize_commands(plan: Plan, commands_by_peer: dict[int, list[tuple[float, float]]]) -> dict[str, float]:
-    """Ages count from the smallest one that this machine saw, so its clock may have any offset from the gateway's."""
-    clock_offset = min(delay for commands in commands_by_peer.values() for _, delay in commands)
+def summarize_commands(
+    plan: Plan, commands_by_peer: dict[int, list[tuple[float, float]]], link_delay_s: float
+) -> dict[str, float]:
+    """The smallest age is taken to be `link_delay_s`, so this machine's clock may have any offset."""
+    clock_offset = min(delay for commands in commands_by_peer.values() for _, delay in commands) - link_delay_s
+    probe_delays = sorted(
+        delay - clock_offset
+        for samples in commands_by_peer.values()
+        for send_time, delay in samples
+        if send_time == schedule.PROBE_TIME
+    )
+    commands_by_peer = {
+        peer: [sample for sample in samples if sample[0] != schedule.PROBE_TIME]
+        for peer, samples in commands_by_peer.items()
+    }
+    link_metrics = {
+        f"link.{name}_delay_ms": probe_delays[round(quantile * (len(probe_delays) - 1))] * 1e3
+        for name, quantile in (("p99", 0.99), ("max", 1))
+        if probe_delays
+    }
     counted_duration_s = plan.duration_s - KILL_MARGIN_S
-    ages, ratios, recovery_times = [], [], []
+    ages, ratios = [], []
+    recovery_times: dict[int, list[float]] = {restart_time: [] for restart_time in plan.restart_times_s}
     expected_count = duplicate_count = 0
     for peer, commands in commands_by_peer.items():
         ages_by_time = {send_time: delay - clock_offset for send_time, delay in commands}
@@ -45,9 +67,11 @@ def summarize_commands(plan: Plan, commands_by_peer: dict[int, list[tuple[float,
         ratios.append(sum(age <= COMMAND_DEADLINE_S for age in peer_ages) / count)
         expected_count += count
         ages += peer_ages
-        arrival_times = (t + age for t, age in ages_by_time.items() if t >= plan.restart_time_s)
-        recovery_times.append(min(arrival_times, default=math.inf) - plan.restart_time_s)
-    return {
+        for restart_time, times in recovery_times.items():
+            arrival_times = (t + age for t, age in ages_by_time.items() if t >= restart_time)
+            times.append(min(arrival_times, default=math.inf) - restart_time)
+    last_recovery_times = [max(times) for times in recovery_times.values()]
+    return link_metrics | {
         "command.count": expected_count,
         "command.missed_count": expected_count - sum(age <= COMMAND_DEADLINE_S for age in ages),
         "command.worst_on_time_ratio": min(ratios),
@@ -57,8 +81,9 @@ def summarize_commands(plan: Plan, commands_by_peer: dict[int, list[tuple[float,
         "command.duplicate_count": duplicate_count,
         "command.median_age_ms": statistics.median(ages) * 1e3,
         "command.max_age_ms": max(ages) * 1e3,
-        "command.median_recovery_ms": statistics.median(recovery_times) * 1e3,
-        "command.worst_recovery_ms": max(recovery_times) * 1e3,
+        "command.median_recovery_ms": statistics.median(itertools.chain(*recovery_times.values())) * 1e3,
+        "command.worst_recovery_ms": max(last_recovery_times) * 1e3,
+        "command.slow_recovery_count": sum(time > RECOVERY_LIMIT_S for time in last_recovery_times),
     }
 
 
@@ -68,9 +93,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--streams", type=int, default=40, help="peers that send 4 Mbit/s of video (default 40)")
     parser.add_argument("--bulk", type=float, default=100, help="GB an hour from the other peers (default 100)")
     parser.add_argument("--loss", type=float, default=10, help="percent in each direction (default 10)")
+    parser.add_argument("--delay", type=float, default=35, help="ms in each direction, or 0 (default 35)")
+    parser.add_argument("--rate", type=float, default=20, help="Mbit/s of a peer's link, or 0 for any (default 20)")
     parser.add_argument("--flood", type=int, default=0, help="bogus handshakes a second from peer 0 (default 0)")
     parser.add_argument("--duration", type=int, default=20, help="seconds of load before the kill (default 20)")
+    parser.add_argument("--restarts", type=int, default=1, help="kills of the gateway, 7 s apart (default 1)")
+    parser.add_argument("--clock-error", type=int, help="node.clock_error_ms of every node (default: not set)")
     parser.add_argument("--configure-endpoints", action="store_true", help="tell the gateway each peer's endpoint")
+    parser.add_argument("--shards", type=int, help="of the gateway (default: its own choice)")
+    parser.add_argument("--cores", type=int, help="of the gateway (default: a fifth of all, or half with --role)")
     parser.add_argument("--program", type=Path, default=Path("build/release/bin/kestreld"))
     parser.add_argument("--work-directory", default="/var/tmp", help="holds the gateway's store (default /var/tmp)")
     parser.add_argument("--role", choices=["gateway", "peers"], help="run only this part")
@@ -82,8 +113,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--role requires --secret and --gateway-address")
     if arguments.role and arguments.configure_endpoints:
         parser.error("--configure-endpoints excludes --role, because remote peers are behind NAT")
-    if not 0 <= arguments.streams <= arguments.peers or arguments.duration < 2:
-        parser.error("--streams must be from 0 to --peers, and --duration at least 2")
+    if not 0 <= arguments.streams <= arguments.peers or arguments.duration < 2 or arguments.restarts < 1:
+        parser.error("--streams must be from 0 to --peers, --duration at least 2, and --restarts at least 1")
     return arguments
 
 
@@ -99,23 +130,26 @@ def main() -> None:
         arguments.secret or secrets.token_hex(),
         arguments.gateway_address if arguments.role else get_link_address(GATEWAY),
         arguments.configure_endpoints,
+        arguments.shards,
+        arguments.restarts,
+        arguments.clock_error,
     )
     program = arguments.program.resolve(strict=True)
     peers = range(0) if arguments.role == "gateway" else range(arguments.part[0], plan.peer_count, arguments.part[1])
     if peers:
-        create_network(
-            peers if arguments.role else [GATEWAY, *peers], arguments.loss, is_behind_nat=bool(arguments.role)
-        )
+        nodes = peers if arguments.role else [GATEWAY, *peers]
+        create_network(nodes, arguments.loss, arguments.rate, is_behind_nat=bool(arguments.role))
 
     # On one machine, the gateway gets a fifth of the cores, its load a tenth, and the peers get the rest.
     cores = sorted(os.sched_getaffinity(0))
-    share = max(1, len(cores) // (2 if arguments.role else 5))
+    share = arguments.cores or max(1, len(cores) // (2 if arguments.role else 5))
     load_share = share if arguments.role else max(1, share // 2)
     peer_cores = cores[share + load_share :] or cores
     gateway_cores = cores[:share], cores[share : share + load_share] or cores
     if not arguments.role:
         steer_gateway_packets(peer_cores[:share])
         os.sched_setaffinity(0, peer_cores)
+    delay_processes = start_delay(arguments.delay, math.ceil(len(cores) / CORES_PER_DELAY_PROCESS)) if peers else []
     process_count = math.ceil(len(peers) / PEERS_PER_PROCESS + sum(map(plan.sends_video, peers)) / STREAMS_PER_PROCESS)
     with (
         tempfile.TemporaryDirectory(prefix="kestrel-bench-", dir=arguments.work_directory) as directory,
@@ -132,7 +166,10 @@ def main() -> None:
             with nullcontext() if arguments.role else enter_namespace(GATEWAY):
                 metrics = run_gateway(plan, program, Path(directory, "gateway"), *gateway_cores)
         if groups:
-            metrics |= summarize_commands(plan, {k: v for group in groups for k, v in group.result().items()})
+            commands_by_peer = {k: v for group in groups for k, v in group.result().items()}
+            metrics |= summarize_commands(plan, commands_by_peer, arguments.delay / 1e3)
+    if not all(process.is_alive() for process in delay_processes):
+        raise RuntimeError("a process that delays packets exited, so the figures are invalid")
     print(json.dumps({name: round(value, 4) for name, value in sorted(metrics.items())}, indent=1))
 
 

@@ -12,6 +12,7 @@ ROUTER_ADDRESS = "198.18.0.254"
 # Permanent neighbor entries do not count toward the kernel's limit of 1,024.
 ROUTER_MAC, NODE_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 CLONE_NEWNET = 0x40000000
+BURST_SIZE, BUFFER_SIZE = 3200, 1_000_000  # Of each direction of a peer's link, in bytes.
 
 
 @contextmanager
@@ -28,7 +29,7 @@ def enter_namespace(node: int) -> Iterator[None]:
             set_namespace(original.fileno())
 
 
-def create_network(nodes: Sequence[int], loss_percent: float, is_behind_nat: bool) -> None:
+def create_network(nodes: Sequence[int], loss_percent: float, rate_mbit: float, is_behind_nat: bool) -> None:
     """Makes the current namespace the router. A peer segments in software, so that each datagram is lost alone."""
     commands = []
     for node in nodes:
@@ -41,6 +42,11 @@ def create_network(nodes: Sequence[int], loss_percent: float, is_behind_nat: boo
             f"neighbor add {address} lladdr {NODE_MAC} dev {name} nud permanent\n"
         )
     run_command("ip", "-batch", "-", input_text="".join(commands))
+    shaper = f"root tbf rate {rate_mbit}mbit burst {BURST_SIZE} limit {BUFFER_SIZE}\n"
+    shaped_nodes = {node for node in nodes if node != GATEWAY and rate_mbit > 0}
+    run_command(
+        "tc", "-batch", "-", input_text="".join(f"qdisc add dev {get_node_name(n)} {shaper}" for n in shaped_nodes)
+    )
     for node in nodes:
         node_commands = (
             f"link set lte addrgenmode none\nlink set lte up\naddress add {get_link_address(node)}/32 dev lte\n"
@@ -49,6 +55,8 @@ def create_network(nodes: Sequence[int], loss_percent: float, is_behind_nat: boo
         )
         with enter_namespace(node):
             run_command("ip", "-batch", "-", input_text=node_commands)
+            if node in shaped_nodes:
+                run_command("tc", "-batch", "-", input_text=f"qdisc add dev lte {shaper}")
     drop = f"numgen random mod 10000 < {round(loss_percent * 100)} drop"
     masquerade = 'iifname "peer-*" masquerade' if is_behind_nat else ""
     ruleset = f"""table ip kestrel_bench

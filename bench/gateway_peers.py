@@ -22,12 +22,14 @@ from testbed import SO_RCVBUFFORCE, ApiConnection, has_resource, run_command, st
 SO_TIMESTAMPNS, UDP_SEGMENT = 35, 103
 MAX_SEGMENT_COUNT = 48
 START_TIMEOUT_S = 300
+TRAFFIC_START = threading.Event()
 
 
 def pace_calls(rate_hz: float, callback: Callable[[int], object]) -> None:
-    """Calls `callback` with 0, 1, 2 and so on in a background thread, from a random phase until the process ends."""
+    """Calls `callback` with 0, 1, 2 and so on in a background thread, from a random phase after TRAFFIC_START."""
 
     def run_loop() -> None:
+        TRAFFIC_START.wait()
         start_time = time.monotonic() + random.random() / rate_hz
         for index in itertools.count():
             time.sleep(max(0, start_time + index / rate_hz - time.monotonic()))
@@ -44,6 +46,7 @@ class Peer:
     socket_path: Path
     udp_socket: socket.socket
     # For each command: its time in the schedule, and its arrival here less its departure on the gateway's clock.
+    # Probes of the link are among them.
     commands: list[tuple[float, float]] = field(default_factory=list)
     rtp_sequence: int = 0
     keyframe_phase: int = field(default_factory=lambda: random.randrange(schedule.VIDEO_FRAME_RATE))
@@ -122,15 +125,16 @@ def run_peers(
             peer = start_peer(plan, index, program, directory / get_node_name(index), stack)
             peers[peer.udp_socket.fileno()] = peer
             poller.register(peer.udp_socket, select.EPOLLIN)
-        if not poller.poll(START_TIMEOUT_S):
-            raise TimeoutError(f"no command arrived from the gateway within {START_TIMEOUT_S} s")
-        end_time = time.monotonic() + plan.end_time_s + 1
         for peer in peers.values():
             peer.start_traffic(plan)
         if flood_rate_hz > 0 and 0 in indexes:
             start_handshake_flood(plan, 0, flood_rate_hz)
+        if not poller.poll(START_TIMEOUT_S):
+            raise TimeoutError(f"no command arrived from the gateway within {START_TIMEOUT_S} s")
+        end_time = time.monotonic() + plan.end_time_s + 1
+        TRAFFIC_START.set()
         # The kernel stamps and holds each arrival, so the commands are read after the run.
-        time.sleep(end_time - time.monotonic())
+        time.sleep(max(0, end_time - time.monotonic()))
         while events := poller.poll(0):
             for descriptor, _ in events:
                 peers[descriptor].receive_command()

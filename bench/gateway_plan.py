@@ -16,6 +16,8 @@ POSITION_PORT = 9001
 VIDEO_PORT = 5600
 # The send time in seconds from the start of the schedule, and on the gateway's wall clock.
 COMMAND_FORMAT = struct.Struct("!dd7x")
+# The schedule time of a probe, which crosses the link outside the tunnel.
+PROBE_TIME = -1.0
 VIDEO_FRAME_RATE = 30
 VIDEO_PACKET_SIZE = 1200
 # One second of a stream at 4 Mbit/s: a keyframe and 29 other frames.
@@ -51,12 +53,15 @@ class Plan:
     secret: str
     gateway_address: str
     configures_endpoints: bool
+    shard_count: int | None
+    restart_count: int
+    clock_error_ms: int | None
 
     def __post_init__(self) -> None:
-        # Commands are sent until the recovery period ends, and counted until the kill.
+        # Commands are sent until the recovery period ends, and counted until the first kill.
         self.kill_time_s = WARMUP_S + self.duration_s
-        self.restart_time_s = self.kill_time_s + OUTAGE_S
-        self.end_time_s = self.restart_time_s + RECOVERY_S
+        self.end_time_s = self.kill_time_s + self.restart_count * (OUTAGE_S + RECOVERY_S)
+        self.restart_times_s = range(self.kill_time_s + OUTAGE_S, self.end_time_s, OUTAGE_S + RECOVERY_S)
 
     def sends_video(self, peer: int) -> bool:
         return peer < self.stream_count
@@ -94,10 +99,12 @@ class Plan:
         (directory / "private.key").touch(0o600)
         (directory / "private.key").write_bytes(base64.b64encode(self.derive_private_key(node)))
         peers = range(self.peer_count) if node == GATEWAY else [GATEWAY]
+        shard_key = f"shards = {self.shard_count}\n" if node == GATEWAY and self.shard_count else ""
+        clock_key = f"clock_error_ms = {self.clock_error_ms}\n" if self.clock_error_ms else ""
         (directory / "kestrel.toml").write_text(
             f'[node]\nname = "{get_node_name(node)}"\naddress = "{get_overlay_address(node)}/16"\n'
             'private_key_file = "private.key"\nstate_directory = "state"\ncontrol_socket = "control.sock"\n'
-            f'[[link]]\nname = "lte"\ntype = "udp"\nport = {LINK_PORT}\n'
+            f'{shard_key}{clock_key}[[link]]\nname = "lte"\ntype = "udp"\nport = {LINK_PORT}\n'
             f'[[rule]]\nclass = "command"\nports = {COMMAND_PORT}\n'
             f'[[rule]]\nclass = "position"\nports = {POSITION_PORT}\n' + "".join(map(self.format_peer, peers))
         )

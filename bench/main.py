@@ -34,7 +34,7 @@ CASES = [
     Case("idle", measure_idle, True),
     Case("bulk-100B", partial(measure_bulk, 100, 8, 250)),
     Case("bulk-4MiB", partial(measure_bulk, 4 << 20, 2, 32)),
-    Case("send-1x256MiB", partial(measure_send, 256 << 20, 1)),
+    Case("send-1x1GB", partial(measure_send, 10**9, 1)),
     Case("send-10000x1KiB", partial(measure_send, 1 << 10, 10_000)),
     *(Case(f"peers-{count}", partial(measure_control, count)) for count in (1, 50, 1000)),
 ]

@@ -49,7 +49,9 @@ def wait_until(predicate: Callable[[], object], description: str, timeout_s: flo
 def start_process(command: list[str], log_path: Path, is_session_leader: bool = False) -> Iterator[Process]:
     with (
         log_path.open("ab") as log,
-        subprocess.Popen(command, stdout=log, stderr=log, start_new_session=is_session_leader) as process,
+        subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=is_session_leader
+        ) as process,
     ):
         try:
             yield process
@@ -212,6 +214,8 @@ class WireguardGo:
         with ExitStack() as stack:
             processes = []
             for host, other in (hosts, hosts[::-1]):
+                # Kestrel's device outlives its daemon, and has the same address and route.
+                subprocess.run(host.build_command("ip", "link", "delete", "kestrel0"), capture_output=True, check=False)
                 device = f"wg{host.number}"
                 socket_path = Path(f"/run/wireguard/{device}.sock")
                 socket_path.unlink(missing_ok=True)

@@ -28,3 +28,12 @@ function(add_kestrel_module name)
                          PROPERTIES LABELS ${name} ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 900)
   endif()
 endfunction()
+
+# Runs the tests of a module that match `filter` again, with three shards on each node.
+function(add_sharded_tests name filter)
+  if(BUILD_TESTING)
+    add_test(NAME ${name}.sharded COMMAND ${name}_test --gtest_brief=1 --gtest_filter=${filter})
+    set_tests_properties(${name}.sharded PROPERTIES LABELS ${name} TIMEOUT 1800
+                         ENVIRONMENT "RC_PARAMS=seed=1;KESTREL_TEST_SHARD_COUNT=3")
+  endif()
+endfunction()

@@ -1,8 +1,8 @@
 // A faulty peer's bulk frames against a real store, which must go on serving its own node.
 #include "bulk/core.hpp"
 #include "bulk/frames.hpp"
-#include "bulk/memory_volume.hpp"
 #include "fuzz_target.hpp"
+#include "storage/memory_volume.hpp"
 
 namespace kestrel {
 namespace {
@@ -23,7 +23,7 @@ BulkFrame read_frame(ByteReader& reader, std::uint64_t local_epoch, Bytes& stora
     case 1:
       return SyncEndFrame{};
     case 2:
-      return SyncReplyFrame{};
+      return SyncReplyFrame{number()};
     case 3:
       return EpochFrame{number(), number(), number(), number(), {number(), number()}, number() == 0 ? "t" : "s"};
     case 4:
@@ -31,7 +31,8 @@ BulkFrame read_frame(ByteReader& reader, std::uint64_t local_epoch, Bytes& stora
     case 5:
       return SelectFrame{number()};
     case 6:
-      return BeginFrame{number(), number(), number(), number(), {number(), number()}};
+      return BeginFrame{
+          number(), number(), number(), number(), {number(), number()}, number(), {number(), number(), number()}};
     case 7:
       storage.resize(number() % 4096);
       return DataFrame{number() % 2 == 0, storage};
@@ -42,6 +43,7 @@ BulkFrame read_frame(ByteReader& reader, std::uint64_t local_epoch, Bytes& stora
       if (const std::uint64_t first = number() % 8; first > 0) {
         ack.skipped_ranges.push_back({first, first + number() / 2});
       }
+      ack.forgotten_sequence = number() / 4;
       return ack;
     }
     default:

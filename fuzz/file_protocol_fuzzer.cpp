@@ -7,7 +7,10 @@
 namespace kestrel {
 
 void run_input(ByteView input) {
-  static_cast<void>(unpack_body(input));
+  static_cast<void>(unpack_body({input.begin(), input.end()}));
+  if (const Result<TransportState> state = decode_transport_state(input)) {
+    KESTREL_CHECK(decode_transport_state(encode_transport_state(*state)).value() == *state);
+  }
   if (const Result<FileReply> reply = decode_reply(input)) {
     KESTREL_CHECK(decode_reply(encode_reply(*reply)).value() == *reply);
   }
@@ -20,8 +23,6 @@ void run_input(ByteView input) {
     KESTREL_CHECK(decode_request(body).value().records.size() == request->records.size());
   }
   const std::string name(input.begin(), input.end());
-  find_request_slot(name);
-  find_reply_slot(name);
   if (check_file_name(name)) {
     const std::filesystem::path path = std::filesystem::path("/inbox") / name;
     KESTREL_CHECK(path.lexically_normal().native() == "/inbox/" + name && name.find('\0') == std::string::npos);

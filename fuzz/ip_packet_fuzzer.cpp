@@ -47,6 +47,11 @@ void run_input(ByteView input) {
     std::optional<PacketInfo> info = parse_ip_packet(packet);
     if (!info) continue;
     KESTREL_CHECK(classifier.classify_packet(*info, now).traffic_class != TrafficClass::kBulk);
+    classifier.observe_peer_packet(*info, now);
+    for (const auto& feedback : {classifier.build_radio_status(info->key, classifier.is_command(*info) ? 1 : 0, now),
+                                 classifier.build_keyframe_request(info->key, now)}) {
+      KESTREL_CHECK(!feedback || parse_ip_packet(*feedback));
+    }
     if (const auto udp_template = extract_udp_template(packet, *info)) check_template(*udp_template, info->payload);
   }
 }

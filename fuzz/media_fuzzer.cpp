@@ -1,13 +1,14 @@
-// RTP, H.264, H.265 and MPEG-TS, over the packets of one flow.
+// RTP, H.264, H.265, MPEG-TS, SRT and RTSP, over the packets of one flow.
 #include "../tests/traffic/packet_builder.hpp"
 #include "fuzz_target.hpp"
+#include "traffic/media_detector.hpp"
 #include "traffic/media_parser.hpp"
 
 namespace kestrel {
 
 void run_input(ByteView input) {
-  constexpr std::size_t kTransportPacketSize = 188;
   MediaParser parser;
+  MediaDetector detector;
   for (ByteReader reader(input); reader.get_remaining_size() > 0;) {
     const std::uint8_t kind = reader.read_byte();
     Bytes payload = read_chunk(reader);
@@ -17,7 +18,12 @@ void run_input(ByteView input) {
     }
     if ((kind & 2) != 0) payload = make_rtp_packet(kind >> 4, (kind & 4) != 0, payload, (kind & 8) != 0 ? 33 : 96);
     payload.shrink_to_fit();
-    parser.parse_packet(payload);
+    detector.detect_kind(payload, (kind & 16) != 0);
+    is_rtsp_segment(payload);
+    for (const Bytes& packet : fragment_udp_datagram(5600, payload, (kind & 32) != 0 ? 100 : 1500, 1)) {
+      const MediaInfo info = parser.parse_packet(parse_ip_packet(packet).value());
+      KESTREL_CHECK(!info.has_auxiliary_data || !parser.get_auxiliary_payload().empty());
+    }
   }
 }
 

@@ -1,14 +1,19 @@
-// MAVLink datagrams and Cursor on Target events.
+// The datagrams of one MAVLink flow, and Cursor on Target events.
 #include "fuzz_target.hpp"
 #include "traffic/cursor_on_target.hpp"
-#include "traffic/mavlink.hpp"
+#include "traffic/mavlink_flow.hpp"
 
 namespace kestrel {
 
 void run_input(ByteView input) {
-  const std::optional<MavlinkDatagram> datagram = parse_mavlink_datagram(input);
-  KESTREL_CHECK(!datagram || datagram->supersession_key == 0 || datagram->kind == MavlinkKind::kPosition);
-  compute_cot_supersession_key(input);
+  MavlinkFlow flow;
+  for (ByteReader reader(input); reader.get_remaining_size() > 0;) {
+    flow.parse_datagram(read_chunk(reader));
+    if (!flow.is_recognized()) continue;
+    const PacketTraits traits = flow.get_traits(flow.get_class());
+    KESTREL_CHECK(!traits.is_unordered && !(traits.is_urgent && traits.supersession_key != 0));
+  }
+  get_cot_traits(input);
 }
 
 }  // namespace kestrel

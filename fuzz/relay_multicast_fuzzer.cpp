@@ -17,14 +17,15 @@ void run_input(ByteView input) {
   check_message(input, decode_relay_message, encode_relay_message);
   check_message(input, decode_group_packet, encode_group_packet);
   check_message(input, decode_subscription, encode_subscription);
-  check_message(input, decode_key_grant, encode_key_grant);
+  check_message(input, decode_grant, encode_grant);
 
   static Aead cipher(CipherKind::kDatagram, SecretKey{});
+  read_key_set_id(input);
   read_group_key_id(input);
   Bytes plaintext(input.size());
   KESTREL_CHECK(!open_group_frame(input, cipher, plaintext));
   // A header of zeros gives a nonce of zeros.
-  constexpr std::size_t kHeaderSize = 11;
+  constexpr std::size_t kHeaderSize = 15;
   Bytes frame(kHeaderSize + input.size() + get_tag_size(CipherKind::kDatagram));
   std::ranges::copy(input, frame.begin() + kHeaderSize);
   cipher.seal({}, {}, MutableByteView(frame).subspan(kHeaderSize));

@@ -247,3 +247,147 @@ The run at 7fc4d5e passed every check, timing included. It had 51 partitions. 20
 - In the 30-minute run on 53 machines at d8175d7, one node's probe socket drew an ephemeral port that its receiver needed. The checker
   therefore fails that record with `record.error`. That node's real-time reception is unrecorded for 206 s, and it got no
   further kills, pauses or clock steps. Probes now leave from a fixed port, and the run at 7fc4d5e had no such error.
+
+## Judging the requirements instead of the manual
+
+The runs above passed because they only cut links, and because the checker accepted the manual's exceptions. The audit now changes
+delays and rates, overloads each class, and adds retries, files, relays, multicast, reloads and rosters.
+
+| Source of a link's state | Decision |
+| --- | --- |
+| The daemon's status | Rejected: it is what the audit tests. |
+| Probes outside the tunnel | Only on separate machines. They wait in the daemons' own queues, and so excuse them. |
+| A replay of the injected events | Chosen. A foreign sender with a fixed window has a known bound on its queue. |
+
+A pair's ratio over a whole run hides short conditions, so P1 is also judged for each medium while it is the only fast link.
+All runs shared 8 cores with other jobs, so their missed ratios are inconclusive.
+
+| Engine | Nodes, duration | Commands missed | Late packets | Blackouts | Other violations include |
+| --- | --- | --- | --- | --- | --- |
+| f6d1172 | 15, 180 s | 494 of 43,567 | 45 | 122 | No command for 16 s behind a foreign queue |
+| f6d1172 | 19, 240 s | 20 pairs over the limit | 10 | 268 | 19 repeats after a receiver's disk loss; a wiped post admitted a revoked node |
+| 63ac27c | 55, 240 s | 10,915 of 201,001 | 8,635 | 459 | 4 stalled messages |
+| 63ac27c | 9, 30 s, 1 s deadlines | No pair over the limit | 0 | 6 | 17 multicast packets reordered across a sender's restart |
+
+`audit.machine` was rehearsed in five network namespaces, with SIGKILL in place of power loss. Two drained runs passed. A third was
+checked before it had drained, so it says nothing about P3; it had 1,012 late voice packets behind a 10 Mbit/s shaper.
+
+The extension had errors of its own:
+
+- **Disk faults had no effect in the first runs**, the first row included. Each tmpfs was mounted after the lab had made its mount namespace. The
+  sign was that no post got 507. The run now checks that each daemon uses its disk, and the checker requires evidence that faults took effect.
+- The client waited for `may_have_arrived` to resolve, which it never does after the receiver's wipe. That gave 1,453 `P3.lost` on 55 nodes,
+  for messages whose final state it never read.
+- It expected the status to show a roster within 33 ms, and `kestrel send` to start without a daemon. Neither is promised.
+
+## Blackouts and late packets under the new rate control
+
+Each run had four cores of a shared host. The last two had load averages of 44 and 50, so their missed ratios are inconclusive.
+With 17 nodes, link events took up to 2 s to apply. **No run passed.**
+
+| Engine | Nodes, duration, seed | Blackouts of group voice | Other blackouts | `P4.suppressed` | Late | `P3.stalled` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 67b5c6c | 11, 200 s, 21 | 3 | 5 | 3 | 4 | 0 |
+| 9658da8 | 11, 200 s, 22 | 5 | 3 | 1 | 0 | 3 |
+| About 74802b3 | 11, 200 s, 23 | 2 | 3 | 2 | 0 | 3 |
+| ad1cd0b | 17, 240 s, 21 | 8 | 4 | 4 | 23 | 1 |
+| d0c6562 | 11, 200 s, 24 | 16 | 6 | 1 | 0 | 1 |
+
+[multicast.md](multicast.md#the-talker-detects-failures) and [relays.md](relays.md#routes-that-share-a-slow-link) have the causes that were fixed there.
+
+- **Positions 1.0 to 1.5 s old after a link returned.** A packet that entered within 500 ms of the end of an outage kept its extended deadline, however late it came.
+  The grace now ends 800 ms after the first frame. One position was still late, probably because an idle failed path is probed only every 1.2 s, so positions now have no grace.
+  Two engine tests with one pair did not reproduce it. `link-return-positions` does, with bulk load: 1.4 s on 2 of 12 seeds before, and at most 487 ms after.
+- **Acknowledgements of bulk waited behind an upload** that a foreign queue had slowed. They now overtake it. That alone did not end `P3.stalled`, because the upload's rate was nearly 0.
+- **21 voice packets were 805 to 841 ms old**, between a satellite-only and an LTE-only vehicle as the post restarted. Not fixed. When the round trip exceeds `max_deadline_ms`, the policy
+  assumes equal delays in both directions, which relayed routes need not have. This cause is inferred from the policy, not reproduced.
+- One position took 588 ms just after its sender resumed from a pause. It was not traced.
+- **Open blackouts.** Half of the last run's came from one foreign queue on the talker's uplink, which also stopped its unicast voice for 5.7 s. Group voice to an overloaded member
+  stopped for 2.5 to 4 s after a pause of the post, and a talker's positions stopped for 11 to 13 s on its radio alone. The simulated matrix has neither a foreign queue nor that
+  combination, and does not reproduce the third. It had a blackout in 33 of 119 faults at first, about five of them held links that the audit excuses, and in 8 of 141 at d0c6562, on another seed.
+
+## The extended audit on 12 machines
+
+ad1cd0b, seed 4101: a post with three cores, and 3 drones, 6 vehicles and 2 guests with one each. All but the post had 10 Mbit/s, and sent with
+10% loss and 10 ms of jitter. The MTU was 1500, and wall clocks started up to 3.9 years apart. The load and the nodes' own faults ran for 33 minutes, and
+the schedule of power losses and network faults for 28.5. The network's limits were lifted for the drain, which completed.
+
+| | Count |
+| --- | --- |
+| Power losses of a node; partitions; delay steps of 200 ms | 257; 21; 7 |
+| Kills; pauses; clock steps; periods of read errors; reloads; roster changes; overloads | 36; 20; 32; 29; 20; 32; 147 |
+| Real-time packets delivered, without overloads | 4,083,351 |
+| Messages confirmed; delivered; reported as expired | 631,160; 617,578; 13,582 |
+| Files delivered | 3,103 |
+| **Safety violations** | 0 |
+| Commands missed on a fast link; worst pair | 3 of 376,999; 0.007% |
+| **`flow.blackout`** | 12 |
+
+**The run fails on those blackouts.** No other kind occurred.
+
+- Nine came in four of the seven delay steps. Three vehicles' voice stopped for 7.8 to 10.1 s, and one drone's commands and video for 3.4 and 3.8 s.
+  In the two steps that were examined, probes outside the tunnel kept arriving. The simulator pauses for at most 0.84 s on one or two such links, so the cause is not known.
+- In three, members got no multicast voice for 2.7 s, from 1 s after the talker's pause had ended.
+
+Some vehicles' CPUs were 98% busy. The probes wait in the daemons' own queues, so only 85% of commands counted as having a fast link.
+
+A copy of the record after 11 minutes crashed the checker: it had deliveries whose posts were not in the copy. The checker now reports those as `P3.corrupt`.
+
+## The extended audit on one machine
+
+32b98fd, seed 4207, Wi-Fi links: a post, 7 drones, 22 vehicles and 2 guests, planned for 27 minutes. **The run fails on late packets, and it was aborted after 21 minutes**,
+because the audit's own `rollback` got ENOSPC while it restored a snapshot. That defect is open. The record was not drained, so `P3.lost` and `file.failed`
+include data in transit, and it does not show whether any message was lost. Faults in progress at the abort can add a few violations.
+Its 16 cores were 62% busy. A real-time timer on them woke over 5 ms late 2355 times, and at most 36 ms late.
+A start with 55 nodes kept them 87% busy, and was stopped unchecked.
+
+| | Count |
+| --- | --- |
+| Faults | 853, of 29 kinds |
+| Real-time packets delivered, without overloads | 3,818,986 |
+| Messages confirmed; delivered; expired; lost with the sender's disk | 209,282; 196,427; 3,094; 4,548 |
+| Files delivered | 1,993 |
+| Commands missed on a fast link; worst pair | 13,138 of 596,383 (2.20%); 10.43% |
+| The same while only the mesh was fast | 11,850 of 110,516 (10.72%) |
+| While only LTE was | 423 of 52,275 (0.81%) |
+| While only the radio was | 222 of 12,419 (1.79%) |
+
+| Violation | Category | Count |
+| --- | --- | --- |
+| `P2.late` | safety | 1,539 |
+| `P3.lost` | safety | 5,213 |
+| `file.failed` | safety | 5 |
+| `record.error` | safety | 1 |
+| `P3.repeat_after_disk_loss` | documented | 268 |
+| `roster.revoked_after_disk_loss` | documented | 24 |
+| `P1.gap` | timing | 224 |
+| `P1.miss_ratio` | timing | 36 |
+| `P1.single_link` | timing | 3 |
+| `P1.slow_path` | timing | 5 |
+| `P4.suppressed` | timing | 9 |
+| `flow.blackout` | timing | 739 |
+
+One vehicle that had only the 5 ms mesh got commands up to 470 ms old, for over 5 s after the post's mesh had returned. The cause was not traced.
+The emulator's thread seemed saturated in `top`, which shows a process's total for its first thread; it used 27% of a core.
+
+At the same commit, the 24-hour soak passed with seed 4208, and each of the 17 fuzzers ran for a minute without a failure.
+The slowest, `faulty_peer`, reached only 2,261 inputs.
+
+## Exceptions to the requirements
+
+The requirements allow a fade longer than the deadline, a partition longer than the lifetime, a link's capacity, data already sent when a rate
+falls, and the loss of a sender's disk. These go beyond them:
+
+| Exception | What forces it |
+| --- | --- |
+| A message repeats, marked, after the receiver loses its disk. | The only record of the acknowledgement is destroyed. A `DELETE` that waited for the sender would avoid it, and would block in a partition. So it is a trade-off, and not physics. |
+| A wiped node with an old roster accepts a revoked peer until it gets the new one. | It has no record of the revocation. It could wait for another peer, and would then refuse a pilot who is its only contact. A trade-off. |
+| A round trip over 450 ms with no slower link counts as slow, and an age on an asymmetric slow link can exceed `max_deadline_ms`. | Without synchronized clocks, asymmetry cannot be told from a clock offset. |
+| A stream whose keyframes cannot meet `deadline_ms` gets a longer deadline. | The keyframe's size over the link's rate. A keyframe that is late because the capacity was misjudged is not forced. |
+| P2 assumes a drift of at most 200 ppm, and delivery within 3 ms of the last check. | Some drift bound is necessary, and a process can be descheduled between its check and its write. |
+| Commands pause for at least 320 ms when the only link becomes slower. | A longer delay looks like a queue until time passes. Some wait is forced; its length is a choice. |
+| A packet can be late when a radio is far slower than its `rate_kbit`, or when urgent classes for several peers overload a link. | Nothing. Discarding would keep P2. |
+| P1 fails on a lone radio with larger commands, half-duplex slots or short fades. | Partly. [The envelope](../docs/promises.md#the-envelope-of-p1) gives the bounds of fades and capacity, and the misses exceed them. |
+| Traffic to other peers on the only link costs commands. | Nothing, beyond one frame's transmission time. |
+| In a loaded fleet under faults, commands miss on the only fast link, and packets are delivered late. | Nothing forces the late ones, or the misses behind the fleet's own lower classes. |
+| A flow stops for seconds on a link that delivers. | Nothing. |

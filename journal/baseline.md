@@ -1,7 +1,7 @@
 # The baseline
 
 Commit 6584741 is the first complete Kestrel: every class, policy and link type worked end to end. Later versions are measured
-against it.
+against it, and against [9ef4fe4](#the-second-baseline-9ef4fe4).
 
 The two commits ran in turn on an otherwise idle 32-core machine, under the independent emulator of
 [Results](../docs/results.md#scenarios). The first four columns are the baseline, and the last four are 5f68933. Values are for
@@ -110,3 +110,127 @@ other, so the baseline's fleet figures for that seed understate it.
 | `pair-smoke-fades` | 0/3 † | 0.99857 / 0.99286 / 0.99857 | 0.792 / 0.618 / 0.708 | 29 / 26 / 32.6 | 3/3 | 1 / 1 / 1 | 1 / 1 / 1 | 32.9 / 33.2 / 33.4 |
 | `pair-tcp` | 2/3 † | - | - | 57.8 / 54.9 / 58.8 | 3/3 | - | - | 59.8 / 59.5 / 58.4 |
 | `pair-tcp-smoke` | 3/3 † | - | - | 38.1 / 36.1 / 35.8 | 3/3 | - | - | 37.4 / 35.1 / 37.7 |
+
+## The second baseline: 9ef4fe4
+
+The last commit before the engine's control logic was replaced, in the simulator with the [new link models](link-models.md) and the checker
+that judges by direction. Its datagrams carry no DSCP. The commands were `kestrel-lab compare scenarios/*.toml --report` and
+`kestrel-lab compare incidents --report --seeds 50`.
+
+Each cell is the mean, with the worst run in parentheses where it differs. Commands are the share on time on the worst pair, and Mbit/s is bulk and TCP
+together. An unsafe run has a safety count above 0.
+
+It passed 769 of 960 runs, with 6 unsafe. 32 of the 96 scenarios failed on at least one seed.
+
+| Scenario | Passed | Commands | Longest gap, ms | Voice | Decodable | Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `air-common-fades` | 10/10 | 0.99979 (0.99929) | 61 (81) | - | 0.993 (0.977) | 29.8 (29.6) |
+| `air-fairness` | 0/10 | 1 | 39 (43) | - | - | 35.6 (35.3) |
+| `air-low-orbit` | 10/10 | 1 | 60 (72) | - | 0.999 (0.988) | 5.42 (4.71) |
+| `air-node-queues` | 10/10 | 1 | 44 (48) | - | 0.981 (0.961) | 19.1 (18.5) |
+| `air-outside-tcp` | 8/10 | 1 | 32 (39) | - | - | 5.59 (4.04) |
+| `air-packet-cost` | 0/10 | 1 | 32 (35) | - | 0.994 (0.984) | 1.81 (0.778) |
+| `air-policer` | 10/10 | 1 | 31 (35) | - | 1 | 3.44 (3.18) |
+| `air-reordering` | 10/10 | 1 | 39 (42) | 1 | 1 | 47.1 (42.1) |
+| `air-shared-cell` | 10/10 | 1 | 30 (32) | - | 0.968 (0.94) | 8.82 (7.53) |
+| `air-size-loss` | 10/10 | 1 | 33 (36) | - | 1 | - |
+| `air-talk-spurts` | 10/10 | - | - | 1 (0.9999) | - | - |
+| `carriers-lte` | 8/10 | 0.99425 (0.9825) | 222 (603) | - | 0.938 (0.834) | 17.7 (3.63) |
+| `carriers-starlink` | 7/10 | 1 | 43 (46) | 1 | 0.965 (0.921) | 7.12 (5.75) |
+| `command-envelope` | 10/10 | 1 | 51 (56) | - | - | - |
+| `command-flood` | 10/10 | 0.99986 (0.99929) | 62 (87) | - | - | - |
+| `congestion-bulk` | 10/10 | 0.99994 (0.99938) | 38 (49) | - | 0.986 (0.973) | 9.34 (8.13) |
+| `congestion-policer` | 10/10 | 1 | 40 (47) | - | 0.25 (0.245) | - |
+| `fault-expiry` | 10/10 | - | - | - | - | 3.19 (3.11) |
+| `fault-restarts` | 10/10 | 1 | 2,025 (2,040) | 1 | 1 | 21.9 |
+| `fault-store-full` | 10/10 | - | - | - | - | 5.93 (5.79) |
+| `fault-wipe` | 10/10 | 1 | 2,130 (2,174) | - | - | 9.94 (9.93) |
+| `fleet-no-lte` | 6/10 | 1 | 134 (138) | 0.9986 (0.9973) | 0.458 (0.447) | 41.2 (40.9) |
+| `fleet-serial-only` | 10/10 | 0.99987 (0.99938) | 136 (139) | 0.9527 (0.9495) | 0.478 (0.475) | 60 (55.5) |
+| `fleet-smoke` | 10/10 | 1 | 135 (144) | 0.9999 (0.9997) | 0.958 (0.938) | 76 (75) |
+| `link-blocked-only` | 9/10 | 1 | 1,969 (3,222) | - | - | - |
+| `link-blocked-ports` | 10/10 | 1 | 45 (51) | - | 1 | - |
+| `link-flapping` | 8/10 | 0.99979 (0.99929) | 59 (81) | - | 0.946 (0.577) | - |
+| `link-metered` | 10/10 | - | - | - | - | 9.74 (9.47) |
+| `link-metered-idle` | 10/10 | - | - | - | - | - |
+| `link-mtu-black-hole` | 10/10 | 1 | 31 (34) | - | 1 | 36.3 (35.9) |
+| `link-rate-cap` | 10/10 | 1 | 31 (33) | - | - | 4.42 (4.26) |
+| `link-return` | 10/10 | 0.99933 (0.99581) | 2,065 (2,088) | - | - | - |
+| `link-thin` | 0/10 | 0.9021 (0.889) | 231 (233) | - | - | 0.00921 (0.0078) |
+| `load-sweep` | 10/10 | 0.99968 (0.9992) | 41 (47) | - | 0.194 (0.19) | - |
+| `lte-near-deadline` | 10/10 | 0.99997 (0.99967) | 27 (42) | - | - | - |
+| `lte-only-loaded` | 9/10 | 0.99993 (0.99933) | 37 (97) | - | 0.993 (0.929) | 11.9 (1.87) |
+| `mesh-node-queues` | 0/10 | 1 | 59 (74) | 1 | 0.396 (0.347) | 1.12 (0.297) |
+| `multicast-mixed` | 10/10 | - | - | 0.9999 (0.9998) | - | - |
+| `multicast-voice` | 10/10 | - | - | 0.9999 | - | - |
+| `nat-both-ends` | 10/10 | 0.99986 (0.99929) | 34 (43) | 1 | - | 3.96 (3.81) |
+| `nat-rebinding` | 10/10 | 0.99207 (0.99) | 121 (161) | - | 1 | - |
+| `pair-clear` | 10/10 | 1 | 20 | 1 | 1 | 59.5 (59.3) |
+| `pair-link-cuts` | 8/10 | 1 | 52 (63) | 0.9999 (0.9993) | 0.982 (0.896) | - |
+| `pair-lte-only` | 10/10 | 0.99995 (0.99947) | 39 (58) | 0.9982 (0.9958) | - | - |
+| `pair-lte-swing` | 6/10 | 1 | 52 (56) | - | 0.52 (0.294) | 5.54 (4.52) |
+| `pair-mesh-satellite` | 10/10 | 1 | 44 (52) | - | 1 | - |
+| `pair-one-way` | 10/10 | 1 | 42 (47) | - | 1 | - |
+| `pair-satellite-cold` | 10/10 | 1 | 65 (90) | 0.9998 (0.9993) | - | 0.859 (0.817) |
+| `pair-satellite-only` | 10/10 | 1 | 450 (454) | 1 | - | 2.98 (2.94) |
+| `pair-serial-only` | 10/10 | 1 | 55 (63) | - | 0.393 (0.354) | 1.78 (1.05) |
+| `pair-serial-smoke` | 10/10 | 0.99997 (0.99983) | 73 (89) | - | - | - |
+| `pair-six-links` | 10/10 | 1 | 37 (40) | 1 | 1 | 69.2 (68.9) |
+| `pair-smoke` | 10/10 | 1 | 46 (52) | 0.9999 (0.9993) | 1 | - |
+| `pair-smoke-fades` | 10/10 | 0.9995 (0.99857) | 71 (88) | 0.9999 (0.9993) | 0.988 (0.965) | 33.5 (31.7) |
+| `pair-tcp` | 6/10 | - | - | - | - | 57.3 (53.3) |
+| `pair-tcp-smoke` | 6/10 | - | - | - | - | 34.2 (29) |
+| `relay-failover` | 10/10 | 1 | 31 (34) | - | 0.991 (0.964) | - |
+| `relay-fleet` | 10/10 | 0.98136 (0.97571) | 505 (689) | - | - | - |
+| `relay-one-hop` | 10/10 | 1 | 31 (34) | - | 1 | 1.98 (1.97) |
+| `relay-radio-overload` | 10/10 | 0.49657 (0.49571) | 14,077 (14,103) | - | - | - |
+| `relay-serial-hop` | 10/10 | 1 | 70 (78) | - | - | - |
+| `relay-serial-only` | 10/10 | 1 | 51 (71) | - | 0.43 (0.392) | - |
+| `relay-two-hops` | 10/10 | 0.99979 (0.99929) | 31 (41) | - | 0.997 (0.965) | 1.98 (1.97) |
+| `restart-one-way` | 10/10 | 0.99515 (0.99231) | 122 (127) | - | - | - |
+| `scale-gateway` | 2/10 | 1 | 1,905 (2,007) | - | 0.998 (0.997) | 135 (37.4) |
+| `scale-incident` | 10/10 | 1 | 1,028 (1,032) | 1 | 1 | 220 |
+| `serial-failover` | 10/10 | 0.9998 (0.9996) | 133 (150) | 0.9779 (0.9766) | 0.571 (0.492) | 2.13 (2.12) |
+| `serial-frequent-stalls` | 10/10 | 0.9997 (0.99942) | 230 (251) | - | - | 0.0436 (0.0435) |
+| `serial-half-duplex` | 0/10 | 0.99659 (0.99517) | 102 (128) | - | - | - |
+| `serial-long-deadline` | 10/10 | 1 | 231 (246) | - | - | - |
+| `serial-multipoint` | 5/10 | 0.99862 (0.99741) | 145 (155) | - | - | - |
+| `serial-noise` | 10/10 | 0.99993 (0.99966) | 66 (89) | - | - | - |
+| `serial-port-stall` | 10/10 | 1 | 55 (74) | - | - | - |
+| `serial-sik` | 0/10 | 0.92531 (0.91481) | 144 (165) | - | - | - |
+| `serial-slow-radio` | 8/10 | 0.99927 (0.99636) | 66 (86) | - | - | 0.00012 (6.67e-05) |
+| `serial-stalls` | 7/10 | 0.99935 (0.99833) | 94 (117) | - | - | 5.85e-05 (0) |
+| `serial-unplug` | 10/10 | 0.99891 (0.99748) | 2,094 (2,146) | - | - | - |
+| `soak` | 10/10 | 1 | 131 (142) | 0.9999 | 1 | 0.008 |
+| `standby-post` | 10/10 | 0.99193 (0.99143) | 141 (150) | - | 0.958 (0.929) | - |
+| `timing-asymmetry` | 3/10 | 0.96721 (0.94786) | 359 (578) | 0.9799 (0.9586) | 0.652 (0.619) | - |
+| `timing-delay-steps` | 0/10 | 0.48455 (0.4385) | 15,195 (15,602) | - | - | - |
+| `timing-drift` | 10/10 | 0.99946 (0.99932) | 300,965 (300,998) | 0.9993 (0.9992) | - | 0.05 (0.0499) |
+| `timing-hold` | 10/10 | 0.99993 (0.99929) | 63 (91) | 0.848 (0.8143) | 0.625 (0.586) | - |
+| `timing-marginal-link` | 0/10 | 0 | 29,992 (30,000) | - | 0.987 (0.962) | - |
+| `timing-one-way` | 10/10 | 0.99908 (0.99834) | 581 (617) | - | - | - |
+| `timing-satellite-return` | 0/10 | 0.98407 (0.984) | 26 (27) | 0.5 | - | - |
+| `timing-slow-uplink` | 10/10 | 0.98273 (0.98067) | 168 (176) | - | - | - |
+| `video-adaptive` | 0/10 | 0.9994 (0.994) | 60 (127) | 1 | 0.627 (0.526) | 1.4 (0.403) |
+| `video-intra-refresh` | 0/10 | 0.98114 (0.97429) | 544 (688) | - | 0.845 (0.838) | - |
+| `video-large-keyframes` | 10/10 | 1 | 45 (50) | - | 1 | - |
+| `video-link-protection` | 7/10 | 1 | 44 (54) | 0.9957 (0.9936) | 1 | - |
+| `video-paced` | 10/10 | 1 | 46 (52) | - | 1 | - |
+| `video-priority` | 7/10 | 0.99964 (0.99929) | 43 (55) | - | 0.473 (0.458) | - |
+| `video-satellite` | 9/10 | 1 | 37 (44) | - | 0.981 (0.947) | - |
+| `wifi-all-peers` | 0/10, 6 unsafe | 0 | 19,997 (20,000) | 0.0001 (0) | 0 | - |
+| `wifi-fleet` | 0/10 | 0.99958 (0.99833) | 228 (232) | 1 | 0.616 (0.569) | 8.89 (7.6) |
+
+Of the drawn incidents it passed 362 of 450, with 27 unsafe.
+
+| Family | Passed | Commands | Longest gap, ms | Voice | Decodable | Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `lone-link` | 26/50, 9 unsafe | 0.80985 (0) | 3,445 (19,998) | 0.8381 (0) | 0.378 (0) | 3.18 (0) |
+| `link-pair` | 34/50, 10 unsafe | 0.92303 (0.13915) | 1,084 (11,425) | 0.9642 (0.707) | 0.437 (0) | 6.28 (0.0549) |
+| `overload` | 29/50 | 0.8123 (0) | 2,484 (19,999) | 0.1338 (0) | 0.012 (0) | 2.31 (0.00345) |
+| `serial-radio` | 44/50 | 0.84111 (0.27131) | 233 (1,180) | 0.3851 (0) | 0 | 0.0193 (0) |
+| `failover` | 49/50 | 0.99982 (0.995) | 73 (196) | 0.9999 (0.9985) | 0.997 (0.95) | 24.2 (2.01) |
+| `elastic` | 50/50 | 1 | 70 (126) | - | - | 9.64 (0.412) |
+| `carriers` | 50/50 | 0.99194 (0.925) | 154 (309) | - | 0.813 (0.008) | 9.73 (0.328) |
+| `mesh-fleet` | 43/50 | 0.96208 (0.65) | 972 (4,028) | 0.9999 (0.9964) | 0.719 (0.167) | 4.77 (0.0477) |
+| `all-peers` | 37/50, 8 unsafe | 0.80024 (0) | 4,350 (20,000) | 0.7737 (0) | 0.763 (0) | - |

@@ -22,7 +22,7 @@ Both are in use. The choice follows the queue that *other* senders have held ove
 the 150 ms average, and oscillated: each calm moment added 35% of load.
 
 Aiming the early rounds elsewhere gains nothing: with five streams, 30%, 50% and 70% gave 37.4, 36.8 and 36.4 Mbit/s, and
-99.8%, 99.0% and 98.0% of frames.
+99.8%, 99.0% and 98.0% of frames. *(Replaced: [tuning by regression](congestion-control.md#tuning-by-regression) moved the 50% to 33%.)*
 
 ## The final round is where the waste is
 
@@ -44,9 +44,11 @@ parity queues behind the next frames (0.49 to 0.53 on swinging LTE), and hurts o
 contention.
 
 The margin before the last chance is 17 ms. With 6 ms, five streams fell from 0.99 to 0.95, because the queue grows
-between its measurement and the shard's arrival. With 20 ms they cost more parity under contention.
+between its measurement and the shard's arrival. With 20 ms they cost more parity under contention. *(Replaced:
+[tuning by regression](congestion-control.md#tuning-by-regression) made it 23 ms.)*
 
-Faster reports (4% of the traffic instead of 2.2%, after 4 ms instead of 8) changed nothing measurable.
+Faster reports (4% of the traffic instead of 2.2%, after 4 ms instead of 8) changed nothing measurable. *(Replaced:
+[tuning by regression](congestion-control.md#tuning-by-regression) found a gain, and set 5 ms.)*
 
 ## Silence is not loss
 

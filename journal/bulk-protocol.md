@@ -1,6 +1,7 @@
 # The bulk protocol
 
 These decisions come from analysis, and the alternatives were not built. The figures are bounds that the tests assert.
+The waiting retry and the 16 ranges below have been [replaced](bulk-identity.md).
 
 ## One epoch for each stream and run
 

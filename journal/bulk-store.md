@@ -36,6 +36,37 @@ The expectation was a large gain everywhere. There is one only where posts are f
 rates the acknowledgements presumably already joined the posts' commits. What remains is one sync for each post and one
 for each acknowledgement by the reader, which the API promises. A client with small records should batch them.
 
+## Writing a payload once
+
+Problem: a gateway's store wrote 3.2 bytes for each byte stored, and fell behind when real-time threads took the CPU. SQLite
+writes a payload to its log, reads it back, writes it to the database, and reads it again to delete it.
+
+| Option | Verdict |
+|---|---|
+| A file for each message | A sync for each file and one for the directory, where 40 peers now share one commit |
+| Append-only segments | One expired message pins a segment, so it needs compaction |
+| One file of 32 KiB slots, with a bitmap in the database (chosen) | One more sync for each commit. Slots are reused, and free ones become holes. Existing rows stay valid, so the migration copies nothing. |
+
+Only the last was built. Three alternating runs on four cores of a busy machine; bytes written are for both nodes together,
+so 2.0 is the least possible:
+
+| Load | Before | After |
+|---|---|---|
+| Unlimited, 4 MB | 530-603 Mbit/s, 4.2 bytes | 2,237-2,447 Mbit/s, 2.1 bytes |
+| Unlimited, 256 KiB, keys | 516-571 Mbit/s, 4.7 bytes | 1,083-1,568 Mbit/s, 2.4 bytes |
+| 100 Mbit/s from 40 peers, 256 KiB, keys | Receiver 9.5-11.4% of a core | 5.9-7.2% |
+| 20 Mbit/s, 64 KiB, keys | 4.6 bytes, receiver 4.8-5.4% | 3.5 bytes, 4.5-6.6% |
+| 10 peers, 64 KiB, with real-time load of 80% on two of the cores | 297-386 Mbit/s | 489-501 Mbit/s |
+| The same on all four | 45-50 Mbit/s | 75-92 Mbit/s |
+
+Messages below 24 KiB gain nothing, and with keys [cost more](bulk-identity.md). Below 2 Mbit/s for each peer the sender's
+fragments are smaller than a chunk, and would all have stayed in the database, so the receiver joins them for up to 2 s. Its
+gain was not measured by itself.
+
+A real gateway confined to one core, with 30 peers, 20 video streams and 100 GB an hour offered, consumed 50, 74 and 79 GB an
+hour before and 90, 68 and 83 after. Its store thread fell from 0.27-0.29 to 0.19-0.22 cores. That core is saturated, and the
+runs are too noisy to rank. In a profile of the store thread, the syncs that the API promises are the largest part.
+
 ## Recovery from errors
 
 Problem: after a failed commit, the watermarks and totals in memory are ahead of the disk.
@@ -58,6 +89,8 @@ refuse everything on a file system of less than about 9 MiB. If another program 
 store is unavailable until space is freed.
 
 ## Checksums
+
+A damaged store is now [repaired](bulk-repair.md) rather than only set aside.
 
 SQLite verifies the structure of its pages but not their contents, so a flipped bit in a payload or a watermark would
 be served. Each chunk, message row and epoch has a CRC. A full check at start was rejected because its time grows with

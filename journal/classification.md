@@ -2,6 +2,8 @@
 
 ## Signed MAVLink
 
+This design failed with real telemetry, and [flow-classes.md](flow-classes.md) replaced it.
+
 A receiver discards a signed frame older than the last one it accepted, so splitting a flow across classes of different
 delay turns the slower class into loss. Yet control and log downloads share a port. The options were compared by
 reasoning, not measured:

@@ -18,7 +18,7 @@ offset. The tightest bound over all paths is kept, and it widens by 400 ppm whil
 **The 25 ms limit broke positions.** A satellite counts as fast for the 500 ms position deadline, so that deadline is
 strict. With the limit, a position on the satellite alone looked 575 ms old and none could be delivered. Classes with a
 deadline of 400 ms or more now assume up to 40% of their deadline. Commands keep the 25 ms limit, so an error on the
-satellite cannot make them late.
+satellite cannot make them late. *(Replaced for round trips above 104 ms: see "Where the bound discarded every command".)*
 
 **The assumption is applied when the bound is read, not when a sample is stored.** The first round trips after a restart
 can wait behind a handshake on the radio. Storing their allowance would keep the error after the round trip is known

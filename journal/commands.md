@@ -31,7 +31,7 @@ was rejected on paper, because control needs 84% of the radio at 30% loss and wo
 | --- | --- |
 | Cut in every window that shows a queue | 0.914; it fell to 9 kbit/s and took 10 s to recover |
 | One cut by the queue's growth, a pause to drain it, older samples ignored | 0.976 |
-| Approach the rate that last filled the buffer at 0.3% a second | 0.9992 |
+| Approach the rate that last filled the buffer at 0.3% a second *(replaced in the next section)* | 0.9992 |
 
 ### Stalls were taken for a slow radio
 

@@ -140,6 +140,7 @@ sweep was too noisy to show it. **One result of the fit was undone:** faster pac
 CI simulates one seed of each scenario, and several bounds lie near the mean, so any change redraws them. The last three
 constants (the policed share, the fair growth rate and the pace on routes) each have equal or better means over 6 to 48 seeds,
 but of several such combinations, the one kept is one that passes seed 1. Trust the means in docs/results.md, not that seed.
+*(Replaced: CI now runs several seeds; see [distributions.md](distributions.md).)*
 
 ## When capacity changes
 

@@ -26,7 +26,8 @@ engine's frames do batch.
 - The kernel trusts the checksum of a coalesced packet, so the coalescer verifies each segment's. Otherwise a segment
   that was corrupted on a vehicle's LAN would be delivered as valid.
 - Delivered UDP packets are not coalesced. Real-time packets have individual deadlines, each checked immediately before
-  its own write. The gain for other UDP traffic has not been measured.
+  its own write. The gain for other UDP traffic has not been measured. *(Replaced: all but small real-time packets are
+  coalesced; see [speed.md](speed.md).)*
 
 ## Wake-ups
 
@@ -51,6 +52,7 @@ a flood stop the timers, and a plain bounded batch runs them too early. So each 
 and `TimeoutDeferral` postpones the timers: by up to two passes if the thread ran more than 2 ms late, and by up to
 20 ms while a socket still holds datagrams older than 10 ms. A backlog that outlasts this is a flood, and postpones
 nothing until it has cleared.
+*(Replaced: one pass, and none for a backlog. See [shards](shards.md#overload).)*
 
 ## What runs on the control thread
 
@@ -69,6 +71,11 @@ From `exec` to a listening control socket took 34 to 55 ms in seven starts, of w
 
 A link's `gateway` becomes a default route in a table of its own, selected by an `oif` rule. The rule comes after the
 main table, because ahead of it the gateway would also capture the interface's own subnet.
+
+That rule alone was not enough. The reverse-path filter looks up a route from the local address with no output
+interface, so even in loose mode it dropped every arriving packet once the host's default route was gone. Each address
+of the interface now has a `from` rule as well. systemd-networkd deletes foreign rules, which an earlier test had missed
+(systemd-unit.md), so notifications of routes and rules also cause a refresh, at most every 20 ms.
 
 A socket that is bound to an interface never matches a route through the TUN device. For a link without `interface`,
 the host's routes decide. A firewall mark and a second table, as in wg-quick, would let such a link work even if

@@ -79,4 +79,5 @@ The block estimate doubles the decodable share at 30% loss, and costs up to 17% 
 - The picture freezes for 3 to 5 s after the cut. The rate is right after about 2 s. Admission then still compares the link
   with an offered rate that is averaged over 2 s, which is the likely cause of the rest.
 - Streams of 350 kbit/s or less lose a fifth of their frames on the simulated satellite even at 2% loss, while the link is
-  mostly idle. At 200 kbit/s, about 1% of the two-packet frames are lost whole. The cause is not in the estimate.
+  mostly idle. At 200 kbit/s, about 1% of the two-packet frames are lost whole. The cause is not in the estimate. *(Replaced:
+  [block-sizing.md](block-sizing.md#small-blocks) found the cause, and 1.3% are lost.)*

@@ -1,5 +1,8 @@
 # File transfer
 
+*(Replaced: requests no longer pass through the store, so the slots are gone and the ledger stores offsets. See
+[file-speed.md](file-speed.md).)*
+
 ## The problem
 
 The bulk store delivers messages of up to 4 MiB exactly once, but only within their lifetime, and it forgets a message

@@ -110,3 +110,14 @@ Under both sanitizers, on six shared cores. `media` ran the parser of the
 None of these failed. `faulty_peer` failed after 10,804 inputs: a peer's clock jumped by about 2^57 µs, which overflowed the
 integer sum of a `DelayEstimator` window. With that sum in floating point, two runs of 721 s (14,645 and 15,348 inputs,
 14,560 edges) found nothing more.
+
+### With the store's migration and repair
+
+`bulk_store` changes up to 512 bytes of a store of format 1 or 2. All 17 fuzzers ran for 180 s on shared cores, and none failed.
+
+| Fuzzer | Inputs | Fuzzer | Inputs |
+| --- | --- | --- | --- |
+| `bulk_store` | 8,350 | `ip_packet` (classifier, RTCP) | 618,996 |
+| `config` (roster) | 95,175 | `media` | 183,194 |
+| `file_channel` | 199,306 | `position` | 5,343,188 |
+| `fleet` | 46,414 | `relay_multicast` | 10,951,890 |

@@ -56,7 +56,8 @@ stream takes two store round trips for each message.
 **Request bodies.** A body over 4 KiB reserves its size from 8 MiB before it is read, and the kernel holds the others
 back. Forty simultaneous posts of 4 MiB, 160 MiB in all, peaked at 15.8 to 16.6 MiB resident. An oversize body gets 413
 straight after its header. The server then discards input for up to 2 s, because a client that writes everything before
-it reads would otherwise see `EPIPE` and no status.
+it reads would otherwise see `EPIPE` and no status. *(Replaced: two slow uploads held the whole reservation. See
+[slow-clients.md](slow-clients.md).)*
 
 **Inbox responses.** A message's size is unknown until it has been read. Reserving 4 MiB for every read would allow two
 reads in each commit. Each read instead reserves a decaying maximum of recent sizes, at least 256 KiB, from another

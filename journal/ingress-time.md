@@ -52,5 +52,6 @@ the future is ignored.
 Two opposite steps between consecutive samples go unnoticed if they are smaller than the packet's wait. That takes a
 clock that is stepped forward and back again during one pause of the daemon.
 
-The sample reads the wall clock with the system call and not through the C library. A preloaded library that fakes the
+The sample reads the wall clock with the system call and not through the C library *(Replaced: it calls the C library's
+own function, found with `dlsym`; see [speed.md](speed.md))*. A preloaded library that fakes the
 time, as the lab's does, cannot change the kernel's timestamps, and a small disagreement could not be detected.

@@ -36,7 +36,8 @@ A minimum of 250 µs between polls, in three alternating 6 s runs on 4 CPUs:
 It saves 0.1 cores, and stays. I expected fewer stalls too, which was wrong: the 4 CPUs were 94% busy. With 6 CPUs, a
 10 s run at 48,500 packets a second used 0.82 cores and had 3 stalls, the longest 10.5 ms.
 
-The link models and checkers are one thread. That is the limit of the emulator.
+The link models and checkers are one thread. That is the limit of the emulator. *(Replaced: the system calls were the limit; see
+"Threads for all system calls".)*
 
 ## Idle polling
 
@@ -65,9 +66,47 @@ start (19% of all samples) was each child closing the emulator's descriptors at 
 
 When LTE returns for half of `fleet-smoke`, its buffers release about 6,200 packets at once. The one thread then fell behind on
 every link, and commands missed although the simulator showed none. Fleets of more than 16 nodes now deliver through the
-daemon's `WriteThread`. One run each, on 12 CPUs:
+daemon's `WriteThread`. *(Replaced by the next section.)* One run each, on 12 CPUs:
 
 | deliveries | cores of the main thread | longest lag | stalls | control on time, worst drone |
 | --- | --- | --- | --- | --- |
 | on the emulator's thread | 0.82 | 10.8 ms | 12 | 0.9975 |
 | on their own thread | 0.62 | 5.4 ms | 2 | 1.0 |
+
+## Threads for all system calls
+
+With deliveries on their own thread, the main one still took 0.63 cores for the 43,000 packets a second of `fleet-smoke`, which
+puts its limit near 70,000. In the simulator the same models and checkers take a few microseconds a packet, so the rest was
+reads, sends and polls.
+
+| Option | Verdict |
+| --- | --- |
+| A thread for each medium | Not built. The mesh carries most packets, and the checkers and events would need locks. |
+| io_uring for the TUN devices | Not built. It saves the entry into the kernel, but a write also delivers the packet and wakes a daemon, on the same CPU. |
+| **Workers own the descriptors of some nodes, and pass batches of calls to and from the main thread** | The models stay on one thread, and stay the simulator's. |
+
+Three details keep the measurements true:
+
+- A worker takes the send time itself, just before the call. The main thread's time would add the wait between the threads to
+  every age, and make packets look late.
+- It reports the send before it makes it, in a queue that the main thread empties before it checks an arrival.
+- A packet enters its medium at the time when it was read, unless the main thread has already passed that time.
+
+One run each, on 10 CPUs of a machine with a load average of 24:
+
+| Load | Packets a second | I/O threads | Cores | Lag at p99.9 | Longest lag |
+| --- | --- | --- | --- | --- | --- |
+| `fleet-smoke`, before | not recorded | 1 for deliveries | 0.63 and that thread | not measured | 4.6 ms, main thread only |
+| `fleet-smoke` | 42,800 | 3 | 1.61 | 1.4 ms | 5.6 ms |
+| `emulator_benchmark.py` | 253,800 | 3 | 2.52 | 3.6 ms | 8.6 ms |
+| `emulator_benchmark.py` | 253,800 | 5 | 2.95 | 1.5 ms | 3.3 ms |
+
+The threads cost CPU at a low rate, because each wakes 4,000 times a second. Small fleets still use none.
+
+**Wrong guess: real daemons could supply the test load.** Twenty-four of them used 8 cores to offer 64,000 paced packets a
+second. The benchmark's nodes therefore send UDP straight onto the medium.
+
+**Serial ports need their own thread.** At first a node's worker had all of its devices. In one fleet run of four, everything then stopped for 0.8 s.
+Sampling `wchan` in another run showed the post's worker in `__flush_work` 0.4% of the time: a read from a pseudo-terminal waits for a kernel
+thread of normal priority, and compilers were using the same CPUs. That this caused the long stall is likely, but was not shown.
+With the extra thread, three runs of the benchmark on five I/O threads had 0.9 to 1.1 ms at p99.9, and `fleet-smoke` had 1.1.

@@ -89,7 +89,8 @@ intervals, each of at least 40 frames and 30 ms, that lose significantly more th
 congestion-control.md must agree, which excludes fades: with fades of 30 and 150 ms and no policer, results were
 identical. Elastic traffic then fills 90% of that rate, and every byte of video displaces a byte of it at once, so the
 bucket is full when a keyframe comes. The detector is cleared when the overload ends. The estimate expires after 30 s,
-doubling to 240 s, because a sharp overload measures the rate and a slow probe would only keep the bucket empty.
+doubling to 240 s, because a sharp overload measures the rate and a slow probe would only keep the bucket empty. *(Replaced: the
+last paragraph of this entry raises the 90% to 97%, and shows that the detector does not exclude fades.)*
 
 | step | `air-policer` |
 | --- | --- |

@@ -30,7 +30,7 @@ the half second that a slot would otherwise stay empty.
 This is not a coordinator: every node does it for its own inbound video, and senders work without it. A receiver that
 hears less than half of a link's capacity says that it cannot judge, and its senders use attempt 3. That case, 200 small
 streams between vehicles, reaches 0.27 behind a policer where about 0.37 is possible. Rotation is slow there, and a stream
-can wait for over a minute.
+can wait for over a minute. *(Replaced: [tuning by regression](congestion-control.md#tuning-by-regression) lowered the half to 30%.)*
 
 ## Pacing
 
@@ -100,3 +100,31 @@ waiting one's begins, and none did. A stream with under a third of another's ser
 
 Each silent cut can cost a group. A price of 100 ms on a path that failed more than once in about 10 s raised `link-flapping`
 from 0.974 to 1.0 over 30 seeds; 50 ms gave 0.996.
+
+## Estimates that video never tested
+
+`pair-link-cuts` and `pair-lte-swing` lost their groups to an estimate of 1 to 5 Mbit/s on a faster link. Beside commands, the queue limit
+is shorter than LTE's jitter, so no burst measured anything. Bulk's pairs also counted as tests, which suppressed the trains.
+
+| Change | Gain, on 27 to 90 seeds |
+| --- | --- |
+| Trains of 30 ms and up to 24 frames, while commands have another path | Link cuts from 0.954 to 0.993 |
+| A pair does not replace a train | Swing +3.1 points |
+| A lower final failure probability at low loss, where one shard buys more | Swing +2.3 |
+| Refine a jitter from 3 ms instead of 6 | Swing's bulk +0.19 Mbit/s |
+| Fades that outlast an overload end the policer's ceiling (18 seeds) | Bulk of `pair-smoke-fades` from 25.1 to 29.1 Mbit/s, and at worst from 11.8 to 24.1 |
+| *Rejected:* a ceiling that grows quickly until it is confirmed (18 seeds) | The same gain, but `air-policer` fell from 0.91 to 0.43 |
+| *Rejected:* bulk fills only 80% of a path with video | Swing +2.3, and its bulk -0.8 Mbit/s |
+| *No gain:* trying every group on a slow path, a later pause, repairs that avoid a silent path | |
+
+Swinging LTE gives 0.52 of a possible 0.76. At the step from 20 to 8 Mbit/s, one round trip of bulk is already a queue of 150 ms, which costs a group.
+
+## Small streams, satellites and restarts
+
+A stream below 2 kB/s no longer stops for contention: its pings would replace it. On an unmeasured satellite, the first keyframe expired at the initial guess of
+0.4 Mbit/s. Video now assumes 1.4 Mbit/s there, unless commands or voice share the path; beside those, a large first keyframe is still lost.
+
+Behind foreign TCP, an elastic floor of 3% of the link raised bulk from 103 to 156 kbit/s, and its worst run from 5 to 58. Voice went from 0.997 to 0.990, within the noise.
+
+After a restart of 48 mutual peers, real daemons sent four fleet announcements for each pair, which the simulator does not model. A reply now introduces its sender, so two suffice.
+Charging nine turns for a connection instead of six changed nothing in the simulator. Searching for a relay only once the peer is silent raised commands there from 0.994 to 0.9999.

@@ -1,4 +1,5 @@
 // kestrel-lab: runs scenarios in virtual time or on real daemons in network namespaces.
+#include "compare/commands.hpp"
 #include "lab/command_line.hpp"
 #include "namespaces/commands.hpp"
 #include "simulator/commands.hpp"
@@ -10,6 +11,8 @@ int main(int argument_count, char** arguments) try {
   int exit_status = kExitPassed;
   add_simulate_command(application, exit_status);
   add_sweep_command(application, exit_status);
+  add_compare_command(application, exit_status);
+  add_generator_commands(application);
   add_namespace_commands(application, exit_status);
   try {
     application.parse(argument_count, arguments);

@@ -28,6 +28,17 @@ install_packages() {
   DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${packages[@]}"
 }
 
+# Installs the npm packages of the MAVLink session test in build/node, unless they are current.
+install_node_packages() {
+  local source=tests/system/mavlink
+  if ! command -v npm >/dev/null; then install_packages node; fi
+  cmp --silent "$source/package-lock.json" build/node/installed.json && return 0
+  mkdir -p build/node
+  cp "$source"/package{,-lock}.json build/node
+  npm ci --prefix build/node --ignore-scripts --no-audit --no-fund --loglevel=error
+  cp "$source/package-lock.json" build/node/installed.json
+}
+
 # Prints what the namespace lab requires and this process lacks, or nothing.
 get_missing_lab_requirement() {
   if ((EUID != 0)); then

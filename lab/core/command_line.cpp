@@ -1,16 +1,15 @@
 #include "lab/command_line.hpp"
 
 #include <CLI/CLI.hpp>
-#include <cerrno>
-#include <cstring>
-#include <fstream>
 
+#include "lab/incident.hpp"
 #include "lab/scenario_parser.hpp"
 
 namespace kestrel::lab {
 
 void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
-  command.add_option("FILE", options.path, "The scenario")->required()->check(CLI::ExistingFile);
+  command.add_option("FILE", options.path, "The scenario, or a family of incidents from which --seed draws one")
+      ->required();
   command.add_option("--seed", options.seed, "Replace the scenario's seed");
   command.add_option("--duration", options.duration_s, "Replace the scenario's duration_s");
   command.add_option("--set", options.overrides, "Change a key, as in medium.mesh.loss=0.2; may be repeated")
@@ -23,21 +22,18 @@ void add_report_options(CLI::App& command, ReportOptions& options) {
   command.add_flag("--timeline", options.prints_timeline, "Print load, queues and delivery for each second");
 }
 
+Result<std::string> read_scenario_text(const std::string& name, std::uint64_t seed) {
+  const IncidentFamily* family = find_incident_family(name);
+  return family != nullptr ? draw_incident(*family, seed) : read_text_file(name);
+}
+
 Result<Scenario> load_scenario(const ScenarioOptions& options) {
-  std::ifstream file(options.path, std::ios::binary);
-  if (!file) return make_error("cannot read {}: {}", options.path, std::strerror(errno));
-  std::ostringstream text;
-  text << file.rdbuf();
+  const Result<std::string> text = read_scenario_text(options.path, options.seed.value_or(1));
+  if (!text) return tl::unexpected(text.error());
   std::vector<std::string> overrides = options.overrides;
   if (options.seed) overrides.push_back(fmt::format("seed={}", *options.seed));
   if (options.duration_s) overrides.push_back(fmt::format("duration_s={}", *options.duration_s));
-  return parse_scenario(text.str(), options.path, overrides);
-}
-
-Result<> write_text_file(const std::string& path, std::string_view text) {
-  std::ofstream file(path, std::ios::binary);
-  if (!(file << text << std::flush)) return make_error("cannot write {}: {}", path, std::strerror(errno));
-  return {};
+  return parse_scenario(*text, options.path, overrides);
 }
 
 int publish_report(const Scenario& scenario, const Report& report, const ReportOptions& options) {

@@ -3,6 +3,7 @@
 
 #include "base/result.hpp"
 #include "lab/report.hpp"
+#include "lab/text_file.hpp"
 
 namespace CLI {
 class App;
@@ -32,8 +33,9 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options);
 // Adds --json, --html and --timeline.
 void add_report_options(CLI::App& command, ReportOptions& options);
 
+// `name` is a family of incidents, or else a path.
+Result<std::string> read_scenario_text(const std::string& name, std::uint64_t seed);
 Result<Scenario> load_scenario(const ScenarioOptions& options);
-Result<> write_text_file(const std::string& path, std::string_view text);
 
 // Prints the report, writes the requested files, and returns the exit status.
 int publish_report(const Scenario& scenario, const Report& report, const ReportOptions& options);

@@ -10,6 +10,7 @@ namespace kestrel::lab {
 namespace {
 
 constexpr Duration kDrainPollInterval = 500ms;
+constexpr Duration kForeignQueueSampleInterval = 10ms;
 constexpr Duration kLinkSampleInterval = 250ms;
 
 // Returns nothing if `action` does not apply to a daemon in `state`.
@@ -28,16 +29,23 @@ std::optional<DaemonState> get_next_state(DaemonState state, Action action) {
   }
 }
 
-// The payload that reached its application in a usable state, through the tunnel.
-double sum_useful_kbit(const Metrics& metrics) {
-  double sum = 0;
-  for (std::size_t index = 0; index < kClassCount; ++index) {
-    const char* suffix = index < kRealTimeClassCount ? ".useful_kbit" : ".goodput_kbit";
-    const auto metric = metrics.find(std::string(kClassNames[index]) + suffix);
-    if (metric != metrics.end()) sum += metric->second;
+// Completes total.useful_kbit, which holds the real-time classes' part, and relates it to the load on all media.
+void add_total_metrics(const Scenario& scenario, Metrics& metrics) {
+  double& useful_kbit = metrics["total.useful_kbit"];
+  for (const char* name : {"default.goodput_kbit", "bulk.goodput_kbit"}) {
+    if (metrics.contains(name)) useful_kbit += metrics[name];
   }
-  return sum;
+  double& wire_kbit = metrics["total.wire_kbit"];
+  for (const MediumSpec& medium : scenario.media) wire_kbit += metrics.at(medium.name + ".wire_kbit");
+  if (wire_kbit > 0) metrics["total.wire_efficiency"] = useful_kbit / wire_kbit;
 }
+
+struct TracePlayback {
+  std::shared_ptr<const RateTrace> trace;
+  MediumIndex medium = 0;
+  NodeIndex node = 0;
+  std::uint64_t version = 0;  // Of the event that started the trace.
+};
 
 }  // namespace
 
@@ -67,13 +75,44 @@ class Experiment::Implementation {
   }
 
   void apply_event(const EventSpec& event) {
+    recorder.get_event_log().add_event(queue.get_time(), event.action, describe_event(topology.scenario, event));
     if (is_host_action(event.action)) {
       for (const NodeIndex node : event.nodes) apply_host_event(node, event);
     } else {
       fleet.media[event.medium].apply_event(event, queue.get_time());
       media[event.medium]->handle_state_change(&event);
+      if (event.trace) start_traces(event);
     }
     real_time_traffic.update_routes();
+  }
+
+  // Each node starts at its own offset, which is the same for both directions.
+  void start_traces(const EventSpec& event) {
+    const std::vector<RateTrace::Step>& steps = event.trace->steps;
+    Duration period{};
+    for (const RateTrace::Step& step : steps) period += step.length;
+    for (const NodeIndex node : event.nodes) {
+      if (fleet.media[event.medium].get_member(node).is_wired) continue;
+      Random random(topology.scenario.seed, SeedDomain::kTrace,
+                    {event.medium, node, static_cast<std::uint64_t>(queue.get_time().count())});
+      Duration offset{random.draw_bits() % period.count()};
+      std::size_t index = 0;
+      while (offset >= steps[index].length) offset -= steps[index++].length;
+      play_trace({event.trace, event.medium, node, fleet.media[event.medium].get_version()}, index, offset);
+    }
+  }
+
+  // Applies the step at `index`, of which `offset` has already passed, unless a later event has set the rate.
+  void play_trace(const TracePlayback& playback, std::size_t index, Duration offset) {
+    const std::vector<RateTrace::Step>& steps = playback.trace->steps;
+    const double rate_kbit = steps[index].rate_kbit;
+    if (!fleet.media[playback.medium].apply_trace_rate(playback.node, playback.version, rate_kbit)) return;
+    media[playback.medium]->update_node_rate(playback.node);
+    const double previous_rate_kbit = steps[(index + steps.size() - 1) % steps.size()].rate_kbit;
+    if ((rate_kbit == 0) != (previous_rate_kbit == 0)) real_time_traffic.update_routes();
+    queue.schedule_event(
+        queue.get_time() + steps[index].length - offset,
+        [this, playback, next_index = (index + 1) % steps.size()] { play_trace(playback, next_index, {}); });
   }
 
   void apply_host_event(NodeIndex node, const EventSpec& event) {
@@ -92,6 +131,19 @@ class Experiment::Implementation {
           .add_sample(now, medium.compute_working_ratio());
     }
     queue.schedule_event(now + kLinkSampleInterval, [this] { sample_link_states(); });
+  }
+
+  // A queue of other people's traffic is part of a link's delay, so it decides whether the link is fast.
+  void sample_foreign_queues(MediumIndex medium) {
+    if (queue.get_time() >= topology.scenario.duration) return;
+    for (const NodeIndex node : topology.scenario.media[medium].members) {
+      for (const Direction direction : {Direction::kTx, Direction::kRx}) {
+        fleet.media[medium].set_foreign_wait(node, direction, media[medium]->get_foreign_wait_ms(node, direction));
+      }
+    }
+    real_time_traffic.update_routes();
+    queue.schedule_event(queue.get_time() + kForeignQueueSampleInterval,
+                         [this, medium] { sample_foreign_queues(medium); });
   }
 
   void end_traffic_period() {
@@ -137,6 +189,10 @@ void Experiment::start_scenario() {
   for (const EventSpec& event : self.topology.scenario.events) self.schedule_scenario_event(event, event.time);
   self.queue.schedule_event(kLinkSampleInterval / 2, [&self] { self.sample_link_states(); });
   self.queue.schedule_event(self.topology.scenario.duration, [&self] { self.end_traffic_period(); });
+  for (MediumIndex medium = 0; medium < self.media.size(); ++medium) {
+    if (std::ranges::count(self.topology.scenario.flows, medium, &FlowSpec::bypass_medium) == 0) continue;
+    self.queue.schedule_event(0s, [&self, medium] { self.sample_foreign_queues(medium); });
+  }
   self.real_time_traffic.start_sending();
   self.reliable_traffic.start_sending();
 }
@@ -150,9 +206,17 @@ void Experiment::send_link_bytes(NodeIndex node, LinkIndex link, Bytes bytes) {
   implementation_->media[medium]->send_bytes(node, link, std::move(bytes));
 }
 
-void Experiment::handle_udp_payload(const Stream& stream, NodeIndex node, const Endpoint& source, ByteView payload,
-                                    LabTime arrival_time) {
-  implementation_->real_time_traffic.handle_payload(stream, node, source, payload, arrival_time);
+void Experiment::handle_udp_send(const Stream& stream, ByteView payload, FramePosition position, LabTime send_time) {
+  implementation_->real_time_traffic.handle_send(stream, payload, position, send_time);
+}
+
+std::optional<Duration> Experiment::handle_udp_payload(const Stream& stream, NodeIndex node, const Endpoint& source,
+                                                       ByteView payload, LabTime arrival_time) {
+  return implementation_->real_time_traffic.handle_payload(stream, node, source, payload, arrival_time);
+}
+
+void Experiment::handle_usable_video_rate(const Stream& stream, double rate_kbit) {
+  implementation_->real_time_traffic.handle_usable_video_rate(stream, rate_kbit);
 }
 
 void Experiment::handle_tcp_bytes(const Stream& stream, std::size_t byte_count, bool is_corrupt) {
@@ -165,6 +229,11 @@ void Experiment::handle_submit_result(const Stream& stream, SubmitResult result)
 
 void Experiment::handle_bulk_message(const Stream& stream, ByteView body, std::uint64_t expired_count) {
   implementation_->reliable_traffic.handle_bulk_message(stream, body, expired_count);
+}
+
+void Experiment::handle_command_status(NodeIndex source, NodeIndex destination, CommandStatus status) {
+  implementation_->real_time_traffic.get_status_checker().record_status({source, destination},
+                                                                        implementation_->queue.get_time(), status);
 }
 
 std::string Experiment::format_progress() const {
@@ -181,7 +250,7 @@ Report Experiment::build_report() const {
   implementation_->real_time_traffic.add_metrics(report.metrics);
   implementation_->reliable_traffic.add_metrics(report.metrics);
   for (const auto& medium : implementation_->media) medium->add_metrics(report.metrics);
-  report.metrics["total.useful_kbit"] = sum_useful_kbit(report.metrics);
+  add_total_metrics(implementation_->topology.scenario, report.metrics);
   implementation_->recorder.fill_report(report);
   return report;
 }

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "lab/report.hpp"
+#include "lab/status_checker.hpp"
 #include "lab/testbed.hpp"
 
 namespace kestrel::lab {
@@ -33,14 +34,19 @@ class Experiment {
   // A host transmitted one IPv4 packet, or wrote to a serial port.
   void send_link_bytes(NodeIndex node, LinkIndex link, Bytes bytes);
 
-  // A datagram from `source` reached the destination port of `stream` on `node`.
-  void handle_udp_payload(const Stream& stream, NodeIndex node, const Endpoint& source, ByteView payload,
-                          LabTime arrival_time);
+  void handle_udp_send(const Stream& stream, ByteView payload, FramePosition position, LabTime send_time);
+  // A datagram from `source` reached the destination port of `stream` on `node`. Returns its age, unless it is
+  // corrupt or a duplicate.
+  std::optional<Duration> handle_udp_payload(const Stream& stream, NodeIndex node, const Endpoint& source,
+                                             ByteView payload, LabTime arrival_time);
+  void handle_usable_video_rate(const Stream& stream, double rate_kbit);
   // The receiving application read `byte_count` bytes. The testbed checks their content.
   void handle_tcp_bytes(const Stream& stream, std::size_t byte_count, bool is_corrupt);
   void handle_submit_result(const Stream& stream, SubmitResult result);
   // The receiving application read a message. Leave out a repeat of a message whose deletion was not confirmed.
   void handle_bulk_message(const Stream& stream, ByteView body, std::uint64_t expired_count);
+  // What the daemon of `source` now says about its commands. Call it at each multiple of kStatusSampleInterval.
+  void handle_command_status(NodeIndex source, NodeIndex destination, CommandStatus status);
 
   // One line about the last whole second, for a progress display.
   [[nodiscard]] std::string format_progress() const;

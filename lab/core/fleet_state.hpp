@@ -10,11 +10,22 @@ enum class DaemonState : std::uint8_t { kRunning, kPaused, kKilled };
 
 // What a sender's real-time packets can expect.
 struct RouteState {
-  std::uint64_t fast_routes = 0;  // One bit for each medium of the sender, and one for all relayed routes.
+  // One bit for each medium of the sender, and one for all relayed routes.
+  std::uint64_t fast_routes = 0;    // Fast in the packet's direction.
+  std::uint64_t return_routes = 0;  // Working in the other direction, at any speed.
   bool has_route = false;
   bool are_daemons_running = false;
+  // With Scenario::excuses_long_round_trips: by how much half of the round trip understates the delay.
+  Duration age_error{};
 
+  [[nodiscard]] bool is_fast() const { return fast_routes != 0 && return_routes != 0; }
   bool operator==(const RouteState&) const = default;
+};
+
+// A stream of a fixed rate.
+struct VideoLoad {
+  double rate_kbit = 0;
+  double keyframe_bytes = 0;
 };
 
 class FleetState {
@@ -22,8 +33,8 @@ class FleetState {
   explicit FleetState(const Topology& topology);
 
   // Combines the routes to every running node of `destinations`.
-  [[nodiscard]] RouteState find_routes(NodeIndex source, const NodeList& destinations,
-                                       TrafficClass traffic_class) const;
+  [[nodiscard]] RouteState find_routes(NodeIndex source, const NodeList& destinations, TrafficClass traffic_class,
+                                       std::optional<VideoLoad> video = {}) const;
   // Relayed routes count only in a scenario that adds peers or limits who hears whom.
   [[nodiscard]] bool counts_relays() const { return counts_relays_; }
 
@@ -34,7 +45,10 @@ class FleetState {
   struct Hop {
     bool is_up = false;
     std::uint64_t fast_media = 0;
-    double delay_ms = 0;  // Of the fastest medium that works in both directions; infinite if there is none.
+    std::uint64_t return_media = 0;
+    Duration age_error{};
+    double goodput_kbit = 0;  // Of the fast media together, after their loss.
+    double delay_ms = 0;      // Of the fastest working medium; infinite if there is none, or no way back.
   };
 
   [[nodiscard]] Hop describe_hop(NodeIndex source, NodeIndex destination, TrafficClass traffic_class) const;

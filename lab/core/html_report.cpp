@@ -27,6 +27,30 @@ std::string format_checks(const std::vector<CheckResult>& results) {
   return html + "</table>\n";
 }
 
+std::string format_events(const std::vector<EventCost>& events) {
+  if (events.empty()) return {};
+  std::string html =
+      "<h2>Events and their cost</h2>\n<p>Packets that missed their deadline and frames that were not decodable, out "
+      "of "
+      "those sent until the next event, for at most 10 s. Outages count.</p>\n"
+      "<table><tr><th>Time, s<th>Event<th>Commands<th>Voice<th>Positions<th>Frames\n";
+  for (const EventCost& cost : events) {
+    html += fmt::format("<tr><td>{:.3f}<td>", to_seconds(cost.time));
+    for (const std::string& description : cost.descriptions) {
+      html += fmt::format("<div>{}</div>", escape_markup(description));
+    }
+    for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
+      const std::uint64_t missed_count = cost.missed_counts[index];
+      html += cost.sent_counts[index] == 0
+                  ? "<td>-"
+                  : fmt::format("<td class='{}'>{}&nbsp;of&nbsp;{}", missed_count > 0 ? "FAIL" : "pass", missed_count,
+                                cost.sent_counts[index]);
+    }
+    html += '\n';
+  }
+  return html + "</table>\n";
+}
+
 std::string format_chart(std::string_view title, const Report& report) {
   Chart chart{std::string(title), "time, s"};
   for (const Series& series : report.series) {
@@ -47,7 +71,7 @@ std::string format_html_report(const Scenario& scenario, const Report& report) {
   std::string html(kHead);
   html += fmt::format("<h1>{}</h1>\n<p class='{}'>{}</p>\n", escape_markup(scenario.description),
                       has_passed(results) ? "pass" : "FAIL", has_passed(results) ? "Passed" : "Failed");
-  html += format_checks(results) + "<h2>Over time</h2>\n";
+  html += format_checks(results) + format_events(report.events) + "<h2>Over time</h2>\n";
   for (const auto title : {kLinkStateChart, kDelayChart, kRatioChart, kGoodputChart, kLoadChart, kQueueChart}) {
     html += format_chart(title, report);
   }

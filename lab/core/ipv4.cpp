@@ -68,11 +68,11 @@ std::optional<Ipv4View> parse_ipv4_packet(ByteView packet) {
 }
 
 Bytes make_ipv4_packet(std::uint8_t protocol, const Endpoint& source, const Endpoint& destination,
-                       std::size_t segment_size, std::uint16_t identification) {
+                       std::size_t segment_size, std::uint16_t identification, std::uint8_t dscp) {
   constexpr std::uint16_t kDontFragment = 0x4000;
   Bytes packet(kIpv4HeaderBytes + segment_size);
   ByteWriter writer(packet);
-  writer.write_integer(0x4500, 2);  // Version, header length and DSCP.
+  writer.write_integer(0x4500 | dscp << 2, 2);  // Version, header length and DSCP.
   writer.write_integer(packet.size(), 2);
   writer.write_integer(identification, 2);
   writer.write_integer(kDontFragment, 2);
@@ -83,8 +83,9 @@ Bytes make_ipv4_packet(std::uint8_t protocol, const Endpoint& source, const Endp
 }
 
 Bytes make_udp_packet(const Endpoint& source, const Endpoint& destination, ByteView payload,
-                      std::uint16_t identification) {
-  Bytes packet = make_ipv4_packet(kProtocolUdp, source, destination, kUdpHeaderBytes + payload.size(), identification);
+                      std::uint16_t identification, std::uint8_t dscp) {
+  Bytes packet =
+      make_ipv4_packet(kProtocolUdp, source, destination, kUdpHeaderBytes + payload.size(), identification, dscp);
   write_word(packet, kIpv4HeaderBytes + 4, kUdpHeaderBytes + payload.size());
   ByteWriter(MutableByteView(packet).last(payload.size())).write_bytes(payload);
   return packet;

@@ -23,10 +23,10 @@ std::optional<Ipv4View> parse_ipv4_packet(ByteView packet);
 
 // Returns a packet with `segment_size` bytes after the IP header, all zero but for the ports.
 Bytes make_ipv4_packet(std::uint8_t protocol, const Endpoint& source, const Endpoint& destination,
-                       std::size_t segment_size, std::uint16_t identification = 0);
+                       std::size_t segment_size, std::uint16_t identification = 0, std::uint8_t dscp = 0);
 // The UDP checksum is left out, which IPv4 allows.
 Bytes make_udp_packet(const Endpoint& source, const Endpoint& destination, ByteView payload,
-                      std::uint16_t identification = 0);
+                      std::uint16_t identification = 0, std::uint8_t dscp = 0);
 
 // Both require a UDP or TCP packet that parse_ipv4_packet accepts.
 void write_transport_checksum(MutableByteView packet);

@@ -74,12 +74,12 @@ bool Medium::draw_loss(Fade& fade, const Conditions& conditions) {
   return fade.is_active;
 }
 
-std::optional<LabTime> Medium::draw_arrival_time(NodeIndex source, NodeIndex destination,
-                                                 const Conditions& conditions) {
+std::optional<LabTime> Medium::draw_arrival_time(NodeIndex source, NodeIndex destination, const Conditions& conditions,
+                                                 Duration extra_delay) {
   Hop& hop = hops_[std::uint64_t{source} << 32 | destination];
   if (draw_loss(spec_.has_common_fades ? common_fade_ : hop.fade, conditions)) return std::nullopt;
   const double delay_ms = conditions[Condition::kDelayMs] + conditions[Condition::kJitterMs] * random_.draw_uniform();
-  const LabTime arrival_time = context_.queue.get_time() + Duration{std::llround(delay_ms * 1000)};
+  const LabTime arrival_time = context_.queue.get_time() + extra_delay + Duration{std::llround(delay_ms * 1000)};
   hop.last_arrival_time = std::max(hop.last_arrival_time, arrival_time);
   return hop.last_arrival_time;
 }

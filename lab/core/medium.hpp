@@ -12,6 +12,8 @@
 
 namespace kestrel::lab {
 
+inline constexpr NodeIndex kAllNodes = ~NodeIndex{0};  // The destination of a broadcast.
+
 struct AirPacket {
   NodeIndex source = 0;
   NodeIndex destination = 0;
@@ -63,6 +65,10 @@ class Medium {
   virtual void send_bytes(NodeIndex node, LinkIndex link, Bytes bytes) = 0;
   // Call after each change of the medium's state. `event` is null if the defaults were restored.
   void handle_state_change(const EventSpec* event);
+  // Call after a trace has changed the rate of one node.
+  virtual void update_node_rate(NodeIndex /*node*/) {}
+  // The wait that traffic outside the tunnel now causes in one direction of `node`.
+  [[nodiscard]] virtual double get_foreign_wait_ms(NodeIndex /*node*/, Direction /*direction*/) const { return 0; }
   void add_metrics(Metrics& metrics) const { statistics_.add_metrics(metrics); }
 
  protected:
@@ -70,7 +76,8 @@ class Medium {
   virtual void update_transmitters(const EventSpec* event) = 0;
 
   // Returns nothing if a packet that leaves the transmitter now is lost. A hop keeps the order of its packets.
-  std::optional<LabTime> draw_arrival_time(NodeIndex source, NodeIndex destination, const Conditions& conditions);
+  std::optional<LabTime> draw_arrival_time(NodeIndex source, NodeIndex destination, const Conditions& conditions,
+                                           Duration extra_delay = {});
   // Passes the packet to its destination, unless the link is held or was cut.
   void deliver_packet(AirPacket packet);
 

@@ -6,11 +6,18 @@
 namespace kestrel::lab {
 namespace {
 
-void add_hop(PathTruth& path, const Conditions& hop) {
+void add_hop(PathTruth& path, const MediumSpec& spec, const Conditions& hop) {
   path.min_delay_ms += hop[Condition::kDelayMs];
-  path.max_delay_ms += hop[Condition::kDelayMs] + hop[Condition::kJitterMs];
-  path.loss = 1 - (1 - path.loss) * (1 - hop[Condition::kLoss]);
-  path.rate_kbit = std::min(path.rate_kbit, hop[Condition::kRateKbit]);
+  path.max_delay_ms +=
+      hop[Condition::kDelayMs] + hop[Condition::kJitterMs] + to_milliseconds(spec.max_retry_count * spec.retry_delay);
+  // A retry during a fade is lost too.
+  const double loss = hop[Condition::kLoss];
+  const bool has_fades = hop[Condition::kFadeMs] > 0 || loss == 1;
+  const double residual_loss = has_fades ? loss : std::pow(loss, spec.max_retry_count + 1);
+  path.loss = 1 - (1 - path.loss) * (1 - residual_loss);
+  path.attempt_count =
+      std::max(path.attempt_count, has_fades ? 1 + loss * spec.max_retry_count : (1 - residual_loss) / (1 - loss));
+  path.rate_kbit = std::min(path.rate_kbit, hop[Condition::kRateKbit] * hop[Condition::kRateScale]);
 }
 
 }  // namespace
@@ -35,6 +42,7 @@ void MediumState::apply_to_side(const EventSpec& event, Side& side, LabTime now)
     side.conditions[condition] = value;
     side.versions[to_index(condition)] = version_;
   }
+  if (event.trace) side.versions[to_index(Condition::kRateKbit)] = version_;
 }
 
 void MediumState::apply_event(const EventSpec& event, LabTime now) {
@@ -54,14 +62,27 @@ void MediumState::apply_event(const EventSpec& event, LabTime now) {
       if (event.action == Action::kUnblock) blocked_pairs_.erase(std::minmax(node, peer));
     }
   }
-  // Members that share a transmitter share its rate.
+  // Members that share a transmitter share its rate. A cell has one transmitter for each direction.
   if (spec_->type != MediumType::kShared && !spec_->is_shared_cell && !spec_->is_multipoint) return;
+  if (std::ranges::includes(spec_->wired_nodes, event.nodes)) return;
   for (const auto& [condition, value] : event.changes) {
     if (condition != Condition::kRateKbit) continue;
     for (const NodeIndex node : spec_->members) {
-      for (Side& side : members_[node].sides) side.conditions[condition] = value;
+      auto& [tx_side, rx_side] = members_[node].sides;
+      if (event.affects_tx || !spec_->is_shared_cell) tx_side.conditions[condition] = value;
+      if (event.affects_rx || !spec_->is_shared_cell) rx_side.conditions[condition] = value;
     }
   }
+}
+
+bool MediumState::apply_trace_rate(NodeIndex node, std::uint64_t version, double rate_kbit) {
+  bool is_applied = false;
+  for (Side& side : members_[node].sides) {
+    if (side.versions[to_index(Condition::kRateKbit)] != version) continue;
+    side.conditions[Condition::kRateKbit] = rate_kbit;
+    is_applied = true;
+  }
+  return is_applied;
 }
 
 Conditions MediumState::merge_conditions(NodeIndex source, NodeIndex destination) const {
@@ -71,6 +92,8 @@ Conditions MediumState::merge_conditions(NodeIndex source, NodeIndex destination
   for (std::size_t index = 0; index < kConditionCount; ++index) {
     if (receiver.versions[index] > sender.versions[index]) merged.values[index] = receiver.conditions.values[index];
   }
+  merged[Condition::kRateScale] =
+      std::min(sender.conditions[Condition::kRateScale], receiver.conditions[Condition::kRateScale]);
   return merged;
 }
 
@@ -104,12 +127,16 @@ PathTruth MediumState::describe_path(NodeIndex source, NodeIndex destination) co
   const Member& receiver = members_[destination];
   PathTruth path{.rate_kbit = INFINITY};
   if (spec_->type != MediumType::kAccess) {
-    add_hop(path, merge_conditions(source, destination));
+    add_hop(path, *spec_, merge_conditions(source, destination));
   } else {
-    if (!sender.is_wired) add_hop(path, get_side(source, Direction::kTx).conditions);
-    if (!receiver.is_wired) add_hop(path, get_side(destination, Direction::kRx).conditions);
+    if (!sender.is_wired) add_hop(path, *spec_, get_side(source, Direction::kTx).conditions);
+    if (!receiver.is_wired) add_hop(path, *spec_, get_side(destination, Direction::kRx).conditions);
   }
-  path.max_delay_ms += to_milliseconds(spec_->slot) * static_cast<double>(spec_->count_senders() - 1);
+  // A radio that has yielded its slot also waits for the rest of that one.
+  path.max_delay_ms +=
+      to_milliseconds(spec_->slot) * static_cast<double>(spec_->count_senders() - (spec_->yields_slots ? 0 : 1));
+  path.max_delay_ms +=
+      get_side(source, Direction::kTx).foreign_wait_ms + get_side(destination, Direction::kRx).foreign_wait_ms;
   path.is_up = can_deliver(source, destination) && !(sender.is_behind_nat && receiver.is_behind_nat) &&
                !sender.has_blocked_ports && !receiver.has_blocked_ports;
   path.is_moving = path.is_up && path.rate_kbit > 0 && !is_held(source, destination) && !sender.is_port_stalled;

@@ -14,8 +14,9 @@ struct PathTruth {
   bool is_up = false;
   bool is_moving = false;  // It is up, has a rate above 0, and is not held or stalled.
   double min_delay_ms = 0;
-  double max_delay_ms = 0;  // Jitter and the wait for a time slot included; queueing is not.
-  double loss = 0;
+  double max_delay_ms = 0;   // With jitter, retry delays, the wait for a time slot and any foreign queue.
+  double loss = 0;           // After retries.
+  double attempt_count = 1;  // The mean for each packet, on the hop that has the most.
   double rate_kbit = 0;
 };
 
@@ -24,6 +25,7 @@ class MediumState {
   struct Side {
     Conditions conditions;
     std::array<std::uint64_t, kConditionCount> versions{};  // The number of the event that last set each condition.
+    double foreign_wait_ms = 0;                             // Behind traffic outside the tunnel.
     bool is_down = false;
     bool is_held = false;
     LabTime last_cut_time = -kEndOfTime;  // Packets that were sent up to this time are dropped.
@@ -41,16 +43,24 @@ class MediumState {
   MediumState(const MediumSpec& spec, std::size_t node_count);
 
   void apply_event(const EventSpec& event, LabTime now);
+  // Sets the rate on each side of `node` whose rate was last set by the event numbered `version`. Returns false if
+  // there is no such side.
+  bool apply_trace_rate(NodeIndex node, std::uint64_t version, double rate_kbit);
+  void set_foreign_wait(NodeIndex node, Direction direction, double wait_ms) {
+    members_[node].sides[to_index(direction)].foreign_wait_ms = wait_ms;
+  }
   // Returns to the declared parameters, with no faults.
   void restore_defaults();
 
+  // The number of the last event.
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
   [[nodiscard]] const MediumSpec& get_spec() const { return *spec_; }
   [[nodiscard]] const Member& get_member(NodeIndex node) const { return members_[node]; }
   [[nodiscard]] const Side& get_side(NodeIndex node, Direction direction) const {
     return members_[node].sides[to_index(direction)];
   }
 
-  // For a shared or serial medium, where the newer setting of the two ends applies.
+  // For a shared or serial medium, where the newer setting of the two ends applies, but the lower rate scale.
   [[nodiscard]] Conditions merge_conditions(NodeIndex source, NodeIndex destination) const;
   [[nodiscard]] bool is_cut(NodeIndex node, Direction direction) const;
   [[nodiscard]] bool is_held(NodeIndex source, NodeIndex destination) const;

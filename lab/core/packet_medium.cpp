@@ -10,7 +10,6 @@
 namespace kestrel::lab {
 namespace {
 
-constexpr NodeIndex kAllNodes = ~NodeIndex{0};
 constexpr NodeIndex kCarrier = kAllNodes - 1;
 
 class PacketMedium final : public Medium {
@@ -25,8 +24,9 @@ class PacketMedium final : public Medium {
       if (context.state.get_member(node).is_behind_nat) member.nat.emplace(context.index, node);
       if (context.state.get_member(node).is_wired) continue;
       if (uplink == nullptr || (is_access && !spec_.is_shared_cell)) {
-        uplink = add_transmitter(is_access ? &PacketMedium::leave_uplink : &PacketMedium::leave_shared_transmitter);
-        downlink = is_access ? add_transmitter(&PacketMedium::leave_downlink) : nullptr;
+        uplink = is_access ? add_transmitter(&PacketMedium::get_uplink_scale, &PacketMedium::leave_uplink)
+                           : add_transmitter(&PacketMedium::get_shared_scale, &PacketMedium::leave_shared_transmitter);
+        if (is_access) downlink = add_transmitter(&PacketMedium::get_downlink_scale, &PacketMedium::leave_downlink);
       }
       member.uplink = uplink;
       member.downlink = downlink;
@@ -49,6 +49,20 @@ class PacketMedium final : public Medium {
     schedule_stage(now, std::move(packet), &PacketMedium::cross_carrier);
   }
 
+  void update_node_rate(NodeIndex node) override {
+    const auto update_rate = [&](Transmitter* transmitter, Direction direction) {
+      if (transmitter == nullptr) return;
+      transmitter->set_rate(context_.state.get_side(node, direction).conditions[Condition::kRateKbit]);
+    };
+    update_rate(members_[node].uplink, Direction::kTx);
+    update_rate(members_[node].downlink, Direction::kRx);
+  }
+
+  [[nodiscard]] double get_foreign_wait_ms(NodeIndex node, Direction direction) const override {
+    const Transmitter* transmitter = direction == Direction::kTx ? members_[node].uplink : members_[node].downlink;
+    return transmitter != nullptr ? transmitter->get_foreign_wait_ms(node) : 0;
+  }
+
  private:
   using Stage = void (PacketMedium::*)(AirPacket);
 
@@ -59,9 +73,26 @@ class PacketMedium final : public Medium {
     std::optional<CarrierNat> nat;
   };
 
-  Transmitter* add_transmitter(Stage stage) {
-    return &transmitters_.emplace_back(spec_, context_.queue, statistics_,
-                                       [this, stage](AirPacket packet) { (this->*stage)(std::move(packet)); });
+  Transmitter* add_transmitter(double (PacketMedium::*get_rate_scale)(const AirPacket&) const,
+                               bool (PacketMedium::*finish_attempt)(AirPacket&, unsigned)) {
+    return &transmitters_.emplace_back(
+        spec_, context_.queue, statistics_, random_,
+        Transmitter::Hop{std::bind_front(get_rate_scale, this), std::bind_front(finish_attempt, this)});
+  }
+
+  [[nodiscard]] double get_uplink_scale(const AirPacket& packet) const {
+    return context_.state.get_side(packet.source, Direction::kTx).conditions[Condition::kRateScale];
+  }
+
+  [[nodiscard]] double get_downlink_scale(const AirPacket& packet) const {
+    return context_.state.get_side(packet.destination, Direction::kRx).conditions[Condition::kRateScale];
+  }
+
+  [[nodiscard]] double get_shared_scale(const AirPacket& packet) const {
+    if (packet.destination != kAllNodes) return std::min(get_uplink_scale(packet), get_downlink_scale(packet));
+    if (spec_.broadcast_rate_kbit == 0) return get_uplink_scale(packet);
+    const double rate_kbit = context_.state.get_side(packet.source, Direction::kTx).conditions[Condition::kRateKbit];
+    return std::min(get_uplink_scale(packet), spec_.broadcast_rate_kbit / rate_kbit);
   }
 
   [[nodiscard]] std::optional<NodeIndex> find_destination(const IpAddress& address) const {
@@ -73,14 +104,7 @@ class PacketMedium final : public Medium {
   }
 
   void update_transmitters(const EventSpec* event) override {
-    for (const NodeIndex node : spec_.members) {
-      const auto update_rate = [&](Transmitter* transmitter, Direction direction) {
-        if (transmitter == nullptr) return;
-        transmitter->set_rate(context_.state.get_side(node, direction).conditions[Condition::kRateKbit]);
-      };
-      update_rate(members_[node].uplink, Direction::kTx);
-      update_rate(members_[node].downlink, Direction::kRx);
-    }
+    for (const NodeIndex node : spec_.members) update_node_rate(node);
     if (event == nullptr || event->action != Action::kRebind) return;
     for (const NodeIndex node : event->nodes) members_[node].nat->rebind_address();
   }
@@ -90,39 +114,46 @@ class PacketMedium final : public Medium {
         time, [this, stage, packet = std::move(packet)]() mutable { (this->*stage)(std::move(packet)); });
   }
 
-  void cross_hop(AirPacket packet, NodeIndex from, NodeIndex to, const Conditions& conditions, Stage next_stage) {
+  // Returns false, with the packet unchanged, if the radio lost it.
+  bool cross_hop(AirPacket& packet, NodeIndex from, NodeIndex to, const Conditions& conditions, unsigned retry_count,
+                 Stage next_stage) {
     const auto size = static_cast<double>(packet.bytes.size());
-    if (size > conditions[Condition::kPathMtu]) return statistics_.record_oversize(context_.queue.get_time());
+    if (size > conditions[Condition::kPathMtu]) {
+      statistics_.record_oversize(context_.queue.get_time());
+      return true;
+    }
     // The link layer's checksum turns a bit error into a lost packet.
     const double bit_error_rate = conditions[Condition::kBitErrorRate];
-    if (bit_error_rate > 0 && !random_.draw_bernoulli(std::pow(1 - bit_error_rate, 8 * size))) return;
-    std::optional<LabTime> arrival_time = draw_arrival_time(from, to, conditions);
-    if (!arrival_time) return;
+    if (bit_error_rate > 0 && !random_.draw_bernoulli(std::pow(1 - bit_error_rate, 8 * size))) return false;
+    std::optional<LabTime> arrival_time = draw_arrival_time(from, to, conditions, retry_count * spec_.retry_delay);
+    if (!arrival_time) return false;
     if (random_.draw_bernoulli(conditions[Condition::kDuplicate])) schedule_stage(*arrival_time, packet, next_stage);
     if (random_.draw_bernoulli(conditions[Condition::kReorder])) {
       *arrival_time += from_seconds(conditions[Condition::kReorderMs] / 1000);
     }
     schedule_stage(*arrival_time, std::move(packet), next_stage);
+    return true;
   }
 
-  void leave_shared_transmitter(AirPacket packet) {
-    const NodeIndex source = packet.source;
-    const auto send_copy = [&](AirPacket copy, NodeIndex destination) {
-      copy.destination = destination;
-      cross_hop(std::move(copy), source, destination, context_.state.merge_conditions(source, destination),
-                &PacketMedium::reach_destination);
+  bool leave_shared_transmitter(AirPacket& packet, unsigned retry_count) {
+    const auto send_unicast = [&](AirPacket& copy) {
+      return cross_hop(copy, copy.source, copy.destination,
+                       context_.state.merge_conditions(copy.source, copy.destination), retry_count,
+                       &PacketMedium::reach_destination);
     };
-    const NodeIndex destination = packet.destination;
-    if (destination != kAllNodes) return send_copy(std::move(packet), destination);
+    if (packet.destination != kAllNodes) return send_unicast(packet);
     for (const NodeIndex node : spec_.members) {
-      if (node != source) send_copy(packet, node);
+      if (node == packet.source) continue;
+      AirPacket copy = packet;
+      copy.destination = node;
+      send_unicast(copy);
     }
+    return true;  // A broadcast is not acknowledged, and so never repeated.
   }
 
-  void leave_uplink(AirPacket packet) {
-    const NodeIndex source = packet.source;
-    cross_hop(std::move(packet), source, kCarrier, context_.state.get_side(source, Direction::kTx).conditions,
-              &PacketMedium::cross_carrier);
+  bool leave_uplink(AirPacket& packet, unsigned retry_count) {
+    return cross_hop(packet, packet.source, kCarrier, context_.state.get_side(packet.source, Direction::kTx).conditions,
+                     retry_count, &PacketMedium::cross_carrier);
   }
 
   void cross_carrier(AirPacket packet) {
@@ -136,10 +167,10 @@ class PacketMedium final : public Medium {
     receiver.downlink->enqueue_packet(std::move(packet), destination);
   }
 
-  void leave_downlink(AirPacket packet) {
-    const NodeIndex destination = packet.destination;
-    cross_hop(std::move(packet), kCarrier, destination, context_.state.get_side(destination, Direction::kRx).conditions,
-              &PacketMedium::reach_destination);
+  bool leave_downlink(AirPacket& packet, unsigned retry_count) {
+    return cross_hop(packet, kCarrier, packet.destination,
+                     context_.state.get_side(packet.destination, Direction::kRx).conditions, retry_count,
+                     &PacketMedium::reach_destination);
   }
 
   // A firewall with blocked ports drops the datagrams that have the default port at both ends.

@@ -55,15 +55,24 @@ void PacketScope::add_metrics(const std::string& name, const Scenario& scenario,
   set_metric("max_gap_ms", to_milliseconds(max_gap));
 
   Duration max_recovery{};
+  Duration max_blackout{};
+  Duration max_freeze{};
   std::map<std::pair<NodeIndex, NodeIndex>, std::size_t> pair_indexes;
   std::vector<std::vector<const PacketChecker*>> pairs(gaps.size());
   std::vector<std::vector<const PacketChecker*>> streams;
   for (const PacketChecker* checker : checkers) {
+    max_blackout = std::max(max_blackout, checker->get_totals().max_blackout);
     max_recovery = std::max(max_recovery, checker->get_totals().max_recovery);
+    max_freeze = std::max(max_freeze, checker->get_max_freeze());
     pairs[pair_indexes.try_emplace(checker->get_pair(), pair_indexes.size()).first->second].push_back(checker);
     streams.push_back({checker});
   }
+  set_metric("max_blackout_ms", to_milliseconds(max_blackout));
   set_metric("recovery_ms", to_milliseconds(max_recovery));
+
+  if (checkers[0]->get_stream().traffic_class == TrafficClass::kVideo) {
+    set_metric("max_freeze_ms", to_milliseconds(max_freeze));
+  }
 
   const auto pair_ratios = compute_ratios(pairs, &PacketTotals::on_time_count, &PacketTotals::counted_count);
   if (pair_ratios.empty()) return;
@@ -71,7 +80,7 @@ void PacketScope::add_metrics(const std::string& name, const Scenario& scenario,
   set_metric("worst_on_time_ratio", std::ranges::min(pair_ratios));
   set_metric("jain_index", compute_jain_index(pair_ratios));
   const auto useful_bytes = static_cast<std::uint64_t>(sum_all(&PacketTotals::useful_bytes));
-  set_metric("useful_kbit", compute_rate_kbit(useful_bytes, std::max(scenario.duration - scenario.warmup, 1000us)));
+  set_metric("useful_kbit", compute_rate_kbit(useful_bytes, scenario.duration));
 
   const auto stream_ratios = compute_ratios(streams, &PacketTotals::decodable_frame_count, &PacketTotals::frame_count);
   if (stream_ratios.empty()) return;
@@ -80,6 +89,16 @@ void PacketScope::add_metrics(const std::string& name, const Scenario& scenario,
   set_metric("decodable_ratio", sum_all(&PacketTotals::decodable_frame_count) / frame_count);
   set_metric("worst_decodable_ratio", std::ranges::min(stream_ratios));
   set_metric("jain_index", compute_jain_index(stream_ratios));
+  std::vector<double> stream_rates_kbit;
+  for (const PacketChecker* checker : checkers) {
+    const PacketTotals& totals = checker->get_totals();
+    const double fps = scenario.flows[checker->get_stream().flow_index].fps;
+    if (totals.frame_count == 0) continue;
+    stream_rates_kbit.push_back(
+        compute_rate_kbit(totals.decodable_bytes, from_seconds(static_cast<double>(totals.frame_count) / fps)));
+  }
+  set_metric("worst_useful_kbit", std::ranges::min(stream_rates_kbit));
+  set_metric("best_useful_kbit", std::ranges::max(stream_rates_kbit));
   if (!frame_ages.is_empty()) set_metric("frame_p95_ms", frame_ages.get_quantile_ms(0.95));
 }
 

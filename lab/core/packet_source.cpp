@@ -1,11 +1,12 @@
 #include "lab/packet_source.hpp"
 
+#include <algorithm>
+
 namespace kestrel::lab {
 namespace {
 
 constexpr std::size_t kSequenceBytes = 4;
 constexpr std::size_t kVideoHeaderBytes = 14;
-constexpr std::size_t kVideoPacketBytes = 1200;
 constexpr std::size_t kMinVideoPacketBytes = 32;
 constexpr double kRtpClockHz = 90'000;
 // Their product is 1 modulo 2^32.
@@ -18,24 +19,31 @@ constexpr std::uint32_t fold_halves(std::uint32_t value) { return value ^ value 
 
 }  // namespace
 
-PacketSource::PacketSource(const Topology& topology, const Stream& stream, EventQueue& queue, Output output)
+PacketSource::PacketSource(const Topology& topology, const Stream& stream, EventQueue& queue, Output output,
+                           std::function<void()> request_usable_rate)
     : flow_(topology.scenario.flows[stream.flow_index]),
       queue_(queue),
       output_(std::move(output)),
+      request_usable_rate_(std::move(request_usable_rate)),
       random_(topology.scenario.seed, SeedDomain::kStream, {stream.index}),
       key_(random_.draw_bits()),
       interval_s_(1 / (is_video() ? flow_.fps : flow_.rate_hz * stream.rate_factor)),
-      tick_time_s_(to_seconds(flow_.start_time) + random_.draw_uniform() * interval_s_) {
+      tick_time_s_(to_seconds(flow_.start_time) + random_.draw_uniform() * interval_s_),
+      max_rate_kbit_(flow_.rate_kbit * stream.rate_factor),
+      next_rate_kbit_(max_rate_kbit_) {
   if (flow_.mean_talk > 0s) {
-    const bool is_talking =
-        random_.draw_bernoulli(to_seconds(flow_.mean_talk) / to_seconds(flow_.mean_talk + flow_.mean_silence));
+    const bool is_talking = random_.draw_bernoulli(flow_.get_duty_cycle());
     if (!is_talking) tick_time_s_ += random_.draw_exponential(to_seconds(flow_.mean_silence));
     talk_end_time_s_ = tick_time_s_ + random_.draw_exponential(to_seconds(flow_.mean_talk));
   }
-  const auto gop_frames = static_cast<double>(flow_.gop_frames);
-  const double gop_bytes = flow_.rate_kbit * stream.rate_factor * 125 * gop_frames / flow_.fps;
-  delta_frame_bytes_ = gop_bytes / (gop_frames - 1 + flow_.keyframe_ratio);
+  apply_rate(max_rate_kbit_);
   frame_index_ = random_.draw_bits() % flow_.gop_frames;
+}
+
+void PacketSource::apply_rate(double rate_kbit) { delta_frame_bytes_ = flow_.get_delta_frame_bytes(rate_kbit); }
+
+void PacketSource::set_usable_rate(double rate_kbit) {
+  if (rate_kbit > 0) next_rate_kbit_ = std::min(std::max(rate_kbit, flow_.min_rate_kbit), max_rate_kbit_);
 }
 
 void PacketSource::start_sending() { schedule_tick(); }
@@ -64,6 +72,10 @@ void PacketSource::send_report() {
 }
 
 void PacketSource::start_frame() {
+  if (flow_.min_rate_kbit > 0 && frame_index_ % flow_.gop_frames == 0) {
+    apply_rate(next_rate_kbit_);
+    request_usable_rate_();
+  }
   frame_bytes_ = std::llround(delta_frame_bytes_ * (is_keyframe() ? flow_.keyframe_ratio : 1));
   // An FU-A cannot both start and end a NAL unit.
   frame_packet_count_ = std::max<std::size_t>((frame_bytes_ + kVideoPacketBytes - 1) / kVideoPacketBytes, 2);

@@ -6,6 +6,8 @@
 
 namespace kestrel::lab {
 
+inline constexpr std::size_t kVideoPacketBytes = 1200;
+
 struct FramePosition {
   bool is_keyframe = false;
   bool is_last_packet = false;
@@ -18,9 +20,13 @@ class PacketSource {
   // Called for each packet, in the order of the sequence numbers, which start at 0.
   using Output = std::function<void(ByteView payload, FramePosition position)>;
 
-  PacketSource(const Topology& topology, const Stream& stream, EventQueue& queue, Output output);
+  // An adaptive encoder calls `request_usable_rate` at the start of each GOP.
+  PacketSource(const Topology& topology, const Stream& stream, EventQueue& queue, Output output,
+               std::function<void()> request_usable_rate);
 
   void start_sending();
+  // Sets an adaptive encoder's rate from its next GOP on. A rate of 0, which means that no path works, changes nothing.
+  void set_usable_rate(double rate_kbit);
   // Returns the low 32 bits of the sequence number, or nothing if `payload` is too short to hold one.
   [[nodiscard]] std::optional<std::uint32_t> read_sequence(ByteView payload) const;
 
@@ -28,6 +34,7 @@ class PacketSource {
   void schedule_tick();
   void send_report();
   void start_frame();
+  void apply_rate(double rate_kbit);
   void send_frame_packets();
   void write_video_headers(ByteWriter& writer, bool is_last_packet) const;
   void send_payload(std::size_t size, FramePosition position);
@@ -37,6 +44,7 @@ class PacketSource {
   const FlowSpec& flow_;
   EventQueue& queue_;
   Output output_;
+  std::function<void()> request_usable_rate_;
   Random random_;
   std::uint64_t key_;
   double interval_s_;
@@ -45,6 +53,8 @@ class PacketSource {
   std::uint32_t sequence_ = 0;
   Bytes payload_;
 
+  double max_rate_kbit_;
+  double next_rate_kbit_;
   double delta_frame_bytes_ = 0;
   std::uint64_t frame_index_ = 0;
   std::size_t frame_bytes_ = 0;

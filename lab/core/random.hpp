@@ -3,13 +3,24 @@
 
 #include <cmath>
 #include <initializer_list>
+#include <numbers>
 
 #include "base/random.hpp"
 
 namespace kestrel::lab {
 
 // Keeps the random sequences of the lab's parts independent of each other.
-enum class SeedDomain : std::uint8_t { kNode, kClock, kPairs, kMedium, kStream, kEngine };
+enum class SeedDomain : std::uint8_t {
+  kNode,
+  kClock,
+  kPairs,
+  kMedium,
+  kStream,
+  kEngine,
+  kTrace,
+  kTraceModel,
+  kIncident
+};
 
 // SplitMix64. Not secure.
 class Random final : public RandomSource {
@@ -33,6 +44,11 @@ class Random final : public RandomSource {
   double draw_uniform() { return static_cast<double>(draw_bits() >> 11) * 0x1p-53; }
   bool draw_bernoulli(double probability) { return probability > 0 && draw_uniform() < probability; }
   double draw_exponential(double mean) { return -mean * std::log1p(-draw_uniform()); }
+  // The Box-Muller transform. The mean is 0 and the variance 1.
+  double draw_normal() {
+    const double radius = std::sqrt(draw_exponential(2));
+    return radius * std::cos(2 * std::numbers::pi * draw_uniform());
+  }
 
   void fill_bytes(MutableByteView output) override {
     for (; output.size() >= 8; output = output.subspan(8)) {

@@ -16,6 +16,7 @@ RealTimeTraffic::RealTimeTraffic(const Topology& topology, const FleetState& fle
       queue_(queue),
       testbed_(testbed),
       recorder_(recorder),
+      status_checker_(topology, recorder),
       streams_(topology.streams.size()) {
   for (const Stream& stream : topology.streams) {
     if (is_real_time(stream.traffic_class)) add_stream(stream);
@@ -33,16 +34,35 @@ void RealTimeTraffic::add_stream(const Stream& stream) {
   StreamState& state = *(streams_[stream.index] = std::make_unique<StreamState>());
   if (flow.addressing == Addressing::kMulticast) {
     for (const NodeIndex node : stream.destinations) {
-      state.checkers.emplace_back(topology_, stream, NodeList{node}, scopes, recorder_);
+      state.checkers.emplace_back(topology_, stream, NodeList{node}, scopes, recorder_, status_checker_);
     }
   } else {
-    state.checkers.emplace_back(topology_, stream, stream.destinations, scopes, recorder_);
+    state.checkers.emplace_back(topology_, stream, stream.destinations, scopes, recorder_, status_checker_);
   }
-  state.source.emplace(topology_, stream, queue_, [this, &stream, &state](ByteView payload, FramePosition position) {
-    const LabTime send_time = testbed_.read_clock();
-    testbed_.send_udp_payload(stream, payload);
-    for (PacketChecker& checker : state.checkers) checker.record_send(payload, position, send_time);
+  if (stream.traffic_class != TrafficClass::kVideo) {
+    for (const PacketChecker& checker : state.checkers) priority_checkers_.push_back(&checker);
+  }
+  state.source.emplace(
+      topology_, stream, queue_,
+      [this, &stream](ByteView payload, FramePosition position) {
+        testbed_.send_udp_payload(stream, payload, position);
+      },
+      [this, &stream] { testbed_.request_usable_video_rate(stream); });
+}
+
+void RealTimeTraffic::handle_send(const Stream& stream, ByteView payload, FramePosition position, LabTime send_time) {
+  for (PacketChecker& checker : streams_[stream.index]->checkers) checker.record_send(payload, position, send_time);
+}
+
+// The rate is for all video to the peer, so the streams of one pair take equal parts.
+void RealTimeTraffic::handle_usable_video_rate(const Stream& stream, double rate_kbit) {
+  const LabTime now = queue_.get_time();
+  const auto stream_count = std::ranges::count_if(topology_.streams, [&](const Stream& other) {
+    const FlowSpec& flow = topology_.scenario.flows[other.flow_index];
+    return other.traffic_class == TrafficClass::kVideo && other.source == stream.source &&
+           other.destinations == stream.destinations && now >= flow.start_time && now < flow.stop_time;
   });
+  if (stream_count > 0) streams_[stream.index]->source->set_usable_rate(rate_kbit / static_cast<double>(stream_count));
 }
 
 void RealTimeTraffic::start_sending() {
@@ -57,7 +77,7 @@ void RealTimeTraffic::sample_video_bounds() {
   const LabTime now = queue_.get_time();
   if (now >= topology_.scenario.duration) return;
   for (auto& [name, counts] : video_bounds_) {
-    const FrameRates rates = compute_video_bound(topology_, fleet_, scopes_.at(name).checkers, now);
+    const FrameRates rates = compute_video_bound(topology_, fleet_, scopes_.at(name).checkers, priority_checkers_, now);
     counts.offered += rates.offered_hz;
     counts.deliverable += rates.deliverable_hz;
     if (name != kClassNames[to_index(TrafficClass::kVideo)] || rates.offered_hz == 0) continue;
@@ -74,22 +94,30 @@ void RealTimeTraffic::update_routes() {
   }
 }
 
-void RealTimeTraffic::handle_payload(const Stream& stream, NodeIndex node, const Endpoint& source, ByteView payload,
-                                     LabTime arrival_time) {
+std::optional<Duration> RealTimeTraffic::handle_payload(const Stream& stream, NodeIndex node, const Endpoint& source,
+                                                        ByteView payload, LabTime arrival_time) {
   StreamState& state = *streams_[stream.index];
   const auto destination = std::ranges::lower_bound(stream.destinations, node);
   const bool is_addressee = destination != stream.destinations.end() && *destination == node;
   const std::size_t index = is_addressee && state.checkers.size() > 1 ? destination - stream.destinations.begin() : 0;
   const bool is_genuine = is_addressee && source == stream.source_endpoint;
-  state.checkers[index].record_arrival(node, is_genuine ? state.source->read_sequence(payload) : std::nullopt, payload,
-                                       arrival_time);
+  return state.checkers[index].record_arrival(node, is_genuine ? state.source->read_sequence(payload) : std::nullopt,
+                                              payload, arrival_time);
 }
 
 void RealTimeTraffic::add_metrics(Metrics& metrics) {
+  std::uint64_t useful_bytes = 0;
   for (const auto& state : streams_) {
     if (!state) continue;
-    for (PacketChecker& checker : state->checkers) checker.score_packets(kEndOfTime);
+    for (PacketChecker& checker : state->checkers) {
+      checker.score_packets(kEndOfTime);
+      if (topology_.scenario.flows[checker.get_stream().flow_index].is_in_class_totals) {
+        useful_bytes += checker.get_totals().useful_bytes;
+      }
+    }
   }
+  metrics["total.useful_kbit"] = compute_rate_kbit(useful_bytes, topology_.scenario.duration);
+  status_checker_.add_metrics(metrics);
   for (const auto& [name, scope] : scopes_) scope.add_metrics(name, topology_.scenario, metrics);
   for (const auto& [name, counts] : video_bounds_) {
     if (counts.offered > 0) metrics[name + ".decodable_bound"] = counts.deliverable / counts.offered;

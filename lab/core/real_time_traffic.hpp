@@ -16,8 +16,11 @@ class RealTimeTraffic {
   void start_sending();
   // Call after each change of the fleet's state.
   void update_routes();
-  void handle_payload(const Stream& stream, NodeIndex node, const Endpoint& source, ByteView payload,
-                      LabTime arrival_time);
+  void handle_send(const Stream& stream, ByteView payload, FramePosition position, LabTime send_time);
+  std::optional<Duration> handle_payload(const Stream& stream, NodeIndex node, const Endpoint& source, ByteView payload,
+                                         LabTime arrival_time);
+  void handle_usable_video_rate(const Stream& stream, double rate_kbit);
+  StatusChecker& get_status_checker() { return status_checker_; }
   // Scores every outstanding packet.
   void add_metrics(Metrics& metrics);
 
@@ -39,9 +42,11 @@ class RealTimeTraffic {
   EventQueue& queue_;
   Testbed& testbed_;
   Recorder& recorder_;
+  StatusChecker status_checker_;
   std::map<std::string, PacketScope> scopes_;
-  std::map<std::string, FrameCounts> video_bounds_;    // By scope.
-  std::vector<std::unique_ptr<StreamState>> streams_;  // By stream; null unless it is real-time.
+  std::vector<const PacketChecker*> priority_checkers_;  // Of the classes above video.
+  std::map<std::string, FrameCounts> video_bounds_;      // By scope.
+  std::vector<std::unique_ptr<StreamState>> streams_;    // By stream; null unless it is real-time.
 };
 
 }  // namespace kestrel::lab

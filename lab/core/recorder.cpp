@@ -75,6 +75,7 @@ std::string Recorder::format_progress(LabTime time) const {
 
 void Recorder::fill_report(Report& report) const {
   report.series_interval = interval_;
+  report.events = event_log_.get_costs();
   for (const auto& [key, series] : series_) report.series.push_back({key.first, key.second, series.get_values()});
   for (const auto& [kind, incidents] : incidents_) {
     for (const auto& [time, description] : incidents) {

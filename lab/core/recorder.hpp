@@ -1,7 +1,7 @@
 // Collects the time series and the incidents of a report.
 #pragma once
 
-#include "lab/report.hpp"
+#include "lab/event_log.hpp"
 
 namespace kestrel::lab {
 
@@ -51,12 +51,15 @@ class Recorder {
   // Keeps the earliest few incidents of each kind.
   void add_incident(const std::string& kind, LabTime time, std::string_view description);
 
+  EventLog& get_event_log() { return event_log_; }
+
   [[nodiscard]] std::string format_progress(LabTime time) const;
   void fill_report(Report& report) const;
 
  private:
   Duration duration_;
   Duration interval_;
+  EventLog event_log_;
   std::map<std::pair<std::string, std::string>, SeriesBuilder> series_;  // By chart and name.
   std::map<std::string, std::multimap<LabTime, std::string>> incidents_;
 };

@@ -15,10 +15,6 @@ constexpr std::array<std::string_view, 8> kSafetyCountNames = {
     ".late_count", ".duplicate_count", ".corrupt_count",        ".reordered_count",
     ".lost_count", ".crash_count",     ".checksum_error_count", ".api_error_count"};
 
-bool is_safety_count(std::string_view metric) {
-  return std::ranges::any_of(kSafetyCountNames, [&](std::string_view name) { return metric.ends_with(name); });
-}
-
 CheckResult check_expectation(const Expectation& expectation, const Report& report) {
   const auto metric = report.metrics.find(expectation.metric);
   if (metric == report.metrics.end()) {
@@ -83,6 +79,10 @@ std::string format_bounds(const Expectation& expectation) {
   return expectation.min ? fmt::format("at least {}", *expectation.min) : fmt::format("at most {}", *expectation.max);
 }
 
+bool is_safety_count(std::string_view metric) {
+  return std::ranges::any_of(kSafetyCountNames, [&](std::string_view name) { return metric.ends_with(name); });
+}
+
 std::vector<CheckResult> evaluate_report(const Scenario& scenario, const Report& report) {
   std::vector<CheckResult> results;
   results.reserve(scenario.expectations.size());
@@ -90,7 +90,9 @@ std::vector<CheckResult> evaluate_report(const Scenario& scenario, const Report&
     results.push_back(check_expectation(expectation, report));
   }
   for (const auto& [name, value] : report.metrics) {
-    if (value > 0 && is_safety_count(name)) results.push_back({{name, {}, 0}, value, Verdict::kFail});
+    if (value > 0 && (is_safety_count(name) || name.starts_with("status.false_"))) {
+      results.push_back({{name, {}, 0}, value, Verdict::kFail});
+    }
   }
   return results;
 }
@@ -126,6 +128,15 @@ std::string format_json_report(const Scenario& scenario, const Report& report) {
          {"max", to_json(expectation.max)},
          {"passed", verdict == Verdict::kSkip ? nlohmann::json() : nlohmann::json(verdict == Verdict::kPass)}});
   }
+  nlohmann::json events = nlohmann::json::array();
+  for (const EventCost& cost : report.events) {
+    nlohmann::json event = {{"time_s", to_seconds(cost.time)}, {"descriptions", cost.descriptions}};
+    for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
+      event[std::string(kClassNames[index])] = {{"sent_count", cost.sent_counts[index]},
+                                                {"missed_count", cost.missed_counts[index]}};
+    }
+    events.push_back(std::move(event));
+  }
   nlohmann::json series = nlohmann::json::object();
   for (const Series& entry : report.series) series[entry.name] = entry.values;
   const nlohmann::json document = {{"description", scenario.description},
@@ -134,6 +145,7 @@ std::string format_json_report(const Scenario& scenario, const Report& report) {
                                    {"metrics", report.metrics},
                                    {"checks", checks},
                                    {"incidents", report.incidents},
+                                   {"events", events},
                                    {"series_interval_s", to_seconds(report.series_interval)},
                                    {"series", series}};
   return document.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';

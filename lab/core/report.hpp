@@ -17,9 +17,18 @@ struct Series {
   std::vector<double> values;
 };
 
+// The events of one instant, with the packets, or for video the frames, that were sent from then to the next event.
+struct EventCost {
+  LabTime time{};
+  std::vector<std::string> descriptions;
+  std::array<std::uint64_t, kRealTimeClassCount> sent_counts{};
+  std::array<std::uint64_t, kRealTimeClassCount> missed_counts{};
+};
+
 struct Report {
   Metrics metrics;
   std::vector<std::string> incidents;  // The first missed commands, broken GOPs and broken promises.
+  std::vector<EventCost> events;
   Duration series_interval = 1s;
   std::vector<Series> series;
   // A bound on a metric with one of these prefixes is skipped if the metric is absent. Otherwise it fails.
@@ -35,9 +44,10 @@ struct CheckResult {
   Verdict verdict = Verdict::kFail;
 };
 
-// Returns one result for each bound, and a failed one for each safety count above 0. A safety count is a metric named
-// late_count, duplicate_count, corrupt_count, reordered_count, lost_count, crash_count, checksum_error_count or
-// api_error_count, in any scope.
+// Whether the metric must be 0 in every scenario, as late_count must.
+bool is_safety_count(std::string_view metric);
+
+// Returns one result for each bound, and a failed one for each safety count or count of false status above 0.
 std::vector<CheckResult> evaluate_report(const Scenario& scenario, const Report& report);
 bool has_passed(const std::vector<CheckResult>& results);
 

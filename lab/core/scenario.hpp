@@ -1,13 +1,16 @@
-// A validated scenario file. docs/lab.md describes each key.
+// A validated scenario file. docs/scenario-format.md describes each key.
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "congestion/tuning.hpp"
 #include "engine/settings.hpp"
 #include "lab/event_queue.hpp"
+#include "lab/rate_trace.hpp"
 
 namespace kestrel::lab {
 
@@ -42,8 +45,12 @@ enum class Condition : std::uint8_t {
   kReorderMs,
   kDuplicate,
   kPathMtu,
+  kRateScale,
 };
-inline constexpr std::size_t kConditionCount = 10;
+inline constexpr std::size_t kConditionCount = 11;
+inline constexpr std::array<std::string_view, kConditionCount> kConditionNames = {
+    "rate_kbit", "delay_ms",   "jitter_ms", "loss",     "fade_ms",   "bit_error_rate",
+    "reorder",   "reorder_ms", "duplicate", "path_mtu", "rate_scale"};
 
 struct Conditions {
   std::array<double, kConditionCount> values{};
@@ -74,9 +81,14 @@ struct MediumSpec {
   // Shared and access media.
   bool has_node_queues = false;
   Duration packet_airtime{};
+  Duration max_aggregate_time{};
+  unsigned max_retry_count = 0;
+  Duration retry_delay{};
+  bool has_dscp_priority = false;
   std::size_t policer_burst_bytes = 0;  // Above 0: a token bucket replaces the queue.
   std::vector<NodeRelation> hears;      // Empty: every member hears every other.
   bool has_broadcast = false;
+  double broadcast_rate_kbit = 0;  // 0: the medium's rate.
   NodeList wired_nodes;
   NodeList nat_nodes;
   bool is_shared_cell = false;
@@ -84,7 +96,10 @@ struct MediumSpec {
   // Serial media.
   NodeIndex hub = 0;
   std::size_t air_packet_bytes = 252;
-  Duration slot{};  // Above 0: half duplex, with transmit slots of this length.
+  Duration slot{};      // Above 0: half duplex, with transmit slots of this length.
+  Duration slot_gap{};  // The silence at the end of each slot.
+  bool yields_slots = false;
+  std::size_t air_overhead_bytes = 0;
   bool is_multipoint = false;
   double radio_status_hz = 0;
 
@@ -119,12 +134,22 @@ struct FlowSpec {
   double fps = 30;
   std::size_t gop_frames = 30;
   double keyframe_ratio = 5;
+  double min_rate_kbit = 0;  // Above 0: the encoder follows the usable rate, from this up to `rate_kbit`.
   bool is_paced = false;
   bool uses_intra_refresh = false;
   int priority = 0;
 
   std::size_t message_bytes = 0;
   std::optional<MediumIndex> bypass_medium;  // A TCP flow that uses this medium directly, outside the tunnel.
+
+  [[nodiscard]] double get_delta_frame_bytes(double stream_rate_kbit) const {
+    const auto frame_count = static_cast<double>(gop_frames);
+    return stream_rate_kbit * 125 * frame_count / fps / (frame_count - 1 + keyframe_ratio);
+  }
+  // The share of the time in which the flow sends.
+  [[nodiscard]] double get_duty_cycle() const {
+    return mean_talk > 0s ? to_seconds(mean_talk) / to_seconds(mean_talk + mean_silence) : 1;
+  }
 
   // The flow's name, or else its class.
   [[nodiscard]] std::string get_label() const {
@@ -163,6 +188,11 @@ enum class Action : std::uint8_t {
   kStepWallClock,
 };
 
+inline constexpr std::array<std::string_view, 19> kActionNames = {
+    "set",        "down",       "up",     "hold",   "release",        "unplug",      "plug",
+    "stall_port", "drain_port", "rebind", "block",  "unblock",        "block_ports", "unblock_ports",
+    "kill",       "start",      "pause",  "resume", "step_wall_clock"};
+
 constexpr bool is_host_action(Action action) { return action >= Action::kKill; }
 
 struct EventSpec {
@@ -175,6 +205,7 @@ struct EventSpec {
   bool affects_tx = true;
   bool affects_rx = true;
   std::vector<std::pair<Condition, double>> changes;
+  std::shared_ptr<const RateTrace> trace;  // kSet: the rate follows it from now on.
   bool wipes_state = false;
   Duration wall_clock_step{};
 };
@@ -187,11 +218,14 @@ struct Expectation {
 
 struct Scenario {
   std::string description;
+  std::string directory;  // Of the file. Paths of traces are relative to it.
   std::uint64_t seed = 1;
   Duration duration{};
   Duration settle = 3s;
   Duration warmup = 2s;
   bool controls_congestion = true;
+  std::optional<Duration> clock_error;
+  bool excuses_long_round_trips = false;
   std::array<ClassSettings, kClassCount> classes = EngineSettings().classes;
   std::vector<NodeSpec> nodes;
   std::vector<MediumSpec> media;
@@ -199,6 +233,7 @@ struct Scenario {
   std::vector<NodeRelation> extra_peers;
   std::vector<EventSpec> events;
   std::vector<Expectation> expectations;
+  std::optional<Tuning> tuning;
 };
 
 }  // namespace kestrel::lab

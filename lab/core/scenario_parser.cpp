@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <filesystem>
 #include <numeric>
 
 #include "lab/override.hpp"
+#include "lab/text_file.hpp"
+#include "lab/trace_generator.hpp"
 
 namespace kestrel::lab {
 namespace {
@@ -12,13 +15,13 @@ namespace {
 constexpr std::size_t kMaxNodeCount = 4000;  // An address has 12 bits for the node.
 constexpr std::size_t kMaxMediumCount = 100;
 constexpr double kMaxSeconds = 1e7;
+constexpr double kMinEncoderRateKbit = 200;
 constexpr NumberRange kSecondsRange{0, kMaxSeconds};
 constexpr NumberRange kMillisecondsRange{0, 600'000};
 constexpr NumberRange kProbabilityRange{0, 1};
 constexpr NumberRange kRateRange{0, 1e8};
 
 struct ConditionKey {
-  std::string_view name;
   NumberRange range;
   std::optional<double> default_value;
   bool applies_to_serial = true;
@@ -26,26 +29,22 @@ struct ConditionKey {
 
 // In the order of Condition.
 constexpr std::array<ConditionKey, kConditionCount> kConditionKeys = {{
-    {"rate_kbit", kRateRange, std::nullopt},
-    {"delay_ms", kMillisecondsRange, 0},
-    {"jitter_ms", kMillisecondsRange, 0},
-    {"loss", kProbabilityRange, 0},
-    {"fade_ms", kMillisecondsRange, 0},
-    {"bit_error_rate", {0, 0.5}, 0},
-    {"reorder", kProbabilityRange, 0, false},
-    {"reorder_ms", kMillisecondsRange, 10, false},
-    {"duplicate", kProbabilityRange, 0, false},
-    {"path_mtu", {68, 65535}, 65535, false},
+    {kRateRange, std::nullopt},
+    {kMillisecondsRange, 0},
+    {kMillisecondsRange, 0},
+    {kProbabilityRange, 0},
+    {kMillisecondsRange, 0},
+    {{0, 0.5}, 0},
+    {kProbabilityRange, 0, false},
+    {kMillisecondsRange, 10, false},
+    {kProbabilityRange, 0, false},
+    {{68, 65535}, 65535, false},
+    {{0.001, 1}, 1, false},
 }};
 
 constexpr std::array<std::string_view, 3> kMediumTypeNames = {"shared", "access", "serial"};
 constexpr std::array<std::string_view, 3> kAddressingNames = {"unicast", "multicast", "anycast"};
 constexpr std::array<std::string_view, 3> kDirectionNames = {"both", "tx", "rx"};
-// In the order of Action.
-constexpr std::array<std::string_view, 19> kActionNames = {
-    "set",        "down",       "up",     "hold",   "release",        "unplug",      "plug",
-    "stall_port", "drain_port", "rebind", "block",  "unblock",        "block_ports", "unblock_ports",
-    "kill",       "start",      "pause",  "resume", "step_wall_clock"};
 
 Duration round_seconds(double seconds) { return Duration{std::llround(seconds * 1e6)}; }
 
@@ -165,10 +164,42 @@ void read_serial_keys(TableReader& table, const Scenario& scenario, MediumSpec& 
   medium.buffer_bytes = table.read_integer("buffer_bytes", {1, 1e7}, 2048);
   medium.air_packet_bytes = table.read_integer("air_packet_bytes", {1, 65535}, medium.air_packet_bytes);
   medium.slot = read_milliseconds(table, "slot_ms", {}, {1, 10'000});
+  if (medium.slot > 0s) {
+    medium.slot_gap = read_milliseconds(table, "slot_gap_ms", {}, {0, to_milliseconds(medium.slot) / 2});
+    medium.yields_slots = table.read_flag("yield_slots");
+  }
+  medium.air_overhead_bytes = table.read_integer("air_overhead_bytes", {0, 1000}, 0);
   medium.radio_status_hz = table.read_number("radio_status_hz", {0, 100}, 0);
   const double fair_rate_kbit = medium.conditions[Condition::kRateKbit] / static_cast<double>(medium.count_senders());
   medium.configured_rate_kbit = table.read_number("configured_rate_kbit", {0.1, 1e5}, fair_rate_kbit);
   if (medium.configured_rate_kbit == 0) table.throw_error("rate_kbit", "a rate of 0 requires configured_rate_kbit");
+}
+
+// Returns null if the table has no trace.
+std::shared_ptr<const RateTrace> read_trace(TableReader& table, const Scenario& scenario, const MediumSpec& medium) {
+  if (medium.type != MediumType::kAccess || medium.is_shared_cell) return nullptr;
+  table.allow_key("trace");
+  const auto model = static_cast<TraceModel>(table.read_choice("trace_model", kTraceModelNames, 0));
+  if (table.has_key("trace_model")) {
+    if (table.has_key("trace")) table.throw_error("trace", "expected trace or trace_model, not both");
+    const double mean_rate_kbit = table.read_number("rate_kbit", kRateRange, medium.conditions[Condition::kRateKbit]);
+    const auto medium_index = static_cast<std::uint64_t>(&medium - scenario.media.data());
+    return std::make_shared<const RateTrace>(
+        generate_rate_trace(model, mean_rate_kbit, Random(scenario.seed, SeedDomain::kTraceModel, {medium_index})));
+  }
+  if (!table.has_key("trace")) return nullptr;
+  const std::string path = std::filesystem::path(scenario.directory) / table.read_text("trace");
+  const Result<std::string> text = read_text_file(path);
+  if (!text) table.throw_error("trace", text.error().message);
+  Result<RateTrace> trace = parse_rate_trace(*text);
+  if (!trace) table.throw_error("trace", fmt::format("{}: {}", path, trace.error().message));
+  return std::make_shared<const RateTrace>(std::move(*trace));
+}
+
+// Whether the medium has this condition as a key of its own, or of a `set` event.
+bool has_condition(const MediumSpec& medium, std::size_t index) {
+  if (index == to_index(Condition::kRateScale)) return medium.type == MediumType::kShared || medium.is_shared_cell;
+  return medium.type != MediumType::kSerial || kConditionKeys[index].applies_to_serial;
 }
 
 void read_packet_keys(TableReader& table, const Scenario& scenario, MediumSpec& medium) {
@@ -176,10 +207,15 @@ void read_packet_keys(TableReader& table, const Scenario& scenario, MediumSpec& 
   medium.mtu = table.read_integer("mtu", {576, 65535}, medium.mtu);
   medium.configured_rate_kbit = table.read_number("configured_rate_kbit", kRateRange, 0);
   medium.packet_airtime = read_milliseconds(table, "packet_airtime_ms");
+  medium.max_aggregate_time = read_milliseconds(table, "aggregation_ms");
+  medium.max_retry_count = table.read_integer("retries", {0, 1000}, 0);
+  medium.retry_delay = read_milliseconds(table, "retry_delay_ms");
   medium.policer_burst_bytes = table.read_integer("policer_burst_bytes", {static_cast<double>(medium.mtu), 1e10}, 0);
   if (medium.type == MediumType::kShared) {
     medium.has_node_queues = table.read_flag("node_queues");
     medium.has_broadcast = table.read_flag("broadcast");
+    if (medium.has_broadcast) medium.broadcast_rate_kbit = table.read_number("broadcast_rate_kbit", {1, 1e8}, 0);
+    medium.has_dscp_priority = table.read_flag("dscp_priority");
     return;
   }
   medium.wired_nodes = read_optional_nodes(table, "wired", scenario, &medium);
@@ -187,14 +223,15 @@ void read_packet_keys(TableReader& table, const Scenario& scenario, MediumSpec& 
   medium.has_node_queues = medium.is_shared_cell = table.read_flag("shared_cell");
 }
 
-void read_medium(TableReader& table, const Scenario& scenario, MediumSpec& medium) {
+void read_medium(TableReader& table, Scenario& scenario, MediumIndex medium_index) {
+  MediumSpec& medium = scenario.media[medium_index];
   medium.type = static_cast<MediumType>(table.read_choice("type", kMediumTypeNames));
   const bool is_serial = medium.type == MediumType::kSerial;
   for (std::size_t index = 0; index < kConditionCount; ++index) {
     const ConditionKey& key = kConditionKeys[index];
-    medium.conditions.values[index] = is_serial && !key.applies_to_serial
-                                          ? *key.default_value
-                                          : table.read_number(key.name, key.range, key.default_value);
+    medium.conditions.values[index] = has_condition(medium, index)
+                                          ? table.read_number(kConditionNames[index], key.range, key.default_value)
+                                          : *key.default_value;
   }
   medium.has_common_fades = table.read_flag("common_fades");
   medium.is_metered = table.read_flag("metered");
@@ -203,6 +240,9 @@ void read_medium(TableReader& table, const Scenario& scenario, MediumSpec& mediu
     read_serial_keys(table, scenario, medium);
   } else {
     read_packet_keys(table, scenario, medium);
+  }
+  if (auto trace = read_trace(table, scenario, medium)) {
+    scenario.events.push_back({.medium = medium_index, .nodes = medium.members, .trace = std::move(trace)});
   }
   table.check_all_keys_read();
 }
@@ -215,6 +255,10 @@ void read_class_keys(TableReader& table, const Scenario& scenario, FlowSpec& flo
       flow.gop_frames = table.read_integer("gop_frames", {1, 10'000}, flow.gop_frames);
       flow.uses_intra_refresh = table.read_flag("intra_refresh");
       flow.keyframe_ratio = flow.uses_intra_refresh ? 1 : table.read_number("keyframe_ratio", {1, 1000}, 5);
+      if (table.read_flag("adaptive")) {
+        flow.min_rate_kbit =
+            table.read_number("min_rate_kbit", {1, flow.rate_kbit}, std::min(kMinEncoderRateKbit, flow.rate_kbit));
+      }
       flow.is_paced = table.read_flag("paced");
       flow.priority = static_cast<int>(table.read_integer("priority", {-3, 3}, 0));
       break;
@@ -253,6 +297,9 @@ FlowSpec read_flow(TableReader& table, const Scenario& scenario) {
   flow.destinations = read_nodes(table, "to", scenario, medium);
   if (is_real_time(flow.traffic_class)) {
     flow.addressing = static_cast<Addressing>(table.read_choice("addressing", kAddressingNames, 0));
+  }
+  if (flow.min_rate_kbit > 0 && flow.addressing != Addressing::kUnicast) {
+    table.throw_error("adaptive", "the usable rate is reported for one peer, so the flow must be unicast");
   }
   NodeList common_nodes;
   std::ranges::set_intersection(flow.sources, flow.destinations, std::back_inserter(common_nodes));
@@ -295,11 +342,16 @@ void read_link_event_keys(TableReader& table, const Scenario& scenario, EventSpe
   if (action == Action::kRebind && (event.nodes.empty() || !std::ranges::includes(medium.nat_nodes, event.nodes))) {
     table.throw_error("nodes", "rebind requires nodes that the medium lists under `nat`");
   }
-  for (std::size_t index = 0; action == Action::kSet && index < kConditionCount; ++index) {
+  if (action != Action::kSet) return;
+  event.trace = read_trace(table, scenario, medium);
+  if (table.has_key("trace") && table.has_key("rate_kbit")) {
+    table.throw_error("trace", "expected trace or rate_kbit, not both");
+  }
+  for (std::size_t index = 0; index < kConditionCount; ++index) {
     const ConditionKey& key = kConditionKeys[index];
-    if (is_serial && !key.applies_to_serial) continue;
-    const double value = table.read_number(key.name, key.range, 0);
-    if (table.has_key(key.name)) event.changes.emplace_back(static_cast<Condition>(index), value);
+    if (!has_condition(medium, index)) continue;
+    const double value = table.read_number(kConditionNames[index], key.range, 0);
+    if (table.has_key(kConditionNames[index])) event.changes.emplace_back(static_cast<Condition>(index), value);
   }
 }
 
@@ -318,7 +370,7 @@ EventSpec read_event(TableReader& table, const Scenario& scenario) {
     event.wall_clock_step = read_seconds(table, "step_s", std::nullopt, {-1e9, 1e9});
   }
   table.check_all_keys_read();
-  if (event.action == Action::kSet && event.changes.empty()) {
+  if (event.action == Action::kSet && event.changes.empty() && !event.trace) {
     table.throw_error("action", "set requires a parameter to change, such as rate_kbit or loss");
   }
   return event;
@@ -357,7 +409,7 @@ void read_expectations(TableReader expectations, Scenario& scenario) {
 
 // Media and flows share the namespace of metric scopes with the classes and the lab's own scopes.
 void check_scope_name(const TableReader& table, const std::string& name, const Scenario& scenario) {
-  constexpr std::array<std::string_view, 5> kReservedNames = {"daemon", "engine", "host", "lab", "total"};
+  constexpr std::array<std::string_view, 6> kReservedNames = {"daemon", "engine", "host", "lab", "status", "total"};
   if (std::ranges::count(kClassNames, name) + std::ranges::count(kReservedNames, name) +
           std::ranges::count(scenario.media, name, &MediumSpec::name) >
       0) {
@@ -366,9 +418,11 @@ void check_scope_name(const TableReader& table, const std::string& name, const S
 }
 
 void read_flows(TableReader& root, Scenario& scenario) {
+  const bool has_commands_only = root.read_flag("commands_only");
   std::size_t stream_count = 0;
   for (TableReader& table : root.read_table_array("flow")) {
-    const FlowSpec flow = read_flow(table, scenario);
+    FlowSpec flow = read_flow(table, scenario);
+    if (has_commands_only && flow.traffic_class != TrafficClass::kCommand) flow.stop_time = flow.start_time;
     check_scope_name(table, flow.name, scenario);
     const auto namesake = std::ranges::find(scenario.flows, flow.name, &FlowSpec::name);
     if (!flow.name.empty() && namesake != scenario.flows.end() && namesake->traffic_class != flow.traffic_class) {
@@ -382,15 +436,28 @@ void read_flows(TableReader& root, Scenario& scenario) {
   }
 }
 
-Scenario read_scenario(TableReader root) {
+Tuning read_tuning(TableReader table) {
+  Tuning values;
+#define KESTREL_TUNING_VALUE(name, value) values.name = table.read_number(#name, {0, 1e6}, values.name);
+#include "congestion/tuning_values.inc"
+#undef KESTREL_TUNING_VALUE
+  table.check_all_keys_read();
+  return values;
+}
+
+Scenario read_scenario(TableReader root, const std::string& file_name) {
   Scenario scenario;
+  scenario.directory = std::filesystem::path(file_name).parent_path();
   scenario.description = root.read_text("description", "");
   scenario.seed = root.read_integer("seed", {0, 9e18}, 1);
   scenario.duration = read_seconds(root, "duration_s", std::nullopt, {0.001, kMaxSeconds});
   scenario.settle = read_seconds(root, "settle_s", scenario.settle);
   scenario.warmup = read_seconds(root, "warmup_s", scenario.warmup);
   scenario.controls_congestion = root.read_flag("congestion_control", true);
+  if (const Duration error = read_seconds(root, "clock_error_s", 0s); error > 0s) scenario.clock_error = error;
+  scenario.excuses_long_round_trips = root.read_flag("excuse_long_round_trips");
   read_classes(root.read_table("class"), scenario);
+  if (root.has_key("tuning")) scenario.tuning = read_tuning(root.read_table("tuning"));
 
   // Groups refer to media by name, and media refer to nodes.
   std::vector<TableReader> medium_tables = root.read_table_array("medium");
@@ -404,9 +471,7 @@ Scenario read_scenario(TableReader root) {
   }
   for (TableReader& table : root.read_table_array("group")) read_group(table, scenario);
   if (scenario.nodes.empty()) root.throw_error("group", "a scenario requires at least one [[group]]");
-  for (std::size_t index = 0; index < medium_tables.size(); ++index) {
-    read_medium(medium_tables[index], scenario, scenario.media[index]);
-  }
+  for (MediumIndex index = 0; index < medium_tables.size(); ++index) read_medium(medium_tables[index], scenario, index);
 
   read_flows(root, scenario);
   scenario.extra_peers = read_relations(root, "peering", scenario);
@@ -441,7 +506,7 @@ Result<Scenario> parse_scenario(std::string_view text, const std::string& file_n
                                 const std::vector<std::string>& overrides) {
   return parse_document(text, file_name, [&](toml::table& root) {
     for (const std::string& assignment : overrides) apply_override(root, assignment);
-    return read_scenario(TableReader(root, ""));
+    return read_scenario(TableReader(root, ""), file_name);
   });
 }
 

@@ -2,6 +2,7 @@
 // full-duplex pair has one channel for each direction; half-duplex and multipoint radios take turns on one.
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "lab/medium.hpp"
 
@@ -67,6 +68,8 @@ class SerialMedium final : public Medium {
     std::size_t next_sender_index = 0;
     bool is_busy = false;
     bool has_slot_timer = false;
+    std::int64_t slot_index = -1;
+    std::size_t yield_count = 0;  // How many radios have given up that slot.
   };
 
   Radio& add_radio(NodeIndex node, NodeIndex peer) {
@@ -95,12 +98,21 @@ class SerialMedium final : public Medium {
     }
   }
 
-  // Each radio owns every n-th slot, whether it uses it or not.
+  // Each radio owns every n-th slot.
   void start_slot_packet(Channel& channel) {
     const LabTime now = context_.queue.get_time();
     const std::int64_t slot_index = (now - origin_time_) / spec_.slot;
     const LabTime slot_end_time = origin_time_ + spec_.slot * (slot_index + 1);
-    if (transmit_bytes(*channel.senders[slot_index % channel.senders.size()], slot_end_time - now)) return;
+    const Duration max_airtime = std::max(slot_end_time - spec_.slot_gap - now, Duration{});
+    if (spec_.yields_slots) {
+      // In a slot that began with every buffer empty, all radios have yielded by now.
+      if (std::exchange(channel.slot_index, slot_index) != slot_index) {
+        channel.yield_count = now + spec_.slot == slot_end_time ? 0 : channel.senders.size();
+      }
+      if (channel.yield_count < channel.senders.size() && use_or_yield_slot(channel, max_airtime)) return;
+    } else if (transmit_bytes(*channel.senders[slot_index % channel.senders.size()], max_airtime)) {
+      return;
+    }
     const auto has_bytes = [](const Radio* radio) { return !radio->buffer.empty(); };
     if (channel.has_slot_timer || std::ranges::none_of(channel.senders, has_bytes)) return;
     channel.has_slot_timer = true;
@@ -110,15 +122,35 @@ class SerialMedium final : public Medium {
     });
   }
 
+  // A radio with an empty buffer passes the rest of the slot on, with an air packet that has no data. Returns false if
+  // the channel stays idle.
+  bool use_or_yield_slot(Channel& channel, Duration max_airtime) {
+    Radio& radio = *channel.senders[(channel.slot_index + channel.yield_count) % channel.senders.size()];
+    if (!radio.buffer.empty()) return transmit_bytes(radio, max_airtime);
+    const double airtime_us = static_cast<double>(spec_.air_overhead_bytes) / get_bytes_per_us(radio);
+    if (!(airtime_us < static_cast<double>(max_airtime.count()))) return false;
+    ++channel.yield_count;
+    channel.is_busy = true;
+    context_.queue.schedule_event(context_.queue.get_time() + Duration{std::llround(airtime_us)}, [this, &channel] {
+      channel.is_busy = false;
+      start_air_packet(channel);
+    });
+    return true;
+  }
+
+  [[nodiscard]] double get_bytes_per_us(const Radio& radio) const {
+    return context_.state.merge_conditions(radio.node, radio.listeners[0]->node)[Condition::kRateKbit] / 8000;
+  }
+
   // Returns false if the radio can send nothing within `max_airtime`.
   bool transmit_bytes(Radio& radio, Duration max_airtime) {
     if (radio.buffer.empty()) return false;
     const LabTime now = context_.queue.get_time();
-    const Conditions conditions = context_.state.merge_conditions(radio.node, radio.listeners[0]->node);
-    const double bytes_per_us = conditions[Condition::kRateKbit] / 8000;
-    const auto size =
-        static_cast<std::size_t>(std::min(static_cast<double>(std::min(radio.buffer.size(), spec_.air_packet_bytes)),
-                                          static_cast<double>(max_airtime.count()) * bytes_per_us));
+    const double bytes_per_us = get_bytes_per_us(radio);
+    const double max_size =
+        static_cast<double>(max_airtime.count()) * bytes_per_us - static_cast<double>(spec_.air_overhead_bytes);
+    const auto size = static_cast<std::size_t>(
+        std::clamp(max_size, 0.0, static_cast<double>(std::min(radio.buffer.size(), spec_.air_packet_bytes))));
     if (size == 0) return false;
     statistics_.record_queue_wait(now, now - radio.buffer.front().write_time);
     AirPacket packet{.source = radio.node, .send_time = radio.buffer[size - 1].write_time, .bytes = Bytes(size)};
@@ -127,7 +159,7 @@ class SerialMedium final : public Medium {
       radio.buffer.pop_front();
     }
     radio.channel->is_busy = true;
-    const Duration airtime{std::llround(static_cast<double>(size) / bytes_per_us)};
+    const Duration airtime{std::llround(static_cast<double>(size + spec_.air_overhead_bytes) / bytes_per_us)};
     context_.queue.schedule_event(now + airtime, [this, &radio, packet = std::move(packet)] {
       for (const Radio* listener : radio.listeners) propagate_packet(packet, *listener);
       radio.channel->is_busy = false;

@@ -34,6 +34,13 @@ void Histogram::add_sample(Duration sample) {
   max_sample_ = std::max(max_sample_, value);
 }
 
+void Histogram::merge_histogram(const Histogram& other) {
+  counts_.resize(std::max(counts_.size(), other.counts_.size()));
+  for (std::size_t index = 0; index < other.counts_.size(); ++index) counts_[index] += other.counts_[index];
+  sample_count_ += other.sample_count_;
+  max_sample_ = std::max(max_sample_, other.max_sample_);
+}
+
 double Histogram::get_quantile_ms(double quantile) const {
   if (is_empty()) return 0;
   const std::uint64_t rank = compute_rank(quantile, sample_count_);

@@ -12,6 +12,7 @@ namespace kestrel::lab {
 class Histogram {
  public:
   void add_sample(Duration sample);
+  void merge_histogram(const Histogram& other);
   [[nodiscard]] bool is_empty() const { return sample_count_ == 0; }
   // Returns 0 if there are no samples.
   [[nodiscard]] double get_quantile_ms(double quantile) const;

@@ -1,7 +1,7 @@
 // What an experiment needs from the hosts, whether they are simulated or real.
 #pragma once
 
-#include "lab/topology.hpp"
+#include "lab/packet_source.hpp"
 
 namespace kestrel::lab {
 
@@ -20,13 +20,15 @@ class NetworkOutput {
 
 class Testbed : public NetworkOutput {
  public:
-  // The exact time. With real hosts it is later than EventQueue::get_time.
-  virtual LabTime read_clock() = 0;
-
   // Applies an event for which is_host_action holds to one node. Kill and start alternate, as do pause and resume.
   virtual void apply_host_event(NodeIndex node, const EventSpec& event) = 0;
 
-  virtual void send_udp_payload(const Stream& stream, ByteView payload) = 0;
+  // Answered by Experiment::handle_udp_send, in order and before the payload can arrive.
+  virtual void send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) = 0;
+
+  // Asks the sender's daemon, for an adaptive encoder. A running daemon answers through
+  // Experiment::handle_usable_video_rate, possibly before this call returns.
+  virtual void request_usable_video_rate(const Stream& stream) = 0;
 
   // Answered by one call of Experiment::handle_submit_result, which may come before this call returns. A stream has
   // at most one request outstanding. A request that failed is repeated with the same key.

@@ -224,7 +224,8 @@ EngineSettings make_engine_settings(const Topology& topology, NodeIndex node) {
                           .rules = make_rules(topology),
                           .classes = scenario.classes,
                           .relays_traffic = scenario.nodes[node].relays_traffic,
-                          .controls_congestion = scenario.controls_congestion};
+                          .controls_congestion = scenario.controls_congestion,
+                          .clock_error = scenario.clock_error};
   for (const LinkPlan& link : plan.links) {
     const MediumSpec& medium = scenario.media[link.medium];
     settings.links.push_back({.name = link.name,
@@ -232,7 +233,8 @@ EngineSettings make_engine_settings(const Topology& topology, NodeIndex node) {
                               .rate_kbit = medium.configured_rate_kbit,
                               .is_metered = medium.is_metered,
                               .is_multipoint = medium.is_multipoint});
-    if (medium.has_broadcast) {
+    // As in the daemon, a link on a subnet tries to broadcast whether or not the medium carries it.
+    if (medium.type == MediumType::kShared) {
       settings.links.back().broadcast_endpoint = {get_broadcast_address(link.medium), kLinkPort};
     }
   }

@@ -1,85 +1,157 @@
 #include "lab/video_bound.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <set>
 
 namespace kestrel::lab {
 namespace {
 
-// The capacity in kbit/s, after loss, of each transmitter that a group of streams can use.
-using Capacities = std::map<MediumIndex, double>;
+// IPv4 and UDP, a 16-byte authentication tag, and the least that a frame's and a record's header can take.
+constexpr double kPacketHeaderBytes = 28 + 16 + 12;
+constexpr double kSerialHeaderBytes = 12;
+// A parity block fails with a probability of 1%, which is this many standard deviations.
+constexpr double kBlockMarginDeviations = 2.33;
+constexpr double kCommandMissRatio = 1e-3;
+constexpr double kOtherMissRatio = 1e-2;
 
-double sum_capacities(const Capacities& capacities) {
-  double sum = 0;
-  for (const auto& [medium, capacity] : capacities) sum += capacity;
-  return sum;
-}
+// The medium, the sender and the receiver. An end is kAnyNode if the transmitter serves many.
+using TransmitterKey = std::tuple<MediumIndex, NodeIndex, NodeIndex>;
+constexpr NodeIndex kAnyNode = ~NodeIndex{0};
+
+struct Route {
+  TransmitterKey transmitter;
+  bool is_shared = false;
+  double load = 0;  // The share of the transmitter's time that the whole stream takes.
+};
 
 struct Demand {
-  NodeIndex source = 0;
-  double rate_kbit = 0;
-  double fps = 0;
-  bool uses_pool = false;
+  const FlowSpec* flow = nullptr;
+  std::vector<Route> routes;  // Private transmitters first, and then by load.
 };
 
-struct Problem {
-  std::vector<Demand> demands;
-  std::map<NodeIndex, Capacities> own_capacities;
-  Capacities pooled_capacities;
-};
-
-void add_stream(const Topology& topology, const FleetState& fleet, const PacketChecker& checker, Problem& problem) {
-  const Stream& stream = checker.get_stream();
-  const FlowSpec& flow = topology.scenario.flows[stream.flow_index];
-  const ClassSettings& settings = topology.scenario.classes[to_index(TrafficClass::kVideo)];
-  const Duration deadline = checker.get_routes().fast_routes != 0 ? settings.deadline : settings.max_deadline;
-  // A broadcast reaches all listeners at once, so each listener of a multicast stream bears a part of its cost.
-  const std::size_t listener_count = flow.addressing == Addressing::kMulticast ? stream.destinations.size() : 1;
-  Demand demand{stream.source, flow.rate_kbit * stream.rate_factor / static_cast<double>(listener_count), flow.fps};
-  // Only the first hop of a relayed route is considered.
-  for (const NodeIndex peer : fleet.counts_relays() ? topology.nodes[stream.source].peers : checker.get_receivers()) {
-    for (const MediumIndex index : topology.scenario.nodes[stream.source].media) {
-      if (!topology.find_link(stream.source, index, peer)) continue;
-      const MediumSpec& medium = topology.scenario.media[index];
-      const PathTruth path = fleet.media[index].describe_path(stream.source, peer);
-      if (!path.is_moving || path.min_delay_ms > to_milliseconds(deadline)) continue;
-      const bool is_pooled = medium.type == MediumType::kShared || medium.is_shared_cell || medium.is_multipoint;
-      // A wired node or a serial hub has one transmitter for each peer.
-      const bool has_many_transmitters = fleet.media[index].get_member(stream.source).is_wired ||
-                                         (medium.type == MediumType::kSerial && medium.hub == stream.source);
-      double& capacity = (is_pooled ? problem.pooled_capacities : problem.own_capacities[stream.source])[index];
-      const double path_capacity = path.loss < 1 ? path.rate_kbit * (1 - path.loss) : 0;
-      capacity = has_many_transmitters && !is_pooled ? capacity + path_capacity : std::max(capacity, path_capacity);
-      demand.uses_pool |= is_pooled;
-    }
-  }
-  problem.demands.push_back(demand);
+Route find_transmitter(const MediumState& state, MediumIndex index, NodeIndex source, NodeIndex destination) {
+  const MediumSpec& medium = state.get_spec();
+  if (medium.type == MediumType::kShared || medium.is_multipoint) return {{index, kAnyNode, kAnyNode}, true};
+  if (medium.type == MediumType::kSerial) return {{index, source, destination}};
+  const bool is_downlink = state.get_member(source).is_wired;
+  const NodeIndex node = is_downlink ? destination : source;
+  const NodeIndex owner = medium.is_shared_cell ? medium.members[0] : node;
+  return {{index, is_downlink ? kAnyNode : owner, is_downlink ? owner : kAnyNode}, medium.is_shared_cell};
 }
 
-}  // namespace
+// The packets to send for each one that must arrive. Video has parity over `block_size` packets, and the other classes
+// have copies.
+double compute_redundancy(TrafficClass traffic_class, double loss, double block_size) {
+  if (traffic_class != TrafficClass::kVideo) {
+    const double miss_ratio = traffic_class == TrafficClass::kCommand ? kCommandMissRatio : kOtherMissRatio;
+    return loss > miss_ratio ? std::log(miss_ratio) / std::log(loss) : 1;
+  }
+  // Solves n (1 - loss) - margin sqrt(n) = block_size for sqrt(n).
+  const double margin = kBlockMarginDeviations * std::sqrt(loss * (1 - loss));
+  const double root = (margin + std::sqrt(margin * margin + 4 * (1 - loss) * block_size)) / (2 * (1 - loss));
+  return root * root / block_size;
+}
 
-// A stream that gets a share of its bytes decodes at most that share of its frames, because a GOP's largest frame
-// comes first. Serving the streams with the smallest frames first therefore gives the most frames.
-FrameRates compute_video_bound(const Topology& topology, const FleetState& fleet,
-                               const std::vector<const PacketChecker*>& streams, LabTime time) {
-  Problem problem;
+// Returns nothing if the path cannot meet the deadline.
+std::optional<double> compute_load(const MediumSpec& medium, const PathTruth& path, const FlowSpec& flow,
+                                   double rate_factor, double deadline_ms) {
+  if (!path.is_moving || path.loss >= 1) return std::nullopt;
+  const bool is_video = flow.traffic_class == TrafficClass::kVideo;
+  const auto payload_bytes = static_cast<double>(is_video ? kVideoPacketBytes : flow.payload_bytes);
+  const double video_kbit = flow.min_rate_kbit > 0 ? flow.min_rate_kbit : flow.rate_kbit * rate_factor;
+  const double rate_hz =
+      is_video ? video_kbit * 125 / payload_bytes : flow.rate_hz * rate_factor * flow.get_duty_cycle();
+  const double header_bytes = medium.type == MediumType::kSerial ? kSerialHeaderBytes : kPacketHeaderBytes;
+  const double byte_time_ms = (payload_bytes + header_bytes) * 8 / path.rate_kbit;
+  const double slack_ms = deadline_ms - path.min_delay_ms - byte_time_ms;
+  if (slack_ms <= 0) return std::nullopt;
+  const double block_size = std::max(rate_hz * slack_ms / 1000, 1.0);
+  const double aggregate_size =
+      is_video ? std::clamp(to_milliseconds(medium.max_aggregate_time) / byte_time_ms, 1.0, block_size) : 1;
+  // Each retry takes a turn of its own.
+  const double turn_count = 1 / aggregate_size + path.attempt_count - 1;
+  const double airtime_ms = path.attempt_count * byte_time_ms + turn_count * to_milliseconds(medium.packet_airtime);
+  return rate_hz * compute_redundancy(flow.traffic_class, path.loss, block_size) * airtime_ms / 1000;
+}
+
+Demand make_demand(const Topology& topology, const FleetState& fleet, const PacketChecker& checker) {
+  const Stream& stream = checker.get_stream();
+  const FlowSpec& flow = topology.scenario.flows[stream.flow_index];
+  const ClassSettings& settings = topology.scenario.classes[to_index(stream.traffic_class)];
+  const Duration deadline = checker.get_routes().is_fast() ? settings.deadline : settings.max_deadline;
+  // A broadcast reaches all listeners at once, so each listener of a multicast stream bears a part of its cost.
+  const std::size_t listener_count = flow.addressing == Addressing::kMulticast ? stream.destinations.size() : 1;
+  // Only the first hop of a relayed route is considered.
+  const bool may_be_relayed = fleet.counts_relays() && stream.traffic_class == TrafficClass::kVideo;
+  Demand demand{&flow};
+  for (const NodeIndex peer : may_be_relayed ? topology.nodes[stream.source].peers : checker.get_receivers()) {
+    for (const MediumIndex index : topology.scenario.nodes[stream.source].media) {
+      if (!topology.find_link(stream.source, index, peer)) continue;
+      const MediumState& medium = fleet.media[index];
+      const std::optional<double> load = compute_load(medium.get_spec(), medium.describe_path(stream.source, peer),
+                                                      flow, stream.rate_factor, to_milliseconds(deadline));
+      if (!load) continue;
+      demand.routes.push_back(find_transmitter(medium, index, stream.source, peer));
+      demand.routes.back().load = *load / static_cast<double>(listener_count);
+    }
+  }
+  std::ranges::sort(demand.routes, {}, [](const Route& route) { return std::pair(route.is_shared, route.load); });
+  return demand;
+}
+
+std::vector<Demand> list_demands(const Topology& topology, const FleetState& fleet,
+                                 const std::vector<const PacketChecker*>& streams, LabTime time) {
+  std::vector<Demand> demands;
   for (const PacketChecker* checker : streams) {
     const FlowSpec& flow = topology.scenario.flows[checker->get_stream().flow_index];
     const RouteState& routes = checker->get_routes();
     if (time < flow.start_time || time >= flow.stop_time || !routes.has_route || !routes.are_daemons_running) continue;
-    add_stream(topology, fleet, *checker, problem);
+    demands.push_back(make_demand(topology, fleet, *checker));
   }
-  std::ranges::sort(problem.demands, {}, [](const Demand& demand) { return demand.rate_kbit / demand.fps; });
-  std::map<NodeIndex, double> own_kbit;
-  for (const auto& [node, capacities] : problem.own_capacities) own_kbit[node] = sum_capacities(capacities);
-  double pooled_kbit = sum_capacities(problem.pooled_capacities);
+  return demands;
+}
+
+// Takes time from the demand's transmitters in their order. Returns the share of the stream that fits.
+double reserve_airtime(const Demand& demand, std::map<TransmitterKey, double>& loads) {
+  double remaining_share = 1;
+  for (const Route& route : demand.routes) {
+    double& load = loads[route.transmitter];
+    const double share = route.load > 0 ? std::clamp((1 - load) / route.load, 0.0, remaining_share) : remaining_share;
+    load += share * route.load;
+    remaining_share -= share;
+  }
+  return 1 - remaining_share;
+}
+
+}  // namespace
+
+FrameRates compute_video_bound(const Topology& topology, const FleetState& fleet,
+                               const std::vector<const PacketChecker*>& video_streams,
+                               const std::vector<const PacketChecker*>& priority_streams, LabTime time) {
+  std::vector<Demand> demands = list_demands(topology, fleet, video_streams, time);
+  std::set<TransmitterKey> video_transmitters;
+  for (const Demand& demand : demands) {
+    for (const Route& route : demand.routes) video_transmitters.insert(route.transmitter);
+  }
+  std::map<TransmitterKey, double> loads;
+  for (Demand& demand : list_demands(topology, fleet, priority_streams, time)) {
+    std::ranges::stable_partition(demand.routes,
+                                  [&](const Route& route) { return !video_transmitters.contains(route.transmitter); });
+    reserve_airtime(demand, loads);
+  }
+  // The streams whose frames take the least airtime go first, which gives the most frames.
+  std::ranges::stable_sort(demands, {}, [](const Demand& demand) {
+    return demand.routes.empty() ? 0 : demand.routes.back().load / demand.flow->fps;
+  });
   FrameRates rates;
-  for (const Demand& demand : problem.demands) {
-    const double own_share = std::min(demand.rate_kbit, own_kbit[demand.source]);
-    const double pooled_share = demand.uses_pool ? std::min(demand.rate_kbit - own_share, pooled_kbit) : 0;
-    own_kbit[demand.source] -= own_share;
-    pooled_kbit -= pooled_share;
-    rates.offered_hz += demand.fps;
-    rates.deliverable_hz += demand.fps * (own_share + pooled_share) / demand.rate_kbit;
+  for (const Demand& demand : demands) {
+    // Part of a stream is the first part of each GOP, which begins with its largest frame.
+    const auto gop_frames = static_cast<double>(demand.flow->gop_frames);
+    const double keyframe_excess = demand.flow->keyframe_ratio - 1;
+    const double frame_count = reserve_airtime(demand, loads) * (gop_frames + keyframe_excess) - keyframe_excess;
+    rates.offered_hz += demand.flow->fps;
+    rates.deliverable_hz += demand.flow->fps * std::max(frame_count, 0.0) / gop_frames;
   }
   return rates;
 }

@@ -1,4 +1,4 @@
-// An upper bound on the share of decodable frames, from the links' true capacity and loss.
+// The share of decodable frames that a sender with perfect knowledge of the links could reach.
 #pragma once
 
 #include "lab/packet_checker.hpp"
@@ -10,9 +10,10 @@ struct FrameRates {
   double deliverable_hz = 0;
 };
 
-// Returns how many of the counted frames of `streams` the links, in their state at `time`, can carry. It assumes ideal
-// coding, no headers and no other traffic, and pools the capacity of all media that several nodes share.
+// Returns how many of the counted frames of `video_streams` the links, in their state at `time`, can carry after
+// `priority_streams`. Each packet pays for headers, airtime and the redundancy that its link's loss calls for.
 FrameRates compute_video_bound(const Topology& topology, const FleetState& fleet,
-                               const std::vector<const PacketChecker*>& streams, LabTime time);
+                               const std::vector<const PacketChecker*>& video_streams,
+                               const std::vector<const PacketChecker*>& priority_streams, LabTime time);
 
 }  // namespace kestrel::lab

@@ -170,6 +170,7 @@ void add_control_commands(CLI::App& application, int& exit_status) {
   event.add_option("ACTION", arguments->action)->required();
   event.add_option("ASSIGNMENT", arguments->assignments, "KEY=NUMBER");
   event.add_option("--medium", arguments->medium);
+  event.add_option("--direction", arguments->direction, "tx or rx; default: both");
   add_list_option(event, "--nodes", arguments->nodes);
   add_list_option(event, "--peers", arguments->peers);
 

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 #include <csignal>
+#include <nlohmann/json.hpp>
+#include <numeric>
 
+#include "lab/cpu_count.hpp"
 #include "lab/statistics.hpp"
 #include "namespaces/network_namespace.hpp"
 #include "namespaces/sandbox.hpp"
@@ -15,6 +18,8 @@ namespace {
 constexpr std::size_t kMaxStartingCount = 16;
 constexpr Duration kStartTimeout = 60s;
 constexpr std::size_t kMaxSmallFleetSize = 16;
+constexpr std::size_t kCpusPerIoThread = 3;
+constexpr std::size_t kMaxIoThreadCount = 8;
 constexpr Duration kStopTimeout = 60s;
 constexpr Duration kMaxPollTimeout = 100ms;
 constexpr std::size_t kMaxIncidentCount = 5;  // Of each kind.
@@ -33,15 +38,18 @@ Fleet::Fleet(const Topology& topology, const FleetOptions& options, const std::f
       signals_(open_signal_descriptor(SFD_NONBLOCK)),
       node_sockets_(topology.nodes.size()) {
   reactor_.watch_descriptor(signals_, EPOLLIN, [this] { handle_signals(); });
-  // Deliveries are a third of the emulator's work. A small fleet is better served without the extra wake-up.
-  reactor_.get_writer().set_enabled(topology.nodes.size() > kMaxSmallFleetSize);
+  // A small fleet is better served without the extra wake-ups.
+  const bool is_small = topology.nodes.size() <= kMaxSmallFleetSize;
+  create_workers(options.io_thread_count.value_or(
+      is_small ? 0 : std::min(count_allowed_cpus() / kCpusPerIoThread, kMaxIoThreadCount)));
   const std::filesystem::path& output_directory =
       options.output_directory.empty() ? work_directory : options.output_directory;
   for (NodeIndex node = 0; node < topology.nodes.size(); ++node) {
     const std::string& name = topology.scenario.nodes[node].name;
     const NodePaths paths{work_directory / name, output_directory / name};
     HostObserver& observer = *this;
-    hosts_.push_back(std::make_unique<Host>(reactor_, observer, topology, node, paths,
+    hosts_.push_back(std::make_unique<Host>(reactor_, node_workers_[node]->get_reactor(),
+                                            workers_.back()->get_reactor(), observer, topology, node, paths,
                                             options.bin_directory / "kestreld", options.unplug_mode));
     const bool has_dashboard = node == options.dashboard_node;
     if (has_dashboard) dashboard_.emplace(reactor_, hosts_.back()->get_namespace(), options.dashboard_port);
@@ -50,6 +58,34 @@ Fleet::Fleet(const Topology& topology, const FleetOptions& options, const std::f
   }
   if (!has_traffic_) return;
   for (const Stream& stream : topology.streams) add_stream_endpoints(stream);
+}
+
+// A node's traffic grows with its peers, so each node, by descending peer count, goes to the worker that has the
+// fewest.
+void Fleet::create_workers(std::size_t thread_count) {
+  std::vector<std::size_t> peer_counts(std::clamp<std::size_t>(thread_count, 1, topology_.nodes.size()));
+  while (workers_.size() <= peer_counts.size()) {
+    workers_.push_back(std::make_unique<IoWorker>(reactor_, thread_count > 0));
+  }
+  NodeList nodes(topology_.nodes.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::ranges::stable_sort(nodes, std::greater(), [&](NodeIndex node) { return topology_.nodes[node].peers.size(); });
+  node_workers_.resize(nodes.size());
+  for (const NodeIndex node : nodes) {
+    const auto peer_count = std::ranges::min_element(peer_counts);
+    *peer_count += topology_.nodes[node].peers.size();
+    node_workers_[node] = workers_[peer_count - peer_counts.begin()].get();
+  }
+}
+
+// A read from a terminal waits for a kernel thread of normal priority, which on busy CPUs can take most of a second.
+// The serial ports therefore have their own worker.
+IoWorker& Fleet::get_link_worker(NodeIndex node, LinkIndex link) {
+  return topology_.nodes[node].links[link].is_serial ? *workers_.back() : *node_workers_[node];
+}
+
+void Fleet::stop_workers() {
+  for (const auto& worker : workers_) worker->stop_thread();
 }
 
 void Fleet::add_stream_endpoints(const Stream& stream) {
@@ -68,9 +104,14 @@ void Fleet::add_stream_endpoints(const Stream& stream) {
         std::make_unique<TcpStream>(reactor_, experiment_, stream, source.get_namespace(), destination.get_namespace());
     return;
   }
+  if (topology_.scenario.flows[stream.flow_index].min_rate_kbit > 0) {
+    endpoints.rate_client = std::make_unique<HttpClient>(reactor_, source.get_paths().get_control_socket());
+  }
   for (const NodeIndex node : stream.destinations) {
     const NamespaceScope scope(hosts_[node]->get_namespace());
-    node_sockets_[node].receivers.push_back(std::make_unique<UdpReceiver>(reactor_, experiment_, stream, node));
+    node_sockets_[node].receivers.push_back(
+        std::make_unique<UdpReceiver>(*workers_[stream.index % (workers_.size() - 1)],
+                                      node_workers_[stream.source]->get_send_queue(), experiment_, stream, node));
   }
   const NamespaceScope scope(source.get_namespace());
   endpoints.udp_sender = std::make_unique<UdpSender>(stream);
@@ -80,6 +121,7 @@ void Fleet::add_stream_endpoints(const Stream& stream) {
 void Fleet::start_fleet() {
   // The start of traffic is unknown until every daemon is ready, so a provisional experiment runs the links.
   experiment_.restart_experiment(-24h);
+  for (const auto& worker : workers_) worker->start_thread();
   for (std::size_t index = 0; index < hosts_.size() && !is_interrupted_; ++index) {
     hosts_[index]->apply_event({.action = Action::kStart});
     wait_for_daemons(index + 1 - std::min(index + 1, kMaxStartingCount));
@@ -115,6 +157,7 @@ bool Fleet::run_until(const std::function<bool()>& condition, Duration timeout) 
   const LabTime end_time = read_clock() + timeout;
   while (!is_interrupted_ && read_clock() < end_time) {
     experiment_.advance_experiment();
+    for (const auto& worker : workers_) worker->check_thread();
     if (condition()) return true;
     reactor_.poll_events(std::min(experiment_.get_next_timeout(), kMaxPollTimeout));
   }
@@ -131,7 +174,9 @@ Report Fleet::stop_fleet() {
   for (NodeIndex node = 0; node < hosts_.size(); ++node) {
     if (is_running(hosts_[node]) && !is_interrupted_) handle_daemon_crash(node, "did not exit after SIGTERM");
   }
+  stop_workers();
   add_host_metrics(report);
+  add_lag_metrics(report);
   return report;
 }
 
@@ -155,8 +200,16 @@ void Fleet::add_host_metrics(Report& report) {
     metrics["bulk.api_error_count"] = static_cast<double>(api_error_count_);
   }
   report.incidents.insert(report.incidents.begin(), incidents_.begin(), incidents_.end());
+}
 
-  const LagStatistics& lag = experiment_.get_lag_statistics();
+void Fleet::add_lag_metrics(Report& report) {
+  LagStatistics lag = experiment_.get_lag_statistics();
+  for (const auto& worker : workers_) lag.merge_statistics(worker->get_lag_statistics());
+  Metrics& metrics = report.metrics;
+  for (const MediumSpec& medium : topology_.scenario.media) {
+    metrics["lab.packet_hz"] += metrics.at(medium.name + ".packet_hz");
+  }
+  metrics["lab.p999_lag_ms"] = lag.packet_lags.get_quantile_ms(0.999);
   metrics["lab.max_lag_ms"] = to_milliseconds(lag.max_lag);
   metrics["lab.stall_count"] = static_cast<double>(lag.stall_count);
   if (lag.stall_count == 0) return;
@@ -176,6 +229,7 @@ std::vector<Duration> Fleet::read_cpu_times() const {
   times.reserve(hosts_.size() + 1);
   for (const auto& host : hosts_) times.push_back(host->get_process().read_cpu_time());
   times.push_back(read_system_clock(CLOCK_THREAD_CPUTIME_ID));
+  for (const auto& worker : workers_) times.back() += worker->get_cpu_time();
   return times;
 }
 
@@ -195,23 +249,56 @@ void Fleet::record_incident(std::size_t& counter, const std::string& description
 }
 
 void Fleet::deliver_link_bytes(NodeIndex node, LinkIndex link, ByteView bytes) {
-  hosts_[node]->get_device(link).write_bytes(bytes);
+  IoWorker& worker = get_link_worker(node, link);
+  worker.get_worker_queue().submit_task(bytes, [&worker, &device = hosts_[node]->get_device(link),
+                                                due_time = experiment_.get_measured_system_time()](ByteView copy) {
+    device.write_bytes(copy);
+    if (due_time) worker.get_lag_statistics().record_packet(*due_time, read_system_clock(CLOCK_MONOTONIC));
+  });
 }
 
 void Fleet::set_link_plugged(NodeIndex node, LinkIndex link, bool is_plugged) {
-  hosts_[node]->get_device(link).set_plugged(is_plugged);
+  get_link_worker(node, link)
+      .get_worker_queue()
+      .submit_task(
+          {}, [&device = hosts_[node]->get_device(link), is_plugged](ByteView) { device.set_plugged(is_plugged); });
 }
 
 void Fleet::set_port_stalled(NodeIndex node, LinkIndex link, bool is_stalled) {
-  hosts_[node]->get_device(link).set_stalled(is_stalled);
+  get_link_worker(node, link)
+      .get_worker_queue()
+      .submit_task(
+          {}, [&device = hosts_[node]->get_device(link), is_stalled](ByteView) { device.set_stalled(is_stalled); });
 }
 
 void Fleet::apply_host_event(NodeIndex node, const EventSpec& event) {
   if (!has_stopped_) hosts_[node]->apply_event(event);
 }
 
-void Fleet::send_udp_payload(const Stream& stream, ByteView payload) {
-  streams_[stream.index].udp_sender->send_payload(payload);
+// The send is reported before it happens, so that no arrival can overtake the report.
+void Fleet::send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) {
+  IoWorker& worker = *node_workers_[stream.source];
+  worker.get_worker_queue().submit_task(payload, [this, &worker, &stream, position](ByteView copy) {
+    const Duration send_time = read_system_clock(CLOCK_MONOTONIC);
+    worker.get_send_queue().submit_task(copy, [this, &stream, position, send_time](ByteView sent) {
+      experiment_.get_experiment().handle_udp_send(stream, sent, position, experiment_.to_lab_time(send_time));
+    });
+    worker.get_send_queue().flush_tasks();
+    streams_[stream.index].udp_sender->send_payload(copy);
+  });
+}
+
+void Fleet::request_usable_video_rate(const Stream& stream) {
+  StreamEndpoints& endpoints = streams_[stream.index];
+  if (std::exchange(endpoints.is_rate_requested, true)) return;
+  endpoints.rate_client->send_request({"GET", "/v1/peers/" + topology_.scenario.nodes[stream.destinations[0]].name},
+                                      [this, &stream, &endpoints](const HttpResponse& response) {
+                                        endpoints.is_rate_requested = false;
+                                        if (response.status != 200) return;
+                                        const double rate_kbit =
+                                            nlohmann::json::parse(response.body).at("usable_video_rate_kbit");
+                                        experiment_.advance_experiment().handle_usable_video_rate(stream, rate_kbit);
+                                      });
 }
 
 void Fleet::submit_bulk_message(const Stream& stream, const std::string& idempotency_key, Bytes body) {
@@ -226,8 +313,12 @@ void Fleet::set_tcp_running(const Stream& stream, bool is_running) {
   streams_[stream.index].tcp->set_running(is_running);
 }
 
-void Fleet::handle_transmission(NodeIndex node, LinkIndex link, Bytes bytes) {
-  experiment_.advance_experiment().send_link_bytes(node, link, std::move(bytes));
+void Fleet::handle_transmission(NodeIndex node, LinkIndex link, ByteView bytes) {
+  IoWorker& worker = get_link_worker(node, link);
+  worker.get_main_queue().submit_task(
+      bytes, [this, node, link, read_time = read_system_clock(CLOCK_MONOTONIC)](ByteView copy) {
+        experiment_.advance_to_packet(read_time).send_link_bytes(node, link, Bytes(copy.begin(), copy.end()));
+      });
 }
 
 void Fleet::handle_daemon_ready(NodeIndex node) {

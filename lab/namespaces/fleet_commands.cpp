@@ -44,7 +44,9 @@ NodeIndex find_node(const Scenario& scenario, const std::string& name) {
 
 // Validates the arguments and completes Arguments::fleet.
 Topology prepare_topology(Arguments& arguments) {
-  Topology topology = build_topology(get_or_throw(load_scenario(arguments.scenario)));
+  const Scenario scenario = get_or_throw(load_scenario(arguments.scenario));
+  if (scenario.tuning) throw std::runtime_error("[tuning] applies only to simulations: daemons run the default values");
+  Topology topology = build_topology(scenario);
   check_lab_requirements();
   FleetOptions& options = arguments.fleet;
   options.bin_directory = options.bin_directory.empty() ? get_program_directory() : absolute(options.bin_directory);
@@ -208,6 +210,10 @@ void add_fleet_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--unplug", arguments.unplug_mode, "What an unplug event does to an interface")
       ->check(CLI::IsMember({"delete", "down"}))
       ->capture_default_str();
+  command
+      .add_option("--io-threads", arguments.fleet.io_thread_count,
+                  "Threads that move packets; default: a third of the CPUs above 16 nodes, else 0")
+      ->check(CLI::Range(0, 256));
   // Gains punctual timers in a virtual machine, whose halted CPUs wake slowly. Off by default because it keeps every
   // CPU busy. Turn it on for measurements; see journal/namespace-lab.md.
   command.add_flag("--idle-polling", arguments.polls_when_idle, "Keep every CPU awake with a lowest-priority loop");

@@ -27,8 +27,9 @@ std::string read_log_tail(const std::filesystem::path& path) {
 
 }  // namespace
 
-Host::Host(Reactor& reactor, HostObserver& observer, const Topology& topology, NodeIndex node, NodePaths paths,
-           const std::filesystem::path& daemon_program, UnplugMode unplug_mode)
+Host::Host(Reactor& reactor, Reactor& interface_reactor, Reactor& serial_reactor, HostObserver& observer,
+           const Topology& topology, NodeIndex node, NodePaths paths, const std::filesystem::path& daemon_program,
+           UnplugMode unplug_mode)
     : reactor_(reactor),
       observer_(observer),
       topology_(topology),
@@ -49,16 +50,16 @@ Host::Host(Reactor& reactor, HostObserver& observer, const Topology& topology, N
   });
 
   for (LinkIndex link = 0; link < plan.links.size(); ++link) {
-    auto handler = [this, link](Bytes bytes) { observer_.handle_transmission(node_, link, std::move(bytes)); };
+    auto handler = [this, link](ByteView bytes) { observer_.handle_transmission(node_, link, bytes); };
     if (plan.links[link].is_serial) {
-      devices_.push_back(create_serial_port(reactor, paths_.get_serial_device(link), handler));
+      devices_.push_back(create_serial_port(serial_reactor, paths_.get_serial_device(link), handler));
       continue;
     }
     const InterfaceSettings settings{.name = get_interface_name(plan, link),
                                      .prefix = {plan.links[link].address, kSubnetPrefixLength},
                                      .mtu = topology.scenario.media[plan.links[link].medium].mtu,
                                      .unplug_mode = unplug_mode};
-    devices_.push_back(create_interface(reactor, network_namespace_, settings, handler));
+    devices_.push_back(create_interface(interface_reactor, network_namespace_, settings, handler));
   }
   const NamespaceScope scope(network_namespace_);
   for (const IpAddress& address : plan.anycast_addresses) {

@@ -12,7 +12,8 @@ class HostObserver {
  public:
   virtual ~HostObserver() = default;
 
-  virtual void handle_transmission(NodeIndex node, LinkIndex link, Bytes bytes) = 0;
+  // Unlike the other methods, it is called on the thread of the link's device.
+  virtual void handle_transmission(NodeIndex node, LinkIndex link, ByteView bytes) = 0;
   // The daemon answered on its control socket for the first time since it started.
   virtual void handle_daemon_ready(NodeIndex node) = 0;
   virtual void handle_daemon_crash(NodeIndex node, const std::string& description) = 0;
@@ -23,8 +24,9 @@ enum class ProcessState : std::uint8_t { kStopped, kStarting, kReady };
 class Host {
  public:
   // Creates the namespace, the directories and the devices. The caller writes the configuration.
-  Host(Reactor& reactor, HostObserver& observer, const Topology& topology, NodeIndex node, NodePaths paths,
-       const std::filesystem::path& daemon_program, UnplugMode unplug_mode);
+  Host(Reactor& reactor, Reactor& interface_reactor, Reactor& serial_reactor, HostObserver& observer,
+       const Topology& topology, NodeIndex node, NodePaths paths, const std::filesystem::path& daemon_program,
+       UnplugMode unplug_mode);
 
   // Requires an event for which is_host_action holds.
   void apply_event(const EventSpec& event);

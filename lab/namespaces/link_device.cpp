@@ -24,9 +24,9 @@ class Interface final : public LinkDevice {
   Interface(Reactor& reactor, const FileDescriptor& network_namespace, InterfaceSettings settings,
             TransmitHandler handler)
       : LinkDevice(reactor,
-                   [handler = std::move(handler)](Bytes packet) {
+                   [handler = std::move(handler)](ByteView packet) {
                      // The kernel also sends IPv6 router solicitations.
-                     if (packet.front() >> 4 == 4) handler(std::move(packet));
+                     if (packet.front() >> 4 == 4) handler(packet);
                    }),
         network_namespace_(network_namespace),
         settings_(std::move(settings)) {
@@ -35,13 +35,10 @@ class Interface final : public LinkDevice {
 
   void write_bytes(ByteView bytes) override {
     // Fails while the interface is down or deleted.
-    get_writer().submit_write(bytes, [number = descriptor_.get_number()](ByteView packet) {
-      std::ignore = write(number, packet.data(), packet.size());
-    });
+    std::ignore = write(descriptor_.get_number(), bytes.data(), bytes.size());
   }
 
   void set_plugged(bool is_plugged) override {
-    get_writer().wait_for_writes();
     if (settings_.unplug_mode == UnplugMode::kDown) {
       const NamespaceScope scope(network_namespace_);
       set_interface_up(settings_.name, is_plugged);
@@ -85,14 +82,11 @@ class SerialPort final : public LinkDevice {
 
   void write_bytes(ByteView bytes) override {
     // A closed pseudo-terminal would keep the bytes for its next reader, but a closed serial port discards them.
-    get_writer().submit_write(bytes, [number = descriptor_.get_number()](ByteView chunk) {
-      pollfd state{.fd = number, .events = POLLOUT};
-      if (poll(&state, 1, 0) == 1 && state.revents == POLLOUT) std::ignore = write(number, chunk.data(), chunk.size());
-    });
+    pollfd state{.fd = descriptor_.get_number(), .events = POLLOUT};
+    if (poll(&state, 1, 0) == 1 && state.revents == POLLOUT) std::ignore = write(state.fd, bytes.data(), bytes.size());
   }
 
   void set_plugged(bool is_plugged) override {
-    get_writer().wait_for_writes();
     if (is_plugged == descriptor_.is_open()) return;
     if (is_plugged) {
       create_device();
@@ -129,7 +123,7 @@ void LinkDevice::read_transmissions() {
   for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
     const ssize_t size = is_stalled_ ? 0 : read(descriptor_.get_number(), buffer.data(), buffer.size());
     if (size <= 0) return;
-    handler_(Bytes(buffer.begin(), buffer.begin() + size));
+    handler_(ByteView(buffer).first(size));
   }
   reactor_.schedule_callback({}, [this] { read_transmissions(); });
 }

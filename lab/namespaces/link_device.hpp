@@ -1,4 +1,4 @@
-// The device through which a daemon reaches an emulated link.
+// The device through which a daemon reaches an emulated link. Its methods run on the thread of its reactor.
 #pragma once
 
 #include <filesystem>
@@ -14,9 +14,9 @@ enum class UnplugMode : std::uint8_t { kDelete, kDown };
 class LinkDevice {
  public:
   // Receives what the host transmitted. It may call any method of the device.
-  using TransmitHandler = std::function<void(Bytes)>;
+  using TransmitHandler = std::function<void(ByteView)>;
 
-  virtual ~LinkDevice() { get_writer().wait_for_writes(); }
+  virtual ~LinkDevice() = default;
 
   // Delivers to the host, or discards if the host does not listen.
   virtual void write_bytes(ByteView bytes) = 0;
@@ -31,9 +31,6 @@ class LinkDevice {
   LinkDevice(Reactor& reactor, TransmitHandler handler) : reactor_(reactor), handler_(std::move(handler)) {}
 
   void attach_descriptor(FileDescriptor descriptor);
-
-  // Its writes must be complete before descriptor_ is closed.
-  WriteThread& get_writer() { return reactor_.get_writer(); }
 
   FileDescriptor descriptor_;
 

@@ -120,6 +120,7 @@ void write_node_config(const Topology& topology, NodeIndex node, const NodePaths
   };
   if (dashboard) node_table.insert("dashboard", format_endpoint(*dashboard));
   if (!settings.relays_traffic) node_table.insert("relay", false);
+  if (settings.clock_error) node_table.insert("clock_error_ms", *settings.clock_error / 1ms);
   if (!settings.controls_congestion) node_table.insert("congestion_control", false);
   insert_list(node_table, "groups", settings.groups,
               [](const GroupSettings& group) { return format_address(group.address); });

@@ -4,16 +4,13 @@
 #include <array>
 #include <thread>
 
-#include "namespaces/scheduling.hpp"
-
 namespace kestrel::lab::namespaces {
 
 // Handling events in batches saves wake-ups, and delays each by at most this; see journal/namespace-lab.md.
 constexpr Duration kMinPollInterval = 250us;
 
 Reactor::Reactor()
-    : writer_(raise_thread_priority),
-      epoll_(own_descriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+    : epoll_(own_descriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       timers_(read_system_clock(CLOCK_MONOTONIC)) {}
 
 void Reactor::watch_descriptor(const FileDescriptor& descriptor, std::uint32_t events, Callback handler) {
@@ -28,7 +25,7 @@ void Reactor::schedule_callback(Duration delay, Callback callback) {
 }
 
 void Reactor::poll_events(Duration timeout) {
-  writer_.flush_writes();
+  for (const Callback& handler : flush_handlers_) handler();
   const Duration start_time = read_system_clock(CLOCK_MONOTONIC);
   const Duration end_time = std::min(start_time + timeout, timers_.get_next_time());
   if (!has_backlog_) std::this_thread::sleep_for(last_poll_time_ + kMinPollInterval - start_time);

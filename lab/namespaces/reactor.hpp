@@ -7,7 +7,6 @@
 
 #include "lab/event_queue.hpp"
 #include "namespaces/system.hpp"
-#include "platform/write_thread.hpp"
 
 namespace kestrel::lab::namespaces {
 
@@ -28,11 +27,13 @@ class Reactor {
   // Waits at most `timeout`, then runs the handlers and the timers that are ready.
   void poll_events(Duration timeout);
 
-  // Each poll flushes it.
-  WriteThread& get_writer() { return writer_; }
+  // Each poll calls `handler` before it waits.
+  void add_flush_handler(Callback handler) { flush_handlers_.push_back(std::move(handler)); }
+  // When the last wait ended, by CLOCK_MONOTONIC.
+  [[nodiscard]] Duration get_poll_time() const { return last_poll_time_; }
 
  private:
-  WriteThread writer_;
+  std::vector<Callback> flush_handlers_;
   FileDescriptor epoll_;
   EventQueue timers_;                                // In the time of CLOCK_MONOTONIC.
   std::vector<std::shared_ptr<Callback>> handlers_;  // Indexed by descriptor.

@@ -27,16 +27,20 @@ LabTime RealTimeExperiment::convert_wall_time(Duration wall_time) const {
 Experiment& RealTimeExperiment::advance_experiment() {
   const LabTime now = read_clock();
   const LabTime due_time = queue_->get_next_time();
-  if (due_time >= 0s && due_time < std::min(now, topology_.scenario.duration)) {
-    const Duration lag = now - due_time;
-    lag_.max_lag = std::max(lag_.max_lag, lag);
-    if (lag > kStallThreshold) {
-      ++lag_.stall_count;
-      lag_.stall_time += lag;
-    }
-  }
+  if (is_measured(due_time)) lag_.record_lag(due_time, now);
   queue_->run_until(now);
   return *experiment_;
+}
+
+Experiment& RealTimeExperiment::advance_to_packet(Duration system_time) {
+  const LabTime time = to_lab_time(system_time);
+  queue_->run_until(time);
+  if (is_measured(time)) lag_.record_packet(time, read_clock());
+  return *experiment_;
+}
+
+std::optional<Duration> RealTimeExperiment::get_measured_system_time() const {
+  return is_measured(queue_->get_time()) ? std::optional(queue_->get_time() + clock_origin_) : std::nullopt;
 }
 
 }  // namespace kestrel::lab::namespaces

@@ -37,14 +37,17 @@ void UdpSender::send_payload(ByteView payload) {
   sendto(socket_.get_number(), payload.data(), payload.size(), 0, &address.generic, sizeof(address));
 }
 
-UdpReceiver::UdpReceiver(Reactor& reactor, RealTimeExperiment& experiment, const Stream& stream, NodeIndex node)
-    : experiment_(experiment),
+UdpReceiver::UdpReceiver(IoWorker& worker, TaskQueue& send_queue, RealTimeExperiment& experiment, const Stream& stream,
+                         NodeIndex node)
+    : worker_(worker),
+      send_queue_(send_queue),
+      experiment_(experiment),
       stream_(stream),
       node_(node),
       socket_(bind_ip_socket(SOCK_DGRAM, {.port = stream.destination_endpoint.port})) {
   set_socket_option(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kSocketBufferBytes);
   set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  reactor.watch_descriptor(socket_, EPOLLIN, [this] { receive_payloads(); });
+  worker.get_reactor().watch_descriptor(socket_, EPOLLIN, [this] { receive_payloads(); });
 }
 
 void UdpReceiver::join_multicast_group() {
@@ -75,9 +78,13 @@ void UdpReceiver::receive_payloads() {
     KESTREL_CHECK(header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS);
     timespec timestamp{};
     std::memcpy(&timestamp, CMSG_DATA(header), sizeof(timestamp));
-    const LabTime arrival_time = experiment_.convert_wall_time(to_duration(timestamp));
-    experiment_.advance_experiment().handle_udp_payload(stream_, node_, *to_endpoint(&source.generic),
-                                                        ByteView(payload).first(size), arrival_time);
+    worker_.get_main_queue().submit_task(
+        ByteView(payload).first(size),
+        [this, sender = *to_endpoint(&source.generic), wall_time = to_duration(timestamp)](ByteView copy) {
+          send_queue_.run_tasks();
+          experiment_.get_experiment().handle_udp_payload(stream_, node_, sender, copy,
+                                                          experiment_.convert_wall_time(wall_time));
+        });
   }
 }
 

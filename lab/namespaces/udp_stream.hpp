@@ -1,7 +1,7 @@
 // The sockets of one real-time stream.
 #pragma once
 
-#include "namespaces/reactor.hpp"
+#include "namespaces/io_worker.hpp"
 #include "namespaces/real_time_experiment.hpp"
 
 namespace kestrel::lab::namespaces {
@@ -24,7 +24,9 @@ class UdpSender {
 
 class UdpReceiver {
  public:
-  UdpReceiver(Reactor& reactor, RealTimeExperiment& experiment, const Stream& stream, NodeIndex node);
+  // `send_queue` reports the stream's sends.
+  UdpReceiver(IoWorker& worker, TaskQueue& send_queue, RealTimeExperiment& experiment, const Stream& stream,
+              NodeIndex node);
 
   // Must be called again whenever the daemon recreates its interface.
   void join_multicast_group();
@@ -32,6 +34,8 @@ class UdpReceiver {
  private:
   void receive_payloads();
 
+  IoWorker& worker_;
+  TaskQueue& send_queue_;
   RealTimeExperiment& experiment_;
   const Stream& stream_;
   NodeIndex node_;

@@ -1,1 +1,1 @@
-add_kestrel_module(simulator kestrel_lab Threads::Threads)
+add_kestrel_module(simulator kestrel_lab kestrel_fleet kestrel_platform kestrel_storage Threads::Threads)

@@ -58,6 +58,10 @@ void EngineMonitor::add_counters(NodeIndex node, double sign) {
       counters_[fmt::format("{}.{}_kbit", topology_.scenario.media[plan->medium].name, kByteUseNames[use])] +=
           sign * compute_rate_kbit(link.sent_bytes[use], topology_.scenario.duration);
     }
+    if (plan == nullptr) continue;
+    counters_[topology_.scenario.media[plan->medium].name + ".control_packet_hz"] +=
+        sign * static_cast<double>(link.sent_frame_count - link.load_frame_count) /
+        to_seconds(topology_.scenario.duration);
   }
   for (std::size_t index = 0; index < kClassCount; ++index) {
     for (std::size_t reason = 0; reason < kDropReasonNames.size(); ++reason) {

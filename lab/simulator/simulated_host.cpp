@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "platform/outer_dscp.hpp"
+
 namespace kestrel::lab {
 namespace {
 
@@ -161,18 +163,22 @@ void SimulatedHost::process_timeouts() {
   timer_.set_expiry(next_timeout <= now ? queue_.get_time() + kMinSleep : clock_.to_lab_time(next_timeout));
 }
 
-void SimulatedHost::send_datagram(LinkId link, const Endpoint& destination, ByteView datagram) {
-  send_from_port(link, kLinkPort, destination, datagram);
+void SimulatedHost::send_datagram(LinkId link, const Endpoint& destination, ByteView datagram,
+                                  TrafficClass traffic_class) {
+  send_from_port(link, kLinkPort, destination, datagram, kOuterDscps[to_index(traffic_class)]);
 }
 
-void SimulatedHost::send_alternate_datagram(LinkId link, const Endpoint& destination, ByteView datagram) {
-  send_from_port(link, get_alternate_port(kLinkPort), destination, datagram);
+void SimulatedHost::send_alternate_datagram(LinkId link, const Endpoint& destination, ByteView datagram,
+                                            TrafficClass traffic_class) {
+  send_from_port(link, get_alternate_port(kLinkPort), destination, datagram, kOuterDscps[to_index(traffic_class)]);
 }
 
-void SimulatedHost::send_from_port(LinkId link, std::uint16_t port, const Endpoint& destination, ByteView datagram) {
+void SimulatedHost::send_from_port(LinkId link, std::uint16_t port, const Endpoint& destination, ByteView datagram,
+                                   std::uint8_t dscp) {
   const LinkIndex index = link_indexes_.at(link);
   if (!links_[index].is_plugged) return;
-  output_.transmit_bytes(node_, index, make_udp_packet({plan_.links[index].address, port}, destination, datagram));
+  output_.transmit_bytes(node_, index,
+                         make_udp_packet({plan_.links[index].address, port}, destination, datagram, 0, dscp));
 }
 
 bool SimulatedHost::send_serial_frame(LinkId link, ByteView frame) {
@@ -186,6 +192,10 @@ bool SimulatedHost::send_serial_frame(LinkId link, ByteView frame) {
 
 void SimulatedHost::deliver_packet(ByteView packet, TimePoint expiry_time) {
   if (read_clock() <= expiry_time) output_.receive_packet(node_, packet);
+}
+
+std::optional<Duration> SimulatedHost::read_wall_clock_offset() {
+  return kWallTimeAtStart + queue_.get_time() + wall_clock_error_ - read_clock().time_since_epoch();
 }
 
 }  // namespace kestrel::lab

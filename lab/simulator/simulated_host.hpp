@@ -4,13 +4,13 @@
 #include <memory>
 
 #include "bulk/core.hpp"
-#include "bulk/memory_volume.hpp"
 #include "engine/engine.hpp"
 #include "lab/ipv4.hpp"
 #include "lab/random.hpp"
 #include "lab/topology.hpp"
 #include "simulator/host_clock.hpp"
 #include "simulator/timer.hpp"
+#include "storage/memory_volume.hpp"
 
 namespace kestrel::lab {
 
@@ -46,6 +46,7 @@ class SimulatedHost final : private EngineOutput {
   // Calls `operation` and returns true, unless the daemon is stopped.
   bool run_bulk_operation(const std::function<void(BulkCore&, TimePoint)>& operation);
 
+  [[nodiscard]] bool is_running() const { return engine_ && !is_paused_; }
   // Null while the daemon is killed.
   [[nodiscard]] const Engine* get_engine() const { return engine_.get(); }
   [[nodiscard]] TimePoint read_clock() const { return clock_.to_host_time(queue_.get_time()); }
@@ -67,14 +68,16 @@ class SimulatedHost final : private EngineOutput {
     InputBuffer input;
   };
 
-  void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram) override;
-  void send_alternate_datagram(LinkId link, const Endpoint& destination, ByteView datagram) override;
-  void send_from_port(LinkId link, std::uint16_t port, const Endpoint& destination, ByteView datagram);
+  void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram, TrafficClass traffic_class) override;
+  void send_alternate_datagram(LinkId link, const Endpoint& destination, ByteView datagram,
+                               TrafficClass traffic_class) override;
+  void send_from_port(LinkId link, std::uint16_t port, const Endpoint& destination, ByteView datagram,
+                      std::uint8_t dscp);
   bool send_serial_frame(LinkId link, ByteView frame) override;
   void deliver_packet(ByteView packet, TimePoint expiry_time) override;
+  std::optional<Duration> read_wall_clock_offset() override;
   void log_event(std::string_view message) override { output_.log_event(node_, message); }
 
-  [[nodiscard]] bool is_running() const { return engine_ && !is_paused_; }
   void start_bulk_core();
   void report_link_state(LinkIndex link);
   void pass_link_bytes(LinkIndex link, ByteView bytes, TimePoint receive_time);

@@ -2,6 +2,7 @@
 
 #include "simulator/bulk_clients.hpp"
 #include "simulator/engine_monitor.hpp"
+#include "simulator/status_sampler.hpp"
 #include "simulator/status_trace.hpp"
 #include "simulator/tcp_connection.hpp"
 
@@ -35,6 +36,7 @@ class Simulation final : private Testbed, private HostOutput {
         experiment_(topology, queue_, *this),
         bulk_clients_(topology, queue_, hosts_, experiment_),
         monitor_(topology, queue_, hosts_, experiment_),
+        status_sampler_(topology, queue_, hosts_, experiment_),
         identifications_(topology.streams.size()) {
     for (NodeIndex node = 0; node < topology.nodes.size(); ++node) {
       hosts_.emplace_back(topology, node, queue_, static_cast<HostOutput&>(*this));
@@ -50,11 +52,13 @@ class Simulation final : private Testbed, private HostOutput {
 
   Report run_scenario() {
     monitor_.start_sampling();
+    status_sampler_.start_sampling();
     experiment_.start_scenario();
     for (SimulatedHost& host : hosts_) host.start_daemon(false);
     while (!experiment_.is_finished()) queue_.run_until(queue_.get_next_time());
     Report report = experiment_.build_report();
     monitor_.add_metrics(report.metrics);
+    status_sampler_.add_results(report);
     report.metrics["host.checksum_error_count"] = static_cast<double>(invalid_packet_count_);
     report.metrics["bulk.api_error_count"] = static_cast<double>(bulk_clients_.get_error_count());
     report.unmeasured_prefixes = {"daemon."};
@@ -62,8 +66,6 @@ class Simulation final : private Testbed, private HostOutput {
   }
 
  private:
-  LabTime read_clock() override { return queue_.get_time(); }
-
   void deliver_link_bytes(NodeIndex node, LinkIndex link, ByteView bytes) override {
     hosts_[node].receive_link_bytes(link, bytes);
   }
@@ -95,11 +97,21 @@ class Simulation final : private Testbed, private HostOutput {
     }
   }
 
-  void send_udp_payload(const Stream& stream, ByteView payload) override {
+  void send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) override {
+    experiment_.handle_udp_send(stream, payload, position, queue_.get_time());
     Bytes packet =
         make_udp_packet(stream.source_endpoint, stream.destination_endpoint, payload, identifications_[stream.index]++);
     write_transport_checksum(packet);
     hosts_[stream.source].send_host_packet(std::move(packet));
+  }
+
+  void request_usable_video_rate(const Stream& stream) override {
+    const SimulatedHost& host = hosts_[stream.source];
+    if (!host.is_running()) return;
+    const Engine& engine = *host.get_engine();
+    const PeerId peer = *engine.find_peer(topology_.scenario.nodes[stream.destinations[0]].name);
+    experiment_.handle_usable_video_rate(stream,
+                                         engine.get_peer_status(peer, host.read_clock())->usable_video_rate_kbit);
   }
 
   void submit_bulk_message(const Stream& stream, const std::string& idempotency_key, Bytes body) override {
@@ -144,8 +156,9 @@ class Simulation final : private Testbed, private HostOutput {
                             });
     } else if (is_intact && packet->protocol == kProtocolUdp && is_real_time(stream->traffic_class) &&
                packet->destination == stream->destination_endpoint) {
-      experiment_.handle_udp_payload(*stream, node, packet->source, packet->segment.subspan(kUdpHeaderBytes),
-                                     queue_.get_time());
+      const std::optional<Duration> age = experiment_.handle_udp_payload(
+          *stream, node, packet->source, packet->segment.subspan(kUdpHeaderBytes), queue_.get_time());
+      if (age) status_sampler_.check_age(*stream, node, *age);
     } else {
       ++invalid_packet_count_;
     }
@@ -180,6 +193,7 @@ class Simulation final : private Testbed, private HostOutput {
   Experiment experiment_;
   BulkClients bulk_clients_;
   EngineMonitor monitor_;
+  StatusSampler status_sampler_;
   std::vector<std::uint16_t> identifications_;  // By stream: the next IP identification.
   std::map<StreamIndex, TcpConnection> tcp_connections_;
   std::uint64_t invalid_packet_count_ = 0;
@@ -188,6 +202,7 @@ class Simulation final : private Testbed, private HostOutput {
 }  // namespace
 
 Result<Report> simulate_scenario(const Scenario& scenario, const TraceOptions& options) {
+  tuning = scenario.tuning.value_or(Tuning{});
   const Topology topology = build_topology(scenario);
   Simulation simulation(topology, options.prints_events);
   for (const std::string& text : options.status_selectors) {

@@ -8,11 +8,9 @@
 namespace kestrel {
 namespace {
 
-enum class Severity : std::uint8_t { kFailing, kWarning };
-constexpr std::array<std::string_view, 2> kSeverityNames = {"failing", "warning"};
-
 struct Alert {
   Severity severity{};
+  Topic topic{};
   std::string message;
   std::string_view remedy;
 
@@ -22,78 +20,96 @@ struct Alert {
 struct Subjects {
   std::vector<std::string_view> peers;
   std::vector<std::string_view> links;
+
+  void add_peer(std::string_view name) {
+    if (peers.empty() || peers.back() != name) peers.push_back(name);
+  }
 };
 
-std::vector<Alert> list_peer_alerts(const PeerStatus& peer) {
-  if (!peer.is_connected && peer.silence) {
-    return {{Severity::kFailing, "contact lost on every link",
-             "check the peer's power, its daemon and its radio coverage"}};
-  }
-  if (!peer.is_connected) {
-    return {{Severity::kFailing, "never heard since this daemon started",
-             "check that the peer runs, that each side has the other's public key, and that one side has a path with "
-             "the right endpoint and an open UDP port"}};
-  }
-  std::vector<Alert> alerts;
-  for (const StreamStatus& stream : peer.streams) {
-    if (!stream.shed_reason.empty()) {
-      alerts.push_back(
-          {Severity::kWarning, "video is being shed: " + stream.shed_reason,
-           "lower the encoder's bit rate to the usable video rate, or give the stream that matters a higher priority"});
-    }
-    if (!stream.meets_minimum_protection) {
-      alerts.push_back({Severity::kWarning, "a stream would not survive the loss of one link",
-                        "restore another link that meets the deadline, or lower the encoder's bit rate"});
-    }
-  }
-  return alerts;
+using Alerts = std::map<Alert, Subjects>;
+
+Subjects& add_problem(const Problem& problem, Alerts& alerts) {
+  return alerts[{problem.severity, problem.topic, problem.message, problem.remedy}];
 }
 
-// Each peer's warning has its own figures, so one alert names all peers, worst first, and quotes the worst.
-void add_command_alert(const std::vector<PeerStatus>& all_peers, std::map<Alert, Subjects>& alerts) {
+void add_peer_alerts(const Snapshot& snapshot, const PeerStatus& peer, Alerts& alerts) {
+  if (!peer.is_connected) {
+    return add_problem(describe_lost_contact(peer.name, snapshot.get_contact(peer)), alerts).add_peer(peer.name);
+  }
+  if (snapshot.get_verdict(peer).is_suspect) {
+    alerts[{Severity::kWarning, Topic::kCommands, "over 0.1% of recent commands were not delivered in time",
+            "restore another fast link, or send fewer or smaller commands"}]
+        .add_peer(peer.name);
+  }
+  for (const StreamStatus& stream : peer.streams) {
+    if (stream.meets_minimum_protection) continue;
+    alerts[{Severity::kWarning, Topic::kVideo, "a stream to it would not survive the loss of one link",
+            "restore another link that meets the deadline, or lower the encoder's bit rate"}]
+        .add_peer(peer.name);
+  }
+}
+
+// Each peer's failure has its own figures, so one alert names all peers, worst first, and quotes the worst.
+void add_command_alert(const Snapshot& snapshot, Alerts& alerts) {
   std::vector<const PeerStatus*> peers;
-  for (const PeerStatus& peer : all_peers) {
-    if (peer.is_connected && !peer.command_warning.empty()) peers.push_back(&peer);
+  for (const PeerStatus& peer : snapshot.engine.peers) {
+    if (peer.is_connected && !snapshot.holds_command_promise(peer)) peers.push_back(&peer);
   }
   if (peers.empty()) return;
-  std::ranges::sort(peers, std::greater(), [](const PeerStatus* peer) {
-    return std::tie(peer->deadlines[to_index(TrafficClass::kCommand)], peer->predicted_command_miss_ratio, peer->name);
+  std::ranges::stable_sort(peers, {}, [&](const PeerStatus* peer) {
+    return snapshot.get_verdict(*peer).delivered_ratio.value_or(1 - peer->predicted_command_miss_ratio);
   });
   const PeerStatus& worst = *peers.front();
   Subjects& subjects =
-      alerts[{Severity::kFailing,
+      alerts[{Severity::kFailing, Topic::kCommands,
               fmt::format("P1 cannot hold{}: {}", peers.size() > 1 ? "; the worst is " + worst.name : "",
-                          worst.command_warning),
+                          snapshot.get_verdict(worst).failure),
               "restore a fast link, or send fewer or smaller commands"}];
-  for (const PeerStatus* peer : peers) subjects.peers.push_back(peer->name);
+  for (const PeerStatus* peer : peers) subjects.add_peer(peer->name);
+}
+
+void add_bulk_alerts(const BulkStatus& bulk, Alerts& alerts) {
+  if (!bulk.is_available && !bulk.last_error.empty()) {
+    alerts[{Severity::kFailing, Topic::kBulk, "bulk is unavailable: " + bulk.last_error,
+            "repair the disk of state_directory or free space on it; live traffic is not affected"}];
+  }
+  for (const BulkPeerStatus& peer : bulk.peers) {
+    if (peer.is_inbox_closed) {
+      alerts[{Severity::kWarning, Topic::kBulk,
+              "the inbox is closed until the peer confirms that this disk is not an old copy",
+              "restore contact, or read with allow_repeats=true"}]
+          .peers.push_back(peer.name);
+    }
+    if (peer.is_at_stream_limit) {
+      alerts[{Severity::kWarning, Topic::kBulk,
+              "too many streams hold unread or expired messages, so new streams are refused",
+              "read them on the peer, or purge them; `kestrel bulk list` names them"}]
+          .peers.push_back(peer.name);
+    }
+  }
 }
 
 }  // namespace
 
 Json encode_alerts(const Snapshot& snapshot) {
   const EngineStatus& engine = snapshot.engine;
-  std::map<Alert, Subjects> alerts;
-  for (const std::string& name : snapshot.suspect_peer_names) {
-    alerts[{Severity::kWarning, "over 0.1% of recent commands were not acknowledged; they may have arrived",
-            "restore another fast link; the peer's own status counts the commands that it received"}]
-        .peers.push_back(name);
-  }
-  add_command_alert(engine.peers, alerts);
-  for (const PeerStatus& peer : engine.peers) {
-    for (Alert& alert : list_peer_alerts(peer)) {
-      auto& names = alerts[std::move(alert)].peers;
-      if (names.empty() || names.back() != peer.name) names.push_back(peer.name);
-    }
+  Alerts alerts;
+  add_bulk_alerts(snapshot.bulk, alerts);
+  add_command_alert(snapshot, alerts);
+  for (const PeerStatus& peer : engine.peers) add_peer_alerts(snapshot, peer, alerts);
+  for (const NodeView& node : snapshot.fleet->nodes) {
+    for (const Problem& problem : node.problems) add_problem(problem, alerts).add_peer(node.name);
   }
   for (const LinkStatus& link : engine.links) {
     if (link.is_up || link.type == LinkType::kRelay) continue;
-    alerts[{Severity::kWarning, "link is down",
+    alerts[{Severity::kWarning, Topic::kLink, "link is down",
             "check its cable and its interface or device; `kestrel doctor` names the cause"}]
         .links.push_back(link.name);
   }
   Json result = Json::array();
   for (const auto& [alert, subjects] : alerts) {
     result.push_back({{"severity", kSeverityNames[to_index(alert.severity)]},
+                      {"topic", kTopicNames[to_index(alert.topic)]},
                       {"message", alert.message},
                       {"remedy", alert.remedy},
                       {"peers", subjects.peers},

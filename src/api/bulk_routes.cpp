@@ -8,6 +8,7 @@ namespace {
 using Operation = std::function<BulkResult<HttpResponse>(BulkService&)>;
 
 constexpr std::array<std::string_view, 2> kMailboxNames = {"outbox", "inbox"};
+constexpr std::array<std::string_view, 2> kBooleanNames = {"false", "true"};
 
 int get_http_status(BulkErrorCode code) {
   switch (code) {
@@ -18,6 +19,8 @@ int get_http_status(BulkErrorCode code) {
       return 404;
     case BulkErrorCode::kTooLarge:
       return 413;
+    case BulkErrorCode::kKeyConflict:
+      return 422;
     case BulkErrorCode::kBacklogFull:
       return 429;
     case BulkErrorCode::kStorageFull:
@@ -57,6 +60,7 @@ Json encode_message(const MessageInfo& message) {
           {"size", message.size},
           {"acknowledged", message.is_acknowledged},
           {"may_have_arrived", message.may_have_arrived},
+          {"damaged", message.is_damaged},
           {"remaining_lifetime_ms", message.remaining_lifetime / 1ms}};
 }
 
@@ -144,9 +148,11 @@ BulkRoutes::BulkRoutes(BulkService* bulk, std::shared_ptr<TaskQueue> task_queue)
 void BulkRoutes::add_routes(Router& router) {
   add_operation(router, "POST", "/v1/outbox/{peer}/{stream}", prepare_post);
   add_operation(router, "GET", "/v1/outbox/{peer}/{stream}/{id}", prepare_message_lookup);
-  router.add_route("GET", "/v1/inbox/{peer}/{stream}?timeout_ms", [this](const RouteRequest& request) {
+  router.add_route("GET", "/v1/inbox/{peer}/{stream}?timeout_ms&allow_repeats", [this](const RouteRequest& request) {
     check_service();
-    inbox_reader_->start_poll(request.exchange, get_address(request), request.get_milliseconds("timeout_ms", 0s, 0s));
+    const bool allows_repeats = request.get_choice("allow_repeats", kBooleanNames) == 1U;
+    inbox_reader_->start_poll(request.exchange, get_address(request), request.get_milliseconds("timeout_ms", 0s, 0s),
+                              allows_repeats ? InboxAccess::kAllowRepeats : InboxAccess::kAfterCatchUp);
   });
   add_operation(router, "DELETE", "/v1/inbox/{peer}/{stream}/{id}", prepare_acknowledgement);
   add_operation(router, "GET", "/v1/bulk/streams?peer", prepare_stream_list);

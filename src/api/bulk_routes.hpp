@@ -17,7 +17,8 @@ class InboxReader {
  public:
   InboxReader(BulkService& bulk, WorkerPool& pool) : bulk_(bulk), pool_(pool) {}
 
-  void start_poll(const std::shared_ptr<HttpExchange>& exchange, const StreamAddress& address, Duration timeout);
+  void start_poll(const std::shared_ptr<HttpExchange>& exchange, const StreamAddress& address, Duration timeout,
+                  InboxAccess access);
   void handle_readable_stream(const StreamAddress& address);
 
  private:

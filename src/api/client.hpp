@@ -20,6 +20,10 @@ class ApiClient {
   // Fails only if no complete response arrives within `timeout`. The error says what to do.
   Result<HttpResponse> send_request(HttpRequest request, Duration timeout = kDefaultTimeout);
 
+  // Does not wait for the response. The next send_request reads it, and if its status is not 2xx, returns it instead of
+  // sending anything.
+  Result<> pipeline_post(std::string target, Bytes body);
+
   // Also fails, with the server's message, on a status other than 2xx.
   Result<Json> request_json(std::string method, std::string target, Duration timeout = kDefaultTimeout);
 

@@ -1,9 +1,13 @@
 #include "api/http_connection.hpp"
 
+#include <sys/ioctl.h>
+
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <sstream>
 
 namespace kestrel {
 namespace {
@@ -13,11 +17,7 @@ namespace http = boost::beast::http;
 using ErrorCode = boost::system::error_code;
 
 constexpr std::size_t kMaxHeaderSize = 8192;
-// A body up to this size needs no reservation, so that a short message never waits behind a large one.
-constexpr std::size_t kMaxUnreservedBodySize = 4096;
-constexpr std::size_t kBodyReadSize = 65536;
-// How long a client may make no progress in the middle of a body, while it holds memory that others wait for.
-constexpr Duration kStallTimeout = 10s;
+constexpr std::size_t kBufferSize = 65536;
 constexpr Duration kDrainTimeout = 2s;
 
 class Connection;
@@ -30,7 +30,11 @@ class Exchange final : public HttpExchange {
   }
 
   HttpRequest& get_request() override { return request_; }
-  void send_response(HttpResponse response) override;
+  std::any& get_connection_state() override;
+  void send_response(HttpResponse response) override {
+    send_shared_response(std::make_shared<OutgoingResponse>(std::move(response)));
+  }
+  void send_shared_response(std::shared_ptr<OutgoingResponse> response) override;
   void send_stream_text(std::string_view content_type, std::string text, Task on_sent) override;
   void set_timeout(Duration delay, Task task) override;
   void add_cleanup(Task task) override { cleanups_.push_back(std::move(task)); }
@@ -52,17 +56,27 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start_serving() {
     // Completes when the client closes the socket, but not when it only shuts down its sending side.
     socket_.async_wait(StreamSocket::wait_error, [self = shared_from_this()](ErrorCode) { self->close_connection(); });
-    read_header();
+    ErrorCode error;
+    if (check_success(socket_.non_blocking(true, error))) read_header();
   }
 
-  void send_response(HttpResponse response) {
-    http::response<http::vector_body<std::uint8_t>> message(static_cast<http::status>(response.status), 11);
-    for (const auto& [name, value] : response.headers) message.set(name, value);
+  std::any& get_state() { return state_; }
+
+  void send_response(std::shared_ptr<OutgoingResponse> response) {
+    http::response<http::empty_body> message(static_cast<http::status>(response->get_status()), 11);
+    for (const auto& [name, value] : response->get_headers()) message.set(name, value);
     message.keep_alive(keeps_alive_);
-    if (message.result() != http::status::no_content) message.content_length(response.body.size());
-    if (!is_head_request_) message.body() = std::move(response.body);
-    output_ = std::make_unique<Output>(std::move(message));
-    write_response();
+    if (message.result() != http::status::no_content) message.content_length(response->get_body_size());
+    std::ostringstream header;
+    header << message.base();
+    const std::size_t body_size = is_head_request_ ? 0 : response->get_body_size();
+    output_ = {std::move(header).str(), std::move(response), body_size};
+    cancel_timeout();
+    // The caller may still use the exchange.
+    asio::post(socket_.get_executor(), [self = shared_from_this()] {
+      self->body_.reset();
+      if (self->socket_.is_open()) self->write_response();
+    });
   }
 
   void send_text(std::string text, Task on_sent) {
@@ -85,9 +99,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   struct Output {
-    explicit Output(http::response<http::vector_body<std::uint8_t>> response) : message(std::move(response)) {}
-    http::response<http::vector_body<std::uint8_t>> message;
-    http::response_serializer<http::vector_body<std::uint8_t>> serializer{message};
+    std::string header;  // The part that has not been sent.
+    std::shared_ptr<OutgoingResponse> response;
+    std::size_t body_size = 0;
+    std::size_t body_offset = 0;
+    bool has_blocked = false;
+    int unread_size = 0;  // In the socket's buffer.
   };
 
   void cancel_timeout() {
@@ -109,13 +126,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
     ErrorCode error;
     std::ignore = socket_.close(error);
     finish_exchange();
+    state_.reset();
     context_.on_connection_closed();
   }
 
   void finish_exchange() {
     cancel_timeout();
     exchange_.reset();
-    reservation_.reset();
+    body_.reset();
+    output_ = {};
   }
 
   void read_header() {
@@ -125,38 +144,72 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_head_request_ = false;
     if (context_.settings.idle_timeout) close_after(*context_.settings.idle_timeout);
     http::async_read_header(socket_, input_, *parser_, [self = shared_from_this()](ErrorCode error, std::size_t) {
-      if (self->check_input(error)) self->reserve_body();
-    });
-  }
-
-  void reserve_body() {
-    const std::size_t size =
-        parser_->chunked() ? context_.settings.max_body_size : parser_->content_length().value_or(0);
-    if (size <= kMaxUnreservedBodySize) return start_body();
-    reservation_ = context_.body_budget.reserve_bytes(size, [weak = weak_from_this(), &queue = *context_.task_queue] {
-      queue.post_task([weak] {
-        const auto self = weak.lock();
-        if (!self || !self->socket_.is_open()) return;
-        self->input_.reserve(kBodyReadSize);  // Beast reads only as much as the buffer's capacity, or 512 bytes.
-        self->start_body();
-      });
+      if (self->check_input(error)) self->start_body();
     });
   }
 
   void start_body() {
     parser_->eager(true);
+    if (!parser_->is_done()) body_ = std::make_shared<IncomingBody>(context_.body_storage);
     if (parser_->is_done() || !boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
       return read_body();
     }
     send_text("HTTP/1.1 100 Continue\r\n\r\n", [this] { read_body(); });
   }
 
+  // Beast's own reads do not complete between the chunks of a body, so they cannot tell a slow client from a stalled
+  // one.
   void read_body() {
-    if (parser_->is_done()) return dispatch_request();
-    close_after(kStallTimeout);
-    http::async_read_some(socket_, input_, *parser_, [self = shared_from_this()](ErrorCode error, std::size_t) {
-      if (self->check_input(error)) self->read_body();
+    cancel_timeout();
+    while (parse_input()) {
+      Bytes& bytes = parser_->get().body();
+      if (body_ && !body_->try_reserve_memory(bytes.size())) {
+        input_.shrink_to_fit();
+        return body_->write_bytes(std::exchange(bytes, {}), [this](const Result<>& result) {
+          result ? read_body() : refuse_request(507, result.error().message);
+        });
+      }
+      if (parser_->is_done()) return finish_body();
+      ErrorCode error;
+      input_.commit(socket_.read_some(input_.prepare(body_->get_read_size()), error));
+      if (error == asio::error::would_block) return wait_for_body();
+      if (!check_success(error)) return;
+    }
+  }
+
+  // Returns false if it has refused the request.
+  bool parse_input() {
+    ErrorCode error;
+    while (!error && !parser_->is_done() && input_.size() > 0) input_.consume(parser_->put(input_.data(), error));
+    if (error != http::error::need_more) return check_input(error);
+    return input_.size() <= kMaxHeaderSize || check_input(http::error::header_limit);
+  }
+
+  void wait_for_body() {
+    input_.shrink_to_fit();
+    set_timeout(context_.settings.stall_timeout, [this] {
+      refuse_request(408,
+                     fmt::format("no part of the body arrived for {} s", to_seconds(context_.settings.stall_timeout)));
     });
+    socket_.async_wait(StreamSocket::wait_read, [self = shared_from_this()](ErrorCode error) {
+      if (self->check_success(error) && self->parser_) self->read_body();
+    });
+  }
+
+  void finish_body() {
+    if (body_) input_.shrink_to_fit();
+    if (!body_ || !body_->has_file()) return dispatch_request();
+    body_->load_bytes(std::move(parser_->get().body()), [this](Result<Bytes> bytes) {
+      if (!bytes) return refuse_request(507, bytes.error().message);
+      parser_->get().body() = std::move(*bytes);
+      dispatch_request();
+    });
+  }
+
+  void refuse_request(int status, std::string_view message) {
+    keeps_alive_ = false;
+    parser_.reset();
+    send_response(std::make_shared<OutgoingResponse>(make_error_response(status, message)));
   }
 
   // Answers invalid input with an error.
@@ -164,23 +217,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const bool is_invalid = error && error.category() == make_error_code(http::error::body_limit).category() &&
                             error != http::error::end_of_stream && error != http::error::partial_message;
     if (!is_invalid || !socket_.is_open()) return check_success(error);
-    keeps_alive_ = false;
-    parser_.reset();
     if (error == http::error::body_limit) {
-      send_response(
-          make_error_response(413, fmt::format("the body exceeds {} bytes", context_.settings.max_body_size)));
+      refuse_request(413, fmt::format("the body exceeds {} bytes", context_.settings.max_body_size));
     } else if (error == http::error::header_limit) {
-      send_response(make_error_response(431, fmt::format("the header exceeds {} bytes", kMaxHeaderSize)));
+      refuse_request(431, fmt::format("the header exceeds {} bytes", kMaxHeaderSize));
     } else {
-      send_response(make_error_response(400, "invalid HTTP request: " + error.message()));
+      refuse_request(400, "invalid HTTP request: " + error.message());
     }
     return false;
   }
 
   void dispatch_request() {
-    cancel_timeout();
     auto message = parser_->release();
-    if (reservation_) input_.shrink_to_fit();
     keeps_alive_ = message.keep_alive() && message.version() == 11;
     is_head_request_ = message.method() == http::verb::head;
     HttpRequest request{
@@ -190,24 +238,60 @@ class Connection : public std::enable_shared_from_this<Connection> {
     context_.settings.handler(exchange_);
   }
 
+  // A pending asynchronous write would keep the body in memory.
   void write_response() {
-    close_after(kStallTimeout);
-    http::async_write_some(socket_, output_->serializer, [self = shared_from_this()](ErrorCode error, std::size_t) {
-      if (!self->check_success(error)) return;
-      if (!self->output_->serializer.is_done()) return self->write_response();
-      self->output_.reset();
-      self->finish_exchange();
-      if (self->keeps_alive_) return self->read_header();
-      std::ignore = self->socket_.shutdown(StreamSocket::shutdown_send, error);
-      self->close_after(kDrainTimeout);
-      self->drain_input();
+    std::array<std::uint8_t, kBufferSize> buffer;
+    ErrorCode error;
+    while (!output_.header.empty() || output_.body_offset < output_.body_size) {
+      const std::optional<ByteView> body =
+          output_.body_size > 0 ? output_.response->read_body(output_.body_offset, buffer) : ByteView();
+      if (!body) return close_connection();
+      const std::size_t size = socket_.write_some(
+          std::array{asio::buffer(std::string_view(output_.header)), asio::buffer(body->data(), body->size())}, error);
+      if (error == asio::error::would_block) return wait_for_reader();
+      if (!check_success(error)) return;
+      output_.body_offset += size - std::min(size, output_.header.size());
+      output_.header.erase(0, size);
+    }
+    finish_exchange();
+    if (keeps_alive_) return read_header();
+    std::ignore = socket_.shutdown(StreamSocket::shutdown_send, error);
+    close_after(kDrainTimeout);
+    drain_input();
+  }
+
+  void wait_for_reader() {
+    if (!std::exchange(output_.has_blocked, true)) {
+      // The end of the exchange releases the memory that its handler has reserved, which other requests wait for.
+      output_.response->move_to_storage(context_.body_storage, [this, exchange = std::weak_ptr(exchange_)] {
+        if (const auto locked = exchange.lock()) exchange_.reset();
+      });
+    }
+    output_.unread_size = count_unread_bytes();
+    set_timeout(context_.settings.stall_timeout, [this] { check_reader(); });
+    socket_.async_wait(StreamSocket::wait_write, [self = shared_from_this()](ErrorCode error) {
+      if (self->check_success(error)) self->write_response();
     });
+  }
+
+  // A socket becomes writable only when most of its buffer is free, which can take a slow reader longer than the
+  // timeout.
+  void check_reader() {
+    const int previous_size = std::exchange(output_.unread_size, count_unread_bytes());
+    if (output_.unread_size >= previous_size) return close_connection();
+    set_timeout(context_.settings.stall_timeout, [this] { check_reader(); });
+  }
+
+  int count_unread_bytes() {
+    int size = 0;
+    ioctl(socket_.native_handle(), TIOCOUTQ, &size);
+    return size;
   }
 
   // A client that writes its whole body before it reads would otherwise get EPIPE instead of the response.
   void drain_input() {
     input_.clear();
-    socket_.async_read_some(input_.prepare(kBodyReadSize), [self = shared_from_this()](ErrorCode error, std::size_t) {
+    socket_.async_read_some(input_.prepare(kBufferSize), [self = shared_from_this()](ErrorCode error, std::size_t) {
       if (self->check_success(error)) self->drain_input();
     });
   }
@@ -216,16 +300,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::steady_timer timer_;
   std::uint64_t timer_generation_ = 0;
   ConnectionContext& context_;
-  boost::beast::flat_buffer input_{2 * kBodyReadSize};
+  boost::beast::flat_buffer input_{2 * kBufferSize};
   std::optional<http::request_parser<http::vector_body<std::uint8_t>>> parser_;
-  std::shared_ptr<MemoryBudget::Reservation> reservation_;
+  std::shared_ptr<IncomingBody> body_;
+  std::any state_;
   std::shared_ptr<HttpExchange> exchange_;
-  std::unique_ptr<Output> output_;
+  Output output_;
   bool keeps_alive_ = false;
   bool is_head_request_ = false;
 };
 
-void Exchange::send_response(HttpResponse response) {
+std::any& Exchange::get_connection_state() { return connection_.get_state(); }
+
+void Exchange::send_shared_response(std::shared_ptr<OutgoingResponse> response) {
   if (std::exchange(is_answered_, true)) return;
   // A stream cannot change its status, so it only ends.
   if (is_streaming_) return connection_.end_stream();

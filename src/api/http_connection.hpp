@@ -6,8 +6,7 @@
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/io_context.hpp>
 
-#include "api/http_server.hpp"
-#include "api/memory_budget.hpp"
+#include "api/body_storage.hpp"
 
 namespace kestrel {
 
@@ -17,8 +16,7 @@ using StreamSocket =
 // What the connections of one listener share. It must outlive them.
 struct ConnectionContext {
   ListenerSettings settings;
-  MemoryBudget body_budget;
-  std::shared_ptr<TaskQueue> task_queue;
+  BodyStorage& body_storage;
   Task on_connection_closed;
 };
 

@@ -22,14 +22,10 @@ using ErrorCode = boost::system::error_code;
 using Protocol = asio::generic::stream_protocol;
 using Acceptor = asio::basic_socket_acceptor<Protocol, asio::io_context::executor_type>;
 
-// The reserved request bodies of one listener total at most this many of the largest body.
-constexpr std::size_t kBudgetBodyCount = 2;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 class ContextTaskQueue final : public TaskQueue {
  public:
-  explicit ContextTaskQueue(asio::io_context& context) : context_(&context) {}
-
   void post_task(Task task) override {
     const std::lock_guard lock(mutex_);
     if (context_) asio::post(*context_, std::move(task));
@@ -44,14 +40,14 @@ class ContextTaskQueue final : public TaskQueue {
     });
   }
 
-  void detach_context() {
+  void set_context(asio::io_context* context) {
     const std::lock_guard lock(mutex_);
-    context_ = nullptr;
+    context_ = context;
   }
 
  private:
   std::mutex mutex_;
-  asio::io_context* context_;
+  asio::io_context* context_ = nullptr;
 };
 
 class Listener {
@@ -85,8 +81,13 @@ class Listener {
 
 class AsioHttpServer final : public HttpServer {
  public:
+  explicit AsioHttpServer(std::filesystem::path temporary_directory)
+      : body_storage_(std::move(temporary_directory), task_queue_) {
+    task_queue_->set_context(&io_context_);
+  }
+
   ~AsioHttpServer() override {
-    task_queue_->detach_context();
+    task_queue_->set_context(nullptr);
     io_context_.stop();
     if (thread_.joinable()) thread_.join();
     for (const auto& path : socket_paths_) unlink(path.c_str());
@@ -145,14 +146,15 @@ class AsioHttpServer final : public HttpServer {
 
   void add_listener(Acceptor acceptor, ListenerSettings settings) {
     acceptor.listen();
-    const MemoryBudget budget(settings.max_body_size * kBudgetBodyCount);
-    contexts_.push_back({std::move(settings), budget, task_queue_});
+    contexts_.push_back({std::move(settings), body_storage_});
     listeners_.emplace_back(std::move(acceptor), contexts_.back());
   }
 
-  std::list<ConnectionContext> contexts_;  // Outlives the connections, which `io_context_` destroys.
+  std::shared_ptr<ContextTaskQueue> task_queue_ = std::make_shared<ContextTaskQueue>();
+  // Both outlive the connections, which `io_context_` destroys.
+  BodyStorage body_storage_;
+  std::list<ConnectionContext> contexts_;
   asio::io_context io_context_{1};
-  std::shared_ptr<ContextTaskQueue> task_queue_ = std::make_shared<ContextTaskQueue>(io_context_);
   std::list<Listener> listeners_;
   std::vector<std::filesystem::path> socket_paths_;
   std::thread thread_;
@@ -160,6 +162,8 @@ class AsioHttpServer final : public HttpServer {
 
 }  // namespace
 
-std::unique_ptr<HttpServer> HttpServer::create() { return std::make_unique<AsioHttpServer>(); }
+std::unique_ptr<HttpServer> HttpServer::create(std::filesystem::path temporary_directory) {
+  return std::make_unique<AsioHttpServer>(std::move(temporary_directory));
+}
 
 }  // namespace kestrel

@@ -1,6 +1,7 @@
 // An HTTP/1.1 server for many mostly idle connections, on one thread. See journal/http-server.md.
 #pragma once
 
+#include <any>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -11,6 +12,8 @@
 #include "base/time.hpp"
 
 namespace kestrel {
+
+class OutgoingResponse;
 
 using Task = std::function<void()>;
 
@@ -24,15 +27,19 @@ class TaskQueue {
 };
 
 // One request that awaits its response. Only the connection owns it, and destroys it when the response has been sent
-// or the client has gone away; handlers keep weak pointers. The methods are for the server's thread only.
+// or stored, or the client has gone away; handlers keep weak pointers. The methods are for the server's thread only.
 class HttpExchange {
  public:
   virtual ~HttpExchange() = default;
 
   virtual HttpRequest& get_request() = 0;
 
-  // Only the first call has an effect.
+  // Whatever a handler stores here lasts until the connection closes.
+  virtual std::any& get_connection_state() = 0;
+
+  // Only the first call of either has an effect.
   virtual void send_response(HttpResponse response) = 0;
+  virtual void send_shared_response(std::shared_ptr<OutgoingResponse> response) = 0;
 
   // Sends `text` as the next part of a response that ends with the connection, and then runs `on_sent`.
   virtual void send_stream_text(std::string_view content_type, std::string text, Task on_sent) = 0;
@@ -51,11 +58,13 @@ struct ListenerSettings {
   std::size_t max_body_size = 0;
   std::size_t max_connection_count = 0;  // Further clients wait in the listen queue.
   std::optional<Duration> idle_timeout;  // Between requests.
+  Duration stall_timeout = 10s;          // How long a client may transfer nothing in the middle of a body.
 };
 
 class HttpServer {
  public:
-  static std::unique_ptr<HttpServer> create();
+  // `temporary_directory` takes the bodies that do not fit in memory.
+  static std::unique_ptr<HttpServer> create(std::filesystem::path temporary_directory);
 
   // Joins the thread, closes all connections and removes the socket files.
   virtual ~HttpServer() = default;

@@ -12,6 +12,7 @@ HttpResponse make_message_response(InboxMessage message) {
                          {"Kestrel-Message-Id", format_message_id(message.id)}};
   if (message.expired_count > 0) headers.emplace_back("Kestrel-Expired-Count", std::to_string(message.expired_count));
   if (message.follows_gap) headers.emplace_back("Kestrel-Gap", "true");
+  if (message.is_possible_repeat) headers.emplace_back("Kestrel-Possible-Repeat", "true");
   return {200, std::move(headers), std::move(message.payload)};
 }
 
@@ -20,6 +21,7 @@ HttpResponse make_message_response(InboxMessage message) {
 struct InboxReader::Poll {
   std::weak_ptr<HttpExchange> exchange;
   StreamAddress address;
+  InboxAccess access{};
   std::shared_ptr<MemoryBudget::Reservation> reservation;
   bool is_waiting = false;   // The stream was empty, and no read is in progress.
   bool is_notified = false;  // A message arrived during the read, which may have missed it.
@@ -27,9 +29,9 @@ struct InboxReader::Poll {
 };
 
 void InboxReader::start_poll(const std::shared_ptr<HttpExchange>& exchange, const StreamAddress& address,
-                             Duration timeout) {
-  const auto poll =
-      std::make_shared<Poll>(Poll{.exchange = exchange, .address = address, .is_timed_out = timeout == 0s});
+                             Duration timeout, InboxAccess access) {
+  const auto poll = std::make_shared<Poll>(
+      Poll{.exchange = exchange, .address = address, .access = access, .is_timed_out = timeout == 0s});
   exchange->add_cleanup([this, position = polls_.emplace(address, poll)] { polls_.erase(position); });
   exchange->set_timeout(timeout, [&state = *poll] {
     state.is_timed_out = true;
@@ -48,8 +50,9 @@ void InboxReader::handle_readable_stream(const StreamAddress& address) {
 void InboxReader::start_read(const std::shared_ptr<Poll>& poll) {
   poll->is_waiting = poll->is_notified = false;
   const std::weak_ptr<Poll> weak = poll;
-  const WorkerPool::Job read_inbox = [this, weak, address = poll->address, max_size = expected_size_]() -> Task {
-    return [this, weak, result = bulk_.read_inbox(address, 0s, max_size)]() mutable {
+  const WorkerPool::Job read_inbox = [this, weak, address = poll->address, access = poll->access,
+                                      max_size = expected_size_]() -> Task {
+    return [this, weak, result = bulk_.read_inbox(address, 0s, max_size, access)]() mutable {
       if (const auto locked = weak.lock()) finish_read(locked, std::move(result));
     };
   };

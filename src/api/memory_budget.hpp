@@ -16,6 +16,8 @@ class MemoryBudget {
 
   explicit MemoryBudget(std::size_t capacity) : available_size_(capacity) {}
 
+  [[nodiscard]] std::size_t get_available_size() const { return available_size_; }
+
   // Calls `on_granted` as soon as `size` bytes are available, possibly before returning and possibly from the
   // destructor of another reservation. `size` must not exceed the capacity.
   [[nodiscard]] std::shared_ptr<Reservation> reserve_bytes(std::size_t size, std::function<void()> on_granted);

@@ -84,6 +84,10 @@ void write_classes(MetricWriter& writer, const EngineStatus& engine) {
                         engine.classes[index].dropped_packets[reason]);
     }
   }
+  writer.start_family("relay_dropped_frames_total", "Frames that did not leave on a hop of a relayed route.");
+  for (std::size_t reason = 0; reason < kRelayDropNames.size(); ++reason) {
+    writer.add_sample({{"reason", kRelayDropNames[reason]}}, engine.relay_drops[reason]);
+  }
   writer.start_family("rejected_frames_total", "Received frames that were discarded.");
   for (std::size_t reason = 0; reason < kFrameErrorNames.size(); ++reason) {
     writer.add_sample({{"reason", kFrameErrorNames[reason]}}, engine.rejected_frames[reason]);
@@ -102,7 +106,8 @@ void write_links(MetricWriter& writer, const std::vector<LinkStatus>& links) {
   }
 }
 
-void write_peers(MetricWriter& writer, const std::vector<PeerStatus>& peers) {
+void write_peers(MetricWriter& writer, const Snapshot& snapshot) {
+  const std::vector<PeerStatus>& peers = snapshot.engine.peers;
   const auto add_family = [&](std::string_view name, std::string_view help, auto get_value) {
     writer.add_family(name, help, "peer", peers, get_value);
   };
@@ -110,8 +115,10 @@ void write_peers(MetricWriter& writer, const std::vector<PeerStatus>& peers) {
   add_family("peer_silence_seconds", "Time since the last authenticated frame.", &PeerStatus::silence);
   add_family("peer_clock_uncertainty_seconds", "By how much a packet's age may be overstated.",
              &PeerStatus::clock_uncertainty);
-  add_family("peer_command_promise_holds", "Whether the links can deliver 99.9% of commands in time.",
-             holds_command_promise);
+  add_family("peer_command_promise_holds", "Whether P1 holds: measured under traffic, and otherwise predicted.",
+             [&](const PeerStatus& peer) { return snapshot.holds_command_promise(peer); });
+  add_family("peer_delivered_command_ratio", "Share of recent commands that the peer delivered in time.",
+             [&](const PeerStatus& peer) { return snapshot.get_verdict(peer).delivered_ratio; });
   add_family("peer_predicted_command_miss_ratio", "Predicted share of commands that miss their deadline.",
              &PeerStatus::predicted_command_miss_ratio);
   add_family("peer_usable_video_bytes_per_second", "Video rate that the links can carry to the peer.",
@@ -122,6 +129,8 @@ void write_peers(MetricWriter& writer, const std::vector<PeerStatus>& peers) {
       writer.add_sample({{"peer", peer.name}, {"class", kClassNames[index]}}, peer.deadlines[index]);
     }
   }
+  add_family("peer_guaranteed_command_age_seconds", "Age that no command delivered from the peer exceeds.",
+             [](const PeerStatus& peer) { return peer.guaranteed_ages[to_index(TrafficClass::kCommand)]; });
   writer.start_family("peer_dropped_packets_total", "Packets that were not delivered, for all reasons.");
   for (const PeerStatus& peer : peers) {
     for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
@@ -193,6 +202,25 @@ void write_streams(MetricWriter& writer, const std::vector<PeerStatus>& peers) {
              select_max(&StreamStatus::shed_ratio));
 }
 
+void write_fleet(MetricWriter& writer, const FleetStatus& fleet) {
+  writer.start_family("host_dropped_packets_total", "Packets that were lost between the engine and the host.");
+  for (std::size_t reason = 0; reason < kHostDropNames.size(); ++reason) {
+    writer.add_sample({{"reason", kHostDropNames[reason]}}, fleet.host_drops[reason]);
+  }
+  writer.add_scalar("refused_packets_total", "Packets to a command port from a node that is not a pilot.",
+                    fleet.refused_packet_count);
+  writer.add_family("fleet_roster_version", "Version of the roster that the node runs.", "node", fleet.nodes,
+                    &NodeView::roster_version);
+  writer.add_family("fleet_metered_bytes", "Bytes on the node's metered links since their last reset.", "node",
+                    fleet.nodes, sum_metered_bytes);
+  writer.add_family(
+      "fleet_dead_links", "Links of the node that are dead or down.", "node", fleet.nodes,
+      [](const NodeView& node) { return std::ranges::count(node.problems, Topic::kLink, &Problem::topic); });
+  writer.add_family(
+      "fleet_stopped_streams", "Video streams of the node that have stopped.", "node", fleet.nodes,
+      [](const NodeView& node) { return std::ranges::count(node.problems, Topic::kStream, &Problem::topic); });
+}
+
 void write_bulk(MetricWriter& writer, const BulkStatus& bulk) {
   const BulkCounters& counters = bulk.counters;
   writer.add_scalar("bulk_store_available", "Whether the store is open for writing.", bulk.is_available);
@@ -223,7 +251,8 @@ void write_bulk(MetricWriter& writer, const BulkStatus& bulk) {
   writer.add_sample({{"reason", "storage"}}, counters.storage_refusal_count);
   writer.add_sample({{"reason", "backlog"}}, counters.backlog_refusal_count);
   writer.add_scalar("bulk_store_errors_total", "Failed store operations.", counters.store_error_count);
-  writer.add_scalar("bulk_corrupt_stores_total", "Corrupt stores that were set aside.", counters.corrupt_store_count);
+  writer.add_scalar("bulk_corrupt_stores_total", "Damaged stores that were repaired.", counters.corrupt_store_count);
+  writer.add_scalar("bulk_lost_messages", "Messages lost with a damaged or deleted store, at least.", bulk.lost_count);
   writer.add_family("bulk_backlog_bytes", "Payload bytes that the peer has not committed.", "peer", bulk.peers,
                     [](const BulkPeerStatus& peer) { return peer.usage.stored.bytes; });
 }
@@ -237,7 +266,8 @@ std::string format_metrics(const Snapshot& snapshot) {
   writer.add_scalar("uptime_seconds", "Time since the daemon started.", snapshot.uptime);
   write_classes(writer, snapshot.engine);
   write_links(writer, snapshot.engine.links);
-  write_peers(writer, snapshot.engine.peers);
+  write_peers(writer, snapshot);
+  write_fleet(writer, *snapshot.fleet);
   write_paths(writer, snapshot.engine.peers);
   write_streams(writer, snapshot.engine.peers);
   write_bulk(writer, snapshot.bulk);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "api/body_storage.hpp"
 #include "api/snapshot.hpp"
 #include "bulk/service.hpp"
 
@@ -47,9 +48,8 @@ void NodeRoutes::add_status_routes(Router& router) {
 
 void NodeRoutes::add_peer_routes(Router& router) {
   router.add_route("GET", "/v1/peers/{peer}", [this](const RouteRequest& request) {
-    fetch_peer_status(request.exchange, request.get_text("peer"), [this](const auto& exchange, PeerStatus peer) {
-      command_monitor_.add_command_warning(peer);
-      exchange->send_response(make_json_response(200, encode_peer(peer)));
+    fetch_peer_status(request.exchange, request.get_text("peer"), [this](const auto& exchange, const PeerStatus& peer) {
+      exchange->send_response(make_json_response(200, encode_peer({{}, fleet_.get_fleet_status()}, peer)));
     });
   });
   router.add_route("GET", "/v1/peers/{peer}/video-rate?interval_ms", [this](const RouteRequest& request) {
@@ -67,14 +67,6 @@ void NodeRoutes::wait_for_snapshot(const RouteRequest& request, WaitList& wait_l
   request_status();
 }
 
-void NodeRoutes::schedule_sample() {
-  task_queue_->post_delayed_task(CommandMonitor::kSampleInterval, [this] {
-    is_sample_due_ = true;
-    request_status();
-    schedule_sample();
-  });
-}
-
 void NodeRoutes::request_status() {
   if (std::exchange(is_status_requested_, true)) return;
   backend_.request_status(bind_to_server_thread([this](EngineStatus status) { handle_status(std::move(status)); }));
@@ -82,23 +74,19 @@ void NodeRoutes::request_status() {
 
 void NodeRoutes::handle_status(EngineStatus status) {
   is_status_requested_ = false;
-  if (std::exchange(is_sample_due_, false)) command_monitor_.add_sample(status);
   if (status_requests_.empty() && metrics_requests_.empty()) return;
-  Snapshot snapshot{std::move(status), bulk_ ? bulk_->get_status() : BulkStatus{},
-                    std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time_)};
-  for (PeerStatus& peer : snapshot.engine.peers) {
-    command_monitor_.add_command_warning(peer);
-    if (holds_command_promise(peer) && command_monitor_.get_recent_outcomes(peer).is_suspect()) {
-      snapshot.suspect_peer_names.push_back(peer.name);
-    }
-  }
+  Snapshot snapshot(std::move(status), fleet_.get_fleet_status());
+  if (bulk_) snapshot.bulk = bulk_->get_status();
+  snapshot.uptime = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time_);
   const auto answer_requests = [&](WaitList& wait_list, std::string_view content_type, auto format_snapshot) {
-    std::optional<std::string> text;
+    std::shared_ptr<OutgoingResponse> response;
     for (WeakExchange& entry : wait_list) {
       const auto exchange = std::exchange(entry, {}).lock();
       if (!exchange) continue;
-      if (!text) text = format_snapshot(snapshot);
-      exchange->send_response(make_text_response(200, content_type, *text));
+      if (!response) {
+        response = std::make_shared<OutgoingResponse>(make_text_response(200, content_type, format_snapshot(snapshot)));
+      }
+      exchange->send_shared_response(response);
     }
   };
   answer_requests(status_requests_, "application/json", format_status_json);

@@ -4,7 +4,7 @@
 #include <list>
 #include <unordered_map>
 
-#include "api/command_monitor.hpp"
+#include "api/fleet_routes.hpp"
 #include "api/router.hpp"
 #include "api/server.hpp"
 
@@ -13,15 +13,12 @@ namespace kestrel {
 // For the server's thread. It must outlive the exchanges.
 class NodeRoutes {
  public:
-  NodeRoutes(NodeBackend& backend, BulkService* bulk, std::shared_ptr<TaskQueue> task_queue)
-      : backend_(backend), bulk_(bulk), task_queue_(std::move(task_queue)) {}
+  NodeRoutes(NodeBackend& backend, FleetBackend& fleet, BulkService* bulk, std::shared_ptr<TaskQueue> task_queue)
+      : backend_(backend), fleet_(fleet), bulk_(bulk), task_queue_(std::move(task_queue)) {}
 
   // The routes that change nothing and send nothing.
   void add_status_routes(Router& router);
   void add_peer_routes(Router& router);
-
-  // Samples the engine's counters for the command monitor, once in each interval from now on.
-  void schedule_sample();
 
   void handle_ping_reply(const PingReply& reply);
 
@@ -47,13 +44,12 @@ class NodeRoutes {
   }
 
   NodeBackend& backend_;
+  FleetBackend& fleet_;
   BulkService* bulk_;
   std::shared_ptr<TaskQueue> task_queue_;
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   // Concurrent requests share one snapshot, so clients cannot multiply the engine's work.
   bool is_status_requested_ = false;
-  bool is_sample_due_ = false;
-  CommandMonitor command_monitor_;
   WaitList status_requests_;
   WaitList metrics_requests_;
   std::uint64_t last_ping_id_ = 0;

@@ -26,11 +26,16 @@ Standing assess_commands(const Snapshot& snapshot) {
   const EngineStatus& engine = snapshot.engine;
   const std::size_t peer_count = engine.peers.size();
   if (peer_count == 0) return {"warning", "no peer is configured"};
-  const std::size_t holding_count = std::ranges::count_if(engine.peers, holds_command_promise);
+  const std::size_t holding_count =
+      std::ranges::count_if(engine.peers, [&](const PeerStatus& peer) { return snapshot.holds_command_promise(peer); });
   if (holding_count == peer_count) {
-    if (snapshot.suspect_peer_names.empty()) return {"holding", "holds for every peer"};
-    return {"warning", fmt::format("recent commands to {} of {} peers were not all acknowledged",
-                                   snapshot.suspect_peer_names.size(), peer_count)};
+    if (snapshot.fleet->has_recent_host_drops[to_index(HostDrop::kCommandQueue)]) {
+      return {"failing", "commands overflow the tunnel's queue"};
+    }
+    const std::size_t suspect_count = std::ranges::count_if(
+        engine.peers, [&](const PeerStatus& peer) { return snapshot.get_verdict(peer).is_suspect; });
+    if (suspect_count == 0) return {"holding", "holds for every peer"};
+    return {"warning", fmt::format("over 0.1% of recent commands to {} of {} peers missed", suspect_count, peer_count)};
   }
   const std::size_t connected_count = std::ranges::count_if(engine.peers, &PeerStatus::is_connected);
   return {"failing", fmt::format("cannot hold for {} of {} peers ({} unreachable, {} on inadequate links)",
@@ -47,7 +52,15 @@ Standing assess_bulk(const BulkStatus& bulk) {
   if (!bulk.is_available) {
     return {"failing", "the store is unavailable" + (bulk.last_error.empty() ? "" : ": " + bulk.last_error)};
   }
-  if (bulk.counters.corrupt_store_count > 0) return {"failing", "a corrupt store was set aside with its messages"};
+  if (bulk.lost_count > 0) {
+    return {"failing", fmt::format("messages lost with a damaged or deleted store: at least {}; `kestrel bulk purge` "
+                                   "clears this report",
+                                   bulk.lost_count)};
+  }
+  if (bulk.counters.corrupt_store_count > 0) return {"warning", "the store was damaged and has been repaired"};
+  if (std::ranges::any_of(bulk.peers, &BulkPeerStatus::is_inbox_closed)) {
+    return {"warning", "an inbox is closed until its peer answers"};
+  }
   if (bulk.is_disk_full) return {"warning", "the disk is full, so new messages are refused"};
   if (bulk.usage.expired.count > 0) {
     return {"warning", fmt::format("expired messages held: {}; run `kestrel bulk retry` or `kestrel bulk purge`",

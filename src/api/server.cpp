@@ -13,24 +13,32 @@ constexpr std::size_t kMaxControlConnectionCount = 8192;
 constexpr std::size_t kMaxDashboardConnectionCount = 64;
 constexpr Duration kDashboardIdleTimeout = 20s;
 
-// The usual soft limit of 1,024 descriptors is below a gateway's number of inbox readers. Clients get at most half of
-// the hard limit, so that links and the store can always open theirs.
+// The usual soft limit of 1,024 descriptors is below a gateway's number of inbox readers. A client can also have a
+// temporary file, and the number of clients is a third of the hard limit, so that links and the store can always open
+// theirs.
 std::size_t reserve_descriptors() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  return std::min<std::size_t>(kMaxControlConnectionCount, limit.rlim_max / 2);
+  return std::min<std::size_t>(kMaxControlConnectionCount, limit.rlim_max / 3);
 }
 
 class RoutingApiServer final : public ApiServer {
  public:
-  RoutingApiServer(NodeBackend& backend, BulkService* bulk)
-      : bulk_(bulk), node_routes_(backend, bulk, task_queue_), bulk_routes_(bulk, task_queue_) {
+  RoutingApiServer(const ApiSettings& settings, NodeBackend& backend, FleetBackend& fleet, BulkService* bulk)
+      : bulk_(bulk),
+        http_server_(HttpServer::create(settings.temporary_directory)),
+        node_routes_(backend, fleet, bulk, task_queue_),
+        bulk_routes_(bulk, task_queue_) {
     bulk_routes_.add_routes(control_router_);
     node_routes_.add_status_routes(control_router_);
     node_routes_.add_peer_routes(control_router_);
+    if (settings.add_routes) settings.add_routes(control_router_, task_queue_);
     node_routes_.add_status_routes(dashboard_router_);
+    add_fleet_control_routes(control_router_, fleet, task_queue_);
+    add_event_routes(control_router_, fleet, task_queue_);
+    add_event_routes(dashboard_router_, fleet, task_queue_);
     add_dashboard_routes(dashboard_router_);
   }
 
@@ -56,7 +64,6 @@ class RoutingApiServer final : public ApiServer {
       });
       is_listening_to_inbox_ = true;
     }
-    node_routes_.schedule_sample();
     http_server_->start_thread();
     return {};
   }
@@ -76,7 +83,7 @@ class RoutingApiServer final : public ApiServer {
 
   BulkService* bulk_;
   bool is_listening_to_inbox_ = false;
-  std::unique_ptr<HttpServer> http_server_ = HttpServer::create();
+  std::unique_ptr<HttpServer> http_server_;
   std::shared_ptr<TaskQueue> task_queue_ = http_server_->get_task_queue();
   NodeRoutes node_routes_;
   BulkRoutes bulk_routes_;
@@ -87,8 +94,8 @@ class RoutingApiServer final : public ApiServer {
 }  // namespace
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(const ApiSettings& settings, NodeBackend& backend,
-                                                    BulkService* bulk) {
-  auto server = std::make_unique<RoutingApiServer>(backend, bulk);
+                                                    FleetBackend& fleet, BulkService* bulk) {
+  auto server = std::make_unique<RoutingApiServer>(settings, backend, fleet, bulk);
   return server->start_serving(settings).map([&]() -> std::unique_ptr<ApiServer> { return std::move(server); });
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/address.hpp"
+#include "base/host_drops.hpp"
 #include "base/result.hpp"
 #include "bulk/message.hpp"
 #include "engine/engine.hpp"
@@ -15,6 +16,9 @@
 namespace kestrel {
 
 class BulkService;
+class Router;
+class TaskQueue;
+class FleetBackend;
 
 struct PingRequest {
   std::uint64_t request_id = 0;  // For Engine::send_ping.
@@ -40,6 +44,8 @@ class NodeBackend {
   // Reports whether Engine::send_ping sent the request. The reply goes to ApiServer::handle_ping_reply, and the server
   // keeps the timeout.
   virtual void request_ping(PingRequest request, std::function<void(PingOutcome)> callback) = 0;
+
+  [[nodiscard]] virtual HostDropCounts get_host_drops() const { return {}; }
 };
 
 struct ApiSettings {
@@ -47,15 +53,20 @@ struct ApiSettings {
   std::optional<Endpoint> dashboard;
   // The server installs the bulk service's only inbox listener, and forwards each call to this one if it is set.
   std::function<void(const StreamAddress&)> inbox_listener;
+  // Takes the bodies that do not fit in memory.
+  std::filesystem::path temporary_directory = "/var/tmp";
+  // If set, adds further routes to the control socket. Their handlers run on the queue's thread.
+  std::function<void(Router&, const std::shared_ptr<TaskQueue>&)> add_routes;
 };
 
 // Its threads inherit the signal mask and the scheduling policy of the caller of start.
 class ApiServer {
  public:
   // Creates the socket with mode 0600, and its directory if that is missing. Replaces a stale socket file, and fails if
-  // another process listens on it. `backend` and `bulk` must outlive the server. If `bulk` is null, the bulk routes
-  // answer 503. Raises the soft RLIMIT_NOFILE of the process to its hard limit.
-  static Result<std::unique_ptr<ApiServer>> start(const ApiSettings& settings, NodeBackend& backend, BulkService* bulk);
+  // another process listens on it. `backend`, `fleet` and `bulk` must outlive the server. If `bulk` is null, the bulk
+  // routes answer 503. Raises the soft RLIMIT_NOFILE of the process to its hard limit.
+  static Result<std::unique_ptr<ApiServer>> start(const ApiSettings& settings, NodeBackend& backend,
+                                                  FleetBackend& fleet, BulkService* bulk);
 
   // Closes all connections and removes the socket file. Waits for the bulk operations in progress, so call
   // BulkService::stop first if a stalled disk must not delay it.

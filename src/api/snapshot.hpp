@@ -1,32 +1,69 @@
 // The node's state at one time, and its representations.
 #pragma once
 
+#include <unordered_map>
+
 #include "api/json.hpp"
 #include "bulk/status.hpp"
 #include "engine/status.hpp"
+#include "fleet/status.hpp"
 
 namespace kestrel {
 
-struct Snapshot {
+class Snapshot {
+ public:
+  Snapshot(EngineStatus engine_status, std::shared_ptr<const FleetStatus> fleet_status)
+      : engine(std::move(engine_status)), fleet(std::move(fleet_status)) {
+    for (const NodeView& node : fleet->nodes) nodes_by_name_.emplace(node.name, &node);
+  }
+
+  // Returns null for a peer that was added after the fleet's last sample.
+  [[nodiscard]] const NodeView* find_node(std::string_view name) const {
+    const auto entry = nodes_by_name_.find(name);
+    return entry == nodes_by_name_.end() ? nullptr : entry->second;
+  }
+
+  [[nodiscard]] const CommandVerdict& get_verdict(const PeerStatus& peer) const {
+    static const CommandVerdict kNoVerdict;
+    const NodeView* node = find_node(peer.name);
+    return node != nullptr && peer.is_connected ? node->commands : kNoVerdict;
+  }
+
+  [[nodiscard]] Contact get_contact(const PeerStatus& peer) const {
+    if (peer.is_connected) return Contact::kConnected;
+    const NodeView* node = find_node(peer.name);
+    if (node != nullptr && !node->is_connected) return node->contact;
+    return peer.silence ? Contact::kUnanswered : Contact::kNeverHeard;
+  }
+
+  [[nodiscard]] bool holds_command_promise(const PeerStatus& peer) const {
+    return peer.is_connected && get_verdict(peer).failure.empty();
+  }
+
   EngineStatus engine;
+  const std::shared_ptr<const FleetStatus> fleet;  // Up to one sample older than `engine`.
   BulkStatus bulk;
   Duration uptime{};
-  // Peers with no command_warning, although their recent CommandOutcomes are suspect.
-  std::vector<std::string> suspect_peer_names;
+
+ private:
+  std::unordered_map<std::string_view, const NodeView*> nodes_by_name_;
 };
 
 // docs/api.md describes the fields.
 std::string format_status_json(const Snapshot& snapshot);
-Json encode_peer(const PeerStatus& peer);
+Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer);
 Json encode_bulk_usage(const BulkUsage& usage);
 // The standing of the four promises.
 Json encode_promises(const Snapshot& snapshot);
-// What needs the operator's attention now, most severe first. Equal problems of several peers are one entry.
+// What needs the operator's attention now, most severe first. Equal problems of several nodes are one entry.
 Json encode_alerts(const Snapshot& snapshot);
+Json encode_fleet(const FleetStatus& fleet);
+// `node` may be null.
+Json encode_node_view(const NodeView* node);
+Json encode_priorities_json(const VideoPriorities& priorities);
+std::uint64_t sum_metered_bytes(const NodeView& node);
 
 // The Prometheus text format. Every label value is a configured name or an enumerator.
 std::string format_metrics(const Snapshot& snapshot);
-
-inline bool holds_command_promise(const PeerStatus& peer) { return peer.is_connected && peer.command_warning.empty(); }
 
 }  // namespace kestrel

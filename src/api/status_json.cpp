@@ -63,6 +63,7 @@ Json encode_stream(const StreamStatus& stream) {
           {"priority", stream.priority},
           {"usable_links", stream.usable_links},
           {"offered_rate_kbit", round_rate(stream.offered_rate_kbit)},
+          {"keyframe_allowance_ms", encode_milliseconds(stream.keyframe_allowance)},
           {"parity_ratio", stream.parity_ratio},
           {"predicted_miss_ratio", stream.predicted_miss_ratio},
           {"measured_miss_ratio", stream.measured_miss_ratio},
@@ -97,6 +98,7 @@ Json encode_bulk(const BulkStatus& bulk) {
           {"last_error", encode_optional_text(bulk.last_error)},
           {"max_bytes", bulk.max_bytes},
           {"used_bytes", bulk.used_bytes},
+          {"lost_messages", bulk.lost_count},
           {"usage", encode_bulk_usage(bulk.usage)},
           {"counters",
            {{"posted", encode_totals(counters.posted)},
@@ -110,7 +112,10 @@ Json encode_bulk(const BulkStatus& bulk) {
             {"store_errors", counters.store_error_count},
             {"corrupt_stores", counters.corrupt_store_count}}},
           {"peers", encode_list(bulk.peers, [](const BulkPeerStatus& peer) {
-             return Json{{"name", peer.name}, {"usage", encode_bulk_usage(peer.usage)}};
+             return Json{{"name", peer.name},
+                         {"usage", encode_bulk_usage(peer.usage)},
+                         {"inbox_closed", peer.is_inbox_closed},
+                         {"at_stream_limit", peer.is_at_stream_limit}};
            })}};
 }
 
@@ -123,21 +128,31 @@ Json encode_bulk_usage(const BulkUsage& usage) {
           {"inbox", encode_totals(usage.inbox)}};
 }
 
-Json encode_peer(const PeerStatus& peer) {
+Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer) {
+  const CommandVerdict& verdict = snapshot.get_verdict(peer);
   Json result;
   result["name"] = peer.name;
   result["connected"] = peer.is_connected;
+  result["contact"] = kContactNames[to_index(snapshot.get_contact(peer))];
+  result["other_protocol_version"] = peer.other_protocol_version ? Json(*peer.other_protocol_version) : Json();
   result["silence_ms"] = encode_milliseconds(peer.silence);
   result["clock_uncertainty_ms"] = encode_milliseconds(peer.clock_uncertainty);
+  result["wall_clock"] = kWallClockUseNames[to_index(peer.wall_clock)];
   for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
     result["deadlines_ms"][kClassNames[index]] = encode_milliseconds(peer.deadlines[index]);
+    result["guaranteed_ages_ms"][kClassNames[index]] = encode_milliseconds(peer.guaranteed_ages[index]);
   }
   result["predicted_command_miss_ratio"] = peer.predicted_command_miss_ratio;
-  result["command_warning"] = encode_optional_text(peer.command_warning);
+  result["command_warning"] = encode_optional_text(verdict.failure);
+  result["command_state"] = !snapshot.holds_command_promise(peer) ? "failing"
+                            : verdict.is_suspect                  ? "warning"
+                                                                  : "holding";
+  result["delivered_command_ratio"] = verdict.delivered_ratio ? Json(*verdict.delivered_ratio) : Json();
   result["usable_video_rate_kbit"] = round_rate(peer.usable_video_rate_kbit);
   result["paths"] = encode_list(peer.paths, encode_path);
   result["streams"] = encode_list(peer.streams, encode_stream);
   result["classes"] = encode_classes(peer.classes);
+  result["node"] = encode_node_view(snapshot.find_node(peer.name));
   return result;
 }
 
@@ -148,16 +163,20 @@ std::string format_status_json(const Snapshot& snapshot) {
                                   {"uptime_ms", encode_milliseconds(snapshot.uptime)},
                                   {"promises", encode_promises(snapshot)},
                                   {"alerts", encode_alerts(snapshot)},
+                                  {"fleet", encode_fleet(*snapshot.fleet)},
+                                  {"node", encode_node_view(snapshot.find_node(engine.name))},
                                   {"links", encode_list(engine.links, encode_link)},
                                   {"classes", encode_classes(engine.classes)},
                                   {"rejected_frames", encode_counters(kFrameErrorNames, engine.rejected_frames)},
+                                  {"relay_dropped_frames", encode_counters(kRelayDropNames, engine.relay_drops)},
+                                  {"host_dropped_packets", encode_counters(kHostDropNames, snapshot.fleet->host_drops)},
                                   {"bulk", encode_bulk(snapshot.bulk)}});
   // Peers are appended one at a time, because a tree of all of them is several times larger than its text.
   text.pop_back();
   text += ",\"peers\":[";
   for (const PeerStatus& peer : engine.peers) {
     if (&peer != engine.peers.data()) text += ',';
-    text += format_json(encode_peer(peer));
+    text += format_json(encode_peer(snapshot, peer));
   }
   text += "]}\n";
   return text;

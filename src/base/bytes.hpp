@@ -25,6 +25,8 @@ inline void copy_bytes(ByteView source, MutableByteView destination) {
   if (!source.empty()) std::memcpy(destination.data(), source.data(), source.size());
 }
 
+inline Bytes copy_bytes(ByteView source) { return {source.begin(), source.end()}; }
+
 // Returns the size of `value` as an unsigned LEB128 integer.
 constexpr std::size_t get_varint_size(std::uint64_t value) {
   std::size_t size = 1;

@@ -6,5 +6,7 @@ if(BUILD_TESTING)
   set(tests ${PROJECT_SOURCE_DIR}/tests/bulk)
   add_executable(bulk_benchmark EXCLUDE_FROM_ALL
     ${tests}/benchmark/main.cpp ${tests}/service_network.cpp ${tests}/test_network.cpp)
-  target_link_libraries(bulk_benchmark PRIVATE kestrel_bulk)
+  target_link_libraries(bulk_benchmark PRIVATE kestrel_storage)
+  target_link_libraries(bulk_test PRIVATE kestrel_storage)
+  target_compile_definitions(bulk_test PRIVATE KESTREL_FORMAT_1_DIRECTORY="${tests}/format_1")
 endif()

@@ -51,6 +51,33 @@ std::optional<std::pair<ByteView, TimePoint>> InputBlock::read_frame() {
   return std::pair(frame, peer_time);
 }
 
+void ChannelBuffers::FrameQueue::append_frames(Bytes frames) {
+  byte_count += frames.size();
+  if (!frames.empty()) blocks.push_back(std::move(frames));
+}
+
+void ChannelBuffers::FrameQueue::read_frame(ByteWriter& writer) {
+  const ByteView block = blocks.front();
+  if (!is_inside_frame()) frame_end = std::min(block.size(), offset + get_bulk_frame_size(block.subspan(offset)));
+  const std::size_t size = std::min(frame_end - offset, writer.get_remaining_size());
+  writer.write_bytes(block.subspan(offset, size));
+  offset += size;
+  byte_count -= size;
+  if (offset < block.size()) return;
+  blocks.pop_front();
+  offset = frame_end = 0;
+}
+
+void ChannelBuffers::FrameQueue::discard_unread_frames() {
+  if (!is_inside_frame()) {
+    *this = {};
+    return;
+  }
+  blocks.resize(1);
+  blocks.front().resize(frame_end);
+  byte_count = frame_end - offset;
+}
+
 class ChannelBuffers::EngineLock {
  public:
   explicit EngineLock(ChannelBuffers& buffers)
@@ -82,19 +109,14 @@ std::size_t ChannelBuffers::read_channel_bytes(PeerId peer, MutableByteView outp
   if (entry == channels_.end()) return 0;
   Channel& channel = entry->second;
   ByteWriter writer(output);
-  while (!channel.output.empty() && writer.get_remaining_size() > 0) {
-    const ByteView rest = ByteView(channel.output.front()).subspan(channel.output_offset);
-    const std::size_t size = std::min(rest.size(), writer.get_remaining_size());
-    writer.write_bytes(rest.first(size));
-    channel.output_offset += size;
-    if (size == rest.size()) {
-      channel.output.pop_front();
-      channel.output_offset = 0;
-    }
+  while (writer.get_remaining_size() > 0) {
+    const bool reads_reports = !channel.output.is_inside_frame() && !channel.reports.blocks.empty();
+    FrameQueue& queue = reads_reports ? channel.reports : channel.output;
+    if (queue.blocks.empty()) break;
+    queue.read_frame(writer);
   }
-  channel.output_bytes -= writer.get_size();
   channel.recent_read_bytes.add_value(static_cast<double>(writer.get_size()), now);
-  if (channel.output_bytes < channel.refill_bytes) {
+  if (channel.get_output_bytes() < channel.refill_bytes) {
     channel.refill_bytes = 0;
     mark_pending(peer, channel, now);
   }
@@ -153,9 +175,11 @@ ChannelSnapshot ChannelBuffers::get_snapshot(PeerId peer, TimePoint now) const {
   return {.session = channel.session,
           .is_reachable = channel.is_reachable,
           .best_recent_rate = is_rate_recent ? std::max(channel.current_rate, channel.previous_rate) : 0,
-          .output_bytes = channel.output_bytes,
+          .output_bytes = channel.get_output_bytes(),
+          .report_bytes = channel.reports.byte_count,
           .target_output_bytes = static_cast<std::size_t>(std::clamp(recent_bytes, kMinOutputBytes, kMaxOutputBytes)),
-          .is_input_congested = now - channel.backlog_start_time > kCongestionDelay};
+          .is_input_congested = now - channel.backlog_start_time > kCongestionDelay,
+          .has_received_hello = channel.peer_generation != 0};
 }
 
 std::vector<InputBlock> ChannelBuffers::take_input(PeerId peer, std::uint64_t session, std::size_t max_bytes,
@@ -175,21 +199,23 @@ std::vector<InputBlock> ChannelBuffers::take_input(PeerId peer, std::uint64_t se
   return blocks;
 }
 
-bool ChannelBuffers::append_output(PeerId peer, std::uint64_t session, Bytes frames, bool has_more, TimePoint now) {
+bool ChannelBuffers::append_output(PeerId peer, std::uint64_t session, Bytes frames, bool has_more, TimePoint now,
+                                   Bytes reports) {
   const std::size_t refill_bytes = has_more ? get_snapshot(peer, now).target_output_bytes / 2 : 0;
   const std::lock_guard lock(mutex_);
   Channel* channel = find_session(peer, session);
   if (channel == nullptr) return false;
-  const bool was_empty = channel->output_bytes == 0;
+  const bool was_empty = channel->get_output_bytes() == 0;
   if (!std::exchange(channel->has_sent_hello, true)) {
-    append_bulk_frame(channel->output.emplace_back(), HelloFrame{channel->generation});
-    channel->output_bytes += channel->output.back().size();
+    Bytes hello;
+    append_bulk_frame(hello, HelloFrame{channel->generation});
+    channel->reports.append_frames(std::move(hello));
   }
-  channel->output_bytes += frames.size();
-  if (!frames.empty()) channel->output.push_back(std::move(frames));
+  channel->reports.append_frames(std::move(reports));
+  channel->output.append_frames(std::move(frames));
   channel->refill_bytes = refill_bytes;
-  if (channel->output_bytes < refill_bytes) mark_pending(peer, *channel, now);
-  return was_empty && channel->output_bytes > 0;
+  if (channel->get_output_bytes() < refill_bytes) mark_pending(peer, *channel, now);
+  return was_empty && channel->get_output_bytes() > 0;
 }
 
 void ChannelBuffers::reset_session(PeerId peer, std::uint64_t session, TimePoint now) {
@@ -215,9 +241,8 @@ void ChannelBuffers::start_session(PeerId peer, Channel& channel, std::uint64_t 
   channel.input.clear();
   total_input_bytes_ -= std::exchange(channel.input_bytes, 0);
   channel.backlog_start_time = kNever;
-  // A block that the engine has begun to read must be finished, or the peer would lose the frame boundaries.
-  channel.output.resize(channel.output_offset > 0 ? 1 : 0);
-  channel.output_bytes = channel.output.empty() ? 0 : channel.output.front().size() - channel.output_offset;
+  channel.output.discard_unread_frames();
+  channel.reports.discard_unread_frames();
   mark_pending(peer, channel, now);
 }
 

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <mutex>
 #include <unordered_map>
 
@@ -21,8 +22,10 @@ struct ChannelSnapshot {
   bool is_reachable = false;
   double best_recent_rate = 0;  // Bytes per second, or 0 without a recent measurement.
   std::size_t output_bytes = 0;
+  std::size_t report_bytes = 0;         // The part of output_bytes that is acknowledgements and credit.
   std::size_t target_output_bytes = 0;  // What keeps the engine supplied until the next refill.
   bool is_input_congested = false;      // The store has not kept up with the channel.
+  bool has_received_hello = false;
 };
 
 // Whole frames, each after the peer's time at its arrival.
@@ -60,7 +63,9 @@ class ChannelBuffers final : public ChannelHandler {
   std::vector<InputBlock> take_input(PeerId peer, std::uint64_t session, std::size_t max_bytes, TimePoint now);
   // `frames` are whole. If `has_more`, the peer becomes pending when the queue runs low. Returns whether the engine
   // must be notified.
-  bool append_output(PeerId peer, std::uint64_t session, Bytes frames, bool has_more, TimePoint now);
+  // The frames in `reports` overtake the others, so that an upload does not delay the peer's acknowledgements.
+  bool append_output(PeerId peer, std::uint64_t session, Bytes frames, bool has_more, TimePoint now,
+                     Bytes reports = {});
   void reset_session(PeerId peer, std::uint64_t session, TimePoint now);
 
   void remove_channel(PeerId peer);
@@ -70,7 +75,24 @@ class ChannelBuffers final : public ChannelHandler {
   // longer.
   static constexpr Duration kOutputQueueTime = 250ms;
 
+  // Blocks of whole frames, which the engine reads in parts.
+  struct FrameQueue {
+    [[nodiscard]] bool is_inside_frame() const { return offset != frame_end; }
+    void append_frames(Bytes frames);
+    // Reads as much of the current frame as fits `writer`. Requires a block.
+    void read_frame(ByteWriter& writer);
+    // A frame that the engine has begun to read stays, or the peer would lose the frame boundaries.
+    void discard_unread_frames();
+
+    std::list<Bytes> blocks;
+    std::size_t offset = 0;  // In the first block, as is `frame_end`.
+    std::size_t frame_end = 0;
+    std::size_t byte_count = 0;
+  };
+
   struct Channel {
+    [[nodiscard]] std::size_t get_output_bytes() const { return output.byte_count + reports.byte_count; }
+
     std::uint64_t session = 0;
     std::uint64_t generation = 0;
     std::uint64_t peer_generation = 0;
@@ -82,9 +104,8 @@ class ChannelBuffers final : public ChannelHandler {
     std::size_t input_bytes = 0;
     TimePoint backlog_start_time = kNever;  // Since when input_bytes has been large.
 
-    std::deque<Bytes> output;
-    std::size_t output_offset = 0;  // In the first block.
-    std::size_t output_bytes = 0;
+    FrameQueue output;
+    FrameQueue reports;
     std::size_t refill_bytes = 0;  // The peer becomes pending when output_bytes falls below this.
     DecayingSum recent_read_bytes{kOutputQueueTime};
 

@@ -1,7 +1,9 @@
 #include "bulk/core.hpp"
 
+#include "bulk/disk_check.hpp"
 #include "bulk/open_schedule.hpp"
 #include "bulk/operations.hpp"
+#include "bulk/store_repair.hpp"
 
 namespace kestrel {
 
@@ -16,13 +18,17 @@ class BulkCore::Driver {
         random_(random),
         environment_(std::move(environment)),
         buffers_(environment_.notify_timeout_changed),
-        schedule_(volume) {
+        schedule_(volume),
+        responder_(buffers_, environment_),
+        retained_state_{.commit_number = environment_.commit_number} {
     status_.max_bytes = settings.max_bytes;
   }
 
   ChannelBuffers& get_buffers() { return buffers_; }
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min(store_ ? store_->get_next_timeout() : kNever,
+    return std::min(store_        ? store_->get_next_timeout()
+                    : is_failing_ ? buffers_.get_next_timeout()
+                                  : kNever,
                     is_writable() ? kNever : schedule_.get_next_timeout());
   }
 
@@ -42,7 +48,7 @@ class BulkCore::Driver {
   [[nodiscard]] BulkStatus get_status() const {
     const std::lock_guard lock(status_mutex_);
     BulkStatus status = status_;
-    for (const auto& [name, usage] : peer_usages_) status.peers.push_back({name, usage});
+    for (const auto& [name, peer] : peer_statuses_) status.peers.push_back(peer);
     return status;
   }
 
@@ -74,7 +80,15 @@ class BulkCore::Driver {
     BulkCounters committed_counters = counters_;
     bool is_committed = false;
     try {
-      if (!is_writable()) open_store(StoreAccess::kReadWrite, now);
+      if (!is_writable()) {
+        can_open_read_only_ = false;
+        close_store(now);
+        schedule_.record_attempt(now);
+        prepare_volume();
+        repair_damage();
+        committed_counters = counters_;
+        open_store(StoreAccess::kReadWrite, now);
+      }
       store_->begin_step(now);
       is_in_batch_ = true;
       operations();
@@ -82,89 +96,120 @@ class BulkCore::Driver {
       store_->commit_step();
       is_committed = true;
       committed_counters = counters_;
+      schedule_.record_commit();
       publish_status(store_->publish_step());
       if (std::exchange(is_failing_, false)) environment_.log_event("the store is available again");
     } catch (const StoreError& error) {
       is_in_batch_ = false;
       counters_ = committed_counters;
-      handle_error(error, now);
-      can_open_read_only_ = error.get_failure() == StoreFailure::kDiskFull;
+      handle_write_error(error, now);
     }
     return is_committed;
   }
 
   void run_read_only_step(TimePoint now) {
-    const bool is_due = store_ ? store_->get_next_timeout() <= now : std::exchange(can_open_read_only_, false);
-    if (!is_due) return;
     try {
-      if (!store_) open_store(StoreAccess::kReadOnly, now);
-      store_->begin_step(now);
-      store_->commit_step();
-      publish_status(store_->publish_step());
-      schedule_.record_activity(now);
-    } catch (const StoreError& error) {
-      handle_error(error, now);
+      if (std::exchange(can_open_read_only_, false)) {
+        prepare_volume();
+        open_store(StoreAccess::kReadOnly, now);
+      }
+      if (store_ && store_->get_next_timeout() <= now) {
+        store_->begin_step(now);
+        store_->commit_step();
+        publish_status(store_->publish_step());
+        schedule_.record_activity(now);
+      }
+    } catch (const StoreError&) {
+      // The error of the write remains the one that clients get.
+      close_store(now);
     }
+    if (store_) return;
+    schedule_.record_closed_store();
+    if (buffers_.get_next_timeout() > now) return;
+    has_answered_from_memory_ = true;
+    responder_.answer_peers(peers_, retained_state_.watermarks, now);
+  }
+
+  void prepare_volume() {
+    volume_.prepare_directory();
+    finish_repair(volume_);
+    volume_.reload_log();
+  }
+
+  void repair_damage() {
+    if (schedule_.take_disk_check()) {
+      if (const std::size_t block_count = erase_unreadable_blocks(volume_); block_count > 0) {
+        environment_.log_event(fmt::format("{} blocks of the store stayed unreadable, and were erased", block_count));
+        is_repair_due_ = true;
+      }
+    }
+    if (!is_repair_due_ && !has_unreachable_commits(volume_)) return;
+    const std::string result = repair_store(volume_);
+    is_repair_due_ = false;
+    ++counters_.corrupt_store_count;
+    environment_.log_event(result);
+    const std::lock_guard lock(status_mutex_);
+    status_.last_error = result;
   }
 
   void open_store(StoreAccess access, TimePoint now) {
-    close_store(now);
-    if (access == StoreAccess::kReadWrite) schedule_.record_attempt(now);
-    const Result<> result = volume_.prepare_directory().and_then([&] { return volume_.reload_log(); });
-    if (!result) {
-      throw StoreError(StoreFailure::kOther, result.error().message);
-    }
     store_ = std::make_unique<OpenStore>(volume_, buffers_, environment_, settings_, random_, counters_,
                                          retained_state_, access, now);
+    if (std::exchange(has_answered_from_memory_, false)) reset_sessions(now);
     store_->set_peers(peers_);
   }
 
   void close_store(TimePoint now) {
-    if (!store_) return;
-    for (const BulkPeer& peer : peers_) {
-      buffers_.reset_session(peer.id, buffers_.get_snapshot(peer.id, now).session, now);
-    }
+    if (store_) reset_sessions(now);
     store_.reset();
   }
 
-  void handle_error(const StoreError& error, TimePoint now) {
+  void reset_sessions(TimePoint now) {
+    for (const BulkPeer& peer : peers_) {
+      buffers_.reset_session(peer.id, buffers_.get_snapshot(peer.id, now).session, now);
+    }
+  }
+
+  void handle_write_error(const StoreError& error, TimePoint now) {
     close_store(now);
     ++counters_.store_error_count;
-    std::string message = fmt::format("the store {} failed: {}", volume_.get_database_path(), error.what());
+    can_open_read_only_ = true;
+    if (error.get_failure() == StoreFailure::kUnreadable) schedule_.record_read_error(now);
+    is_repair_due_ |= error.get_failure() == StoreFailure::kCorrupt;
+    const std::string message = fmt::format("the store {} failed: {}", volume_.get_path(kDatabaseName), error.what());
     const bool is_disk_full = error.get_failure() == StoreFailure::kDiskFull;
     if (is_disk_full) {
       schedule_.record_full_disk(now);
       volume_.release_reserve();
     } else {
-      schedule_.record_other_error();
-    }
-    if (error.get_failure() == StoreFailure::kCorrupt) {
-      const Result<std::string> name = volume_.quarantine_database();
-      message += name ? fmt::format("; it has been moved to {}", *name) : fmt::format("; {}", name.error().message);
-      if (name) ++counters_.corrupt_store_count;
+      schedule_.record_other_error(now);
     }
     if (!std::exchange(is_failing_, true) || message != error_.message) environment_.log_event(message);
     error_ = {is_disk_full ? BulkErrorCode::kStorageFull : BulkErrorCode::kUnavailable, message};
 
     const std::lock_guard lock(status_mutex_);
-    status_ = {
-        .is_disk_full = is_disk_full, .last_error = message, .max_bytes = settings_.max_bytes, .counters = counters_};
-    peer_usages_.clear();
+    status_ = {.is_disk_full = is_disk_full,
+               .last_error = message,
+               .max_bytes = settings_.max_bytes,
+               .lost_count = status_.lost_count,
+               .counters = counters_};
+    peer_statuses_.clear();
   }
 
   void publish_status(const std::vector<BulkPeerStatus>& changed_peers) {
     const StoreContext& context = store_->get_context();
     const std::lock_guard lock(status_mutex_);
     status_.is_available = !context.is_read_only;
-    status_.is_disk_full = context.disk_budget < kMaxMessageCost;
+    if (!context.is_read_only) status_.is_disk_full = context.disk_budget < kMaxMessageCost;
+    status_.lost_count = context.lost_count;
     status_.used_bytes = context.get_used_bytes();
     status_.usage = context.usage;
     status_.counters = counters_;
     for (const BulkPeerStatus& peer : changed_peers) {
       if (count_messages(peer.usage) > 0) {
-        peer_usages_[peer.name] = peer.usage;
+        peer_statuses_[peer.name] = peer;
       } else {
-        peer_usages_.erase(peer.name);
+        peer_statuses_.erase(peer.name);
       }
     }
   }
@@ -177,17 +222,20 @@ class BulkCore::Driver {
   ChannelBuffers buffers_;
   BulkCounters counters_;
   OpenSchedule schedule_;
+  WatermarkResponder responder_;
   RetainedState retained_state_;
 
   std::unique_ptr<OpenStore> store_;
   bool is_in_batch_ = false;
   bool is_failing_ = false;
   BulkError error_;
-  bool can_open_read_only_ = false;  // Once after each write that found the disk full.
+  bool can_open_read_only_ = false;  // Once after each failed write.
+  bool is_repair_due_ = false;
+  bool has_answered_from_memory_ = false;  // In the current sessions.
 
   mutable std::mutex status_mutex_;
   BulkStatus status_;
-  std::map<std::string, BulkUsage> peer_usages_;
+  std::map<std::string, BulkPeerStatus> peer_statuses_;
 };
 
 BulkCore::BulkCore(const BulkSettings& settings, const std::vector<BulkPeer>& peers, Volume& volume,
@@ -226,8 +274,8 @@ BulkResult<MessageInfo> BulkCore::get_message_info(const StreamAddress& address,
 }
 
 BulkResult<std::optional<InboxMessage>> BulkCore::read_inbox(const StreamAddress& address, TimePoint now,
-                                                             std::size_t max_size) {
-  return driver_->run_operation(now, bulk_operations::read_inbox, address, max_size);
+                                                             std::size_t max_size, InboxAccess access) {
+  return driver_->run_operation(now, bulk_operations::read_inbox, address, max_size, access);
 }
 
 BulkResult<> BulkCore::acknowledge_message(const StreamAddress& address, MessageId id, TimePoint now) {

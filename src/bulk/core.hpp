@@ -23,6 +23,10 @@ struct BulkEnvironment {
   std::string boot_id;
   // Returns the time since 1970. It measures only the time that passes between boots.
   std::function<Duration()> read_wall_time = [] { return Duration{}; };
+  // The number that save_commit_number last got during this boot. It must not be kept on the store's disk. Without it,
+  // each inbox stays closed until its peer answers.
+  std::optional<std::uint64_t> commit_number;
+  std::function<void(std::uint64_t)> save_commit_number = [](std::uint64_t) {};
 
   // The driver must call Engine::notify_channel_readable. Never called from within the channel handler.
   std::function<void(PeerId)> notify_channel_readable = [](PeerId) {};
@@ -63,7 +67,8 @@ class BulkCore {
                                        TimePoint now);
   BulkResult<MessageInfo> get_message_info(const StreamAddress& address, MessageId id, TimePoint now);
   BulkResult<std::optional<InboxMessage>> read_inbox(const StreamAddress& address, TimePoint now,
-                                                     std::size_t max_size = kMaxMessageBytes);
+                                                     std::size_t max_size = kMaxMessageBytes,
+                                                     InboxAccess access = InboxAccess::kAfterCatchUp);
   BulkResult<> acknowledge_message(const StreamAddress& address, MessageId id, TimePoint now);
 
   BulkResult<std::vector<BulkStreamStatus>> list_streams(const std::string& peer, TimePoint now);

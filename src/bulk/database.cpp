@@ -3,27 +3,42 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
-#include <cerrno>
 #include <system_error>
 
 namespace kestrel {
 namespace {
 
+// Returns the errno of the last failed system call on the database or its log, or 0.
+int get_file_error_number(sqlite3* connection) {
+  for (const int pointer_operation : {SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER}) {
+    sqlite3_file* file = nullptr;
+    int number = 0;
+    sqlite3_file_control(connection, "main", pointer_operation, static_cast<void*>(&file));
+    if (file != nullptr && file->pMethods != nullptr) {
+      file->pMethods->xFileControl(file, SQLITE_FCNTL_LAST_ERRNO, &number);
+    }
+    if (number != 0) return number;
+  }
+  return 0;
+}
+
 void check_result(sqlite3* connection, int result) {
   if (result == SQLITE_OK) return;
   std::string message = sqlite3_errmsg(connection);
-  StoreFailure failure = StoreFailure::kOther;
-  if (result == SQLITE_FULL) {
-    failure = StoreFailure::kDiskFull;
-  } else if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB) {
-    failure = StoreFailure::kCorrupt;
-  } else if (const int number = sqlite3_system_errno(connection); number != 0) {
-    message += fmt::format(" ({})", std::generic_category().message(number));
-    // After a failed sync the commit may still be in the log, so that case must not be reported as a refusal.
-    const bool is_sync_error = sqlite3_extended_errcode(connection) == SQLITE_IOERR_FSYNC;
-    if ((number == ENOSPC || number == EDQUOT) && !is_sync_error) failure = StoreFailure::kDiskFull;
+  if (result == SQLITE_FULL) throw StoreError(StoreFailure::kDiskFull, message);
+  // After a failed sync the commit may still be in the log, so that case must not be reported as a refusal.
+  const bool is_sync_error = sqlite3_extended_errcode(connection) == SQLITE_IOERR_FSYNC;
+  const int number = sqlite3_system_errno(connection);
+  // The statements are fixed and break no constraint, so the last two come from a damaged schema or index.
+  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB || result == SQLITE_CONSTRAINT || result == SQLITE_ERROR) {
+    // SQLite also returns SQLITE_CORRUPT for a read that failed with EIO.
+    const int read_error_number = get_file_error_number(connection);
+    if (read_error_number == 0) report_corruption(message);
+    throw StoreError(StoreFailure::kUnreadable,
+                     fmt::format("disk I/O error ({})", std::generic_category().message(read_error_number)));
   }
-  throw StoreError(failure, message);
+  if (number != 0) message += fmt::format(" ({})", std::generic_category().message(number));
+  throw StoreError(is_sync_error ? StoreFailure::kOther : classify_error_number(number), message);
 }
 
 }  // namespace
@@ -44,6 +59,13 @@ void Query::bind_parameter(int index, ByteView value) {
   const void* data = value.empty() ? static_cast<const void*>("") : value.data();
   check_result(sqlite3_db_handle(statement_),
                sqlite3_bind_blob(statement_, index, data, static_cast<int>(value.size()), SQLITE_STATIC));
+}
+
+void Query::bind_columns(const Query& row) {
+  for (int index = 0; index < sqlite3_bind_parameter_count(statement_); ++index) {
+    check_result(sqlite3_db_handle(statement_),
+                 sqlite3_bind_value(statement_, index + 1, sqlite3_column_value(row.statement_, index)));
+  }
 }
 
 bool Query::fetch_row() {

@@ -2,30 +2,18 @@
 #pragma once
 
 #include <memory>
-#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <unordered_map>
 #include <utility>
 
 #include "base/bytes.hpp"
+#include "bulk/store_error.hpp"
 
 struct sqlite3;
 struct sqlite3_stmt;
 
 namespace kestrel {
-
-enum class StoreFailure : std::uint8_t { kDiskFull, kCorrupt, kOther };
-
-// Caught by BulkCore, which discards the connection and everything derived from it. Never leaves this module.
-class StoreError : public std::runtime_error {
- public:
-  StoreError(StoreFailure failure, const std::string& message) : std::runtime_error(message), failure_(failure) {}
-  [[nodiscard]] StoreFailure get_failure() const { return failure_; }
-
- private:
-  StoreFailure failure_;
-};
 
 // One execution of a statement. A view is valid until the next fetch_row.
 class Query {
@@ -37,8 +25,11 @@ class Query {
   void bind_parameter(int index, std::uint64_t value);
   void bind_parameter(int index, std::string_view value);
   void bind_parameter(int index, ByteView value);
+  // Binds each parameter to the column of `row` at the same position, or to NULL if there is none.
+  void bind_columns(const Query& row);
 
   bool fetch_row();
+  // A column past the last one reads as NULL, which is 0 or empty.
   [[nodiscard]] std::uint64_t get_integer(int column) const;
   [[nodiscard]] ByteView get_blob(int column) const;
   [[nodiscard]] std::string get_text(int column) const;

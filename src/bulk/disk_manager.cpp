@@ -14,8 +14,11 @@ constexpr Duration kMaintenanceInterval = 5s;
 // Another program can free space at any time, and nothing reports that.
 constexpr Duration kLowSpaceInterval = 1s;
 constexpr Duration kMinKeyPruningInterval = 60s;
-// A busy store keeps this much in free pages, or a quarter of its size, because it would soon need them again.
+// A busy store keeps this much of a file free, or a quarter of its size, because it would soon need the space again.
 constexpr std::uint64_t kKeptFreePageBytes = std::uint64_t{16} << 20;
+constexpr std::uint64_t kKeptFreeSlotBytes = std::uint64_t{128} << 20;
+// One step releases this much of the payload file, which bounds its time.
+constexpr std::uint64_t kSlotReleaseBytes = std::uint64_t{64} << 20;
 
 }  // namespace
 
@@ -30,7 +33,7 @@ void DiskManager::update_budget() {
     volume_.release_reserve();
     has_reserve_ = false;
   }
-  // A payload is written twice, to the log and to the database, with some overhead.
+  // A small payload is written twice, to the log and to the database, with some overhead.
   context_.disk_budget = has_reserve_ ? subtract_saturating(available_bytes, kMarginBytes) / 9 * 4 : 0;
   if (is_space_low()) next_timeout_ = std::min(next_timeout_, context_.now + kLowSpaceInterval);
 }
@@ -51,15 +54,20 @@ bool DiskManager::run_maintenance() {
   next_timeout_ = is_idle && context_.usage.stored.count == 0 ? kNever : now + kMaintenanceInterval;
   if (is_space_low()) next_timeout_ = now + kLowSpaceInterval;
 
-  if (const auto due_time = store.prune_idempotency_keys(context_.get_store_time(), context_.settings.lifetime)) {
-    const TimePoint key_timeout = context_.to_monotonic_time(*due_time);
+  if (const auto due_time = store.get_identities().prune_keys(context_.get_uptime(), context_.settings.lifetime)) {
+    const TimePoint key_timeout = context_.to_monotonic_time(*due_time + context_.downtime);
     next_timeout_ = std::min(next_timeout_, key_timeout <= now ? now : key_timeout + kMinKeyPruningInterval);
   }
 
-  const std::uint64_t free_bytes = store.get_free_page_bytes();
-  const std::uint64_t kept_bytes =
-      is_idle || is_space_low() ? 0 : std::max(kKeptFreePageBytes, store.get_file_bytes() / 4);
-  is_shrinking_ = free_bytes > kept_bytes;
+  const auto has_excess_space = [&](std::uint64_t free_bytes, std::uint64_t file_bytes, std::uint64_t kept_bytes) {
+    return free_bytes > (is_idle || is_space_low() ? 0 : std::max(kept_bytes, file_bytes / 4));
+  };
+  SlotFile& slots = store.get_payloads().get_slots();
+  if (has_excess_space(slots.get_free_bytes(), slots.get_file_bytes(), kKeptFreeSlotBytes)) {
+    slots.release_free_slots(kSlotReleaseBytes);
+    next_timeout_ = now;
+  }
+  is_shrinking_ = has_excess_space(store.get_free_page_bytes(), store.get_database_bytes(), kKeptFreePageBytes);
   if (is_shrinking_) {
     // Each page that moves is written to the log, so a step must fit in the margin if space is low.
     store.release_free_pages(is_space_low() ? kMarginBytes / 4 : 4 * kCheckpointBytes);

@@ -14,68 +14,167 @@ namespace {
 
 constexpr const char* kReserveName = "reserve";
 
-Result<> create_private_directory(const std::filesystem::path& directory) {
+[[noreturn]] void report_system_error(std::string_view verb, const std::string& path) {
+  const StoreFailure failure = classify_error_number(errno);
+  throw StoreError(failure, make_system_error("cannot {} {}", verb, path).value().message);
+}
+
+void create_private_directory(const std::filesystem::path& directory) {
   std::error_code ignored;
-  if (directory.empty() || std::filesystem::is_directory(directory, ignored)) return {};
-  if (Result<> result = create_private_directory(directory.parent_path()); !result) return result;
-  if (mkdir(directory.c_str(), S_IRWXU) == 0 || errno == EEXIST) return {};
-  return make_system_error("cannot create {}", directory.native());
+  if (directory.empty() || std::filesystem::is_directory(directory, ignored)) return;
+  create_private_directory(directory.parent_path());
+  if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) report_system_error("create", directory);
 }
 
 // SQLite syncs only the directory of its files. Other code may have created the ancestors without a sync, and a power
 // loss could then remove the store. Stops at another file system, and skips an ancestor that cannot be read.
-Result<> sync_ancestors(const std::filesystem::path& directory) {
+void sync_ancestors(const std::filesystem::path& directory) {
   std::error_code error;
   std::filesystem::path path = std::filesystem::canonical(directory, error);
   struct stat store_status{};
-  if (error || stat(path.c_str(), &store_status) != 0) return make_error("cannot resolve {}", directory.string());
+  if (error || stat(path.c_str(), &store_status) != 0) report_system_error("resolve", directory);
   while (path.has_relative_path()) {
     path = path.parent_path();
     struct stat status{};
     if (stat(path.c_str(), &status) != 0 || status.st_dev != store_status.st_dev) break;
     const FileDescriptor ancestor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (ancestor.is_open() && fsync(ancestor.get_number()) != 0) {
-      return make_system_error("cannot sync {}", path.native());
+    if (ancestor.is_open() && fsync(ancestor.get_number()) != 0) report_system_error("sync", path);
+  }
+}
+
+// A descriptor that is not open stands for an empty file.
+class DiskFile final : public VolumeFile {
+ public:
+  DiskFile(FileDescriptor descriptor, std::string path) : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  [[nodiscard]] std::uint64_t get_size() const override {
+    struct stat status{};
+    if (descriptor_.is_open() && fstat(descriptor_.get_number(), &status) != 0) report_system_error("examine", path_);
+    return static_cast<std::uint64_t>(status.st_size);
+  }
+
+  bool read_bytes(std::uint64_t offset, MutableByteView output) override {
+    while (!output.empty() && descriptor_.is_open()) {
+      const ssize_t size = pread(descriptor_.get_number(), output.data(), output.size(), static_cast<off_t>(offset));
+      if (size < 0) {
+        throw StoreError(StoreFailure::kUnreadable, make_system_error("cannot read {}", path_).value().message);
+      }
+      if (size == 0) break;
+      output = output.subspan(size);
+      offset += size;
+    }
+    return output.empty();
+  }
+
+  void write_bytes(std::uint64_t offset, ByteView bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t size = pwrite(descriptor_.get_number(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      if (size < 0) report_system_error("write", path_);
+      bytes = bytes.subspan(size);
+      offset += size;
     }
   }
-  return {};
-}
+
+  void sync_data() override {
+    if (fdatasync(descriptor_.get_number()) != 0) report_system_error("sync", path_);
+  }
+
+  void truncate_to(std::uint64_t size) override {
+    if (ftruncate(descriptor_.get_number(), static_cast<off_t>(size)) != 0) report_system_error("truncate", path_);
+  }
+
+  // Splitting an extent can itself need a block, so a full file system may refuse.
+  void punch_hole(std::uint64_t offset, std::uint64_t size) override {
+    if (fallocate(descriptor_.get_number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                  static_cast<off_t>(size)) != 0 &&
+        errno != EOPNOTSUPP && errno != ENOSPC) {
+      report_system_error("free space in", path_);
+    }
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+};
 
 }  // namespace
 
-Result<> DiskVolume::prepare_directory() {
+void DiskVolume::prepare_directory() {
   // The directory may have been deleted or remounted since it was locked.
-  if (descriptor_.is_file_at(directory_.c_str())) return {};
+  if (descriptor_.is_file_at(directory_.c_str())) return;
   descriptor_ = {};
   has_lock_conflict_ = false;
-  if (Result<> result = create_private_directory(directory_); !result) return result;
-  if (access(get_database_path().c_str(), F_OK) != 0) {
-    if (Result<> result = sync_ancestors(directory_); !result) return result;
-  }
+  create_private_directory(directory_);
+  if (find_file_id(kDatabaseName) == 0) sync_ancestors(directory_);
   FileDescriptor directory(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.is_open()) return make_system_error("cannot open {}", directory_.native());
+  if (!directory.is_open()) report_system_error("open", directory_);
   if (flock(directory.get_number(), LOCK_EX | LOCK_NB) == 0) {
     descriptor_ = std::move(directory);
-    return {};
+    return;
   }
   has_lock_conflict_ = errno == EWOULDBLOCK;
-  if (!has_lock_conflict_) return make_system_error("cannot lock the bulk store {}", directory_.native());
-  return make_error("cannot lock the bulk store {}: another daemon is using it", directory_.native());
+  if (!has_lock_conflict_) report_system_error("lock the bulk store", directory_);
+  throw StoreError(StoreFailure::kOther,
+                   fmt::format("cannot lock the bulk store {}: another daemon is using it, and each daemon needs its "
+                               "own state_directory",
+                               directory_.native()));
 }
 
-Result<> DiskVolume::reload_log() {
-  const std::string path = get_database_path() + "-wal";
+void DiskVolume::reload_log() {
+  const std::string path = get_path(kLogName);
   const FileDescriptor log(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!log.is_open() && errno == ENOENT) return {};
-  if (!log.is_open() || fsync(log.get_number()) != 0) return make_system_error("cannot sync {}", path);
+  if (!log.is_open() && errno == ENOENT) return;
+  if (!log.is_open() || fsync(log.get_number()) != 0) {
+    throw StoreError(StoreFailure::kOther, make_system_error("cannot sync {}", path).value().message);
+  }
   errno = posix_fadvise(log.get_number(), 0, 0, POSIX_FADV_DONTNEED);
-  if (errno != 0) return make_system_error("cannot evict {} from the page cache", path);
-  return {};
+  if (errno != 0) report_system_error("evict the cached pages of", path);
+}
+
+// SQLite's exclusive lock needs a writable descriptor, which a read-only mount refuses. The directory's lock remains.
+const char* DiskVolume::get_vfs_name(StoreAccess access) const {
+  return access == StoreAccess::kReadOnly ? "unix-none" : nullptr;
+}
+
+std::unique_ptr<VolumeFile> DiskVolume::open_file(const std::string& name, StoreAccess access) {
+  const bool is_writable = access == StoreAccess::kReadWrite;
+  const std::string path = get_path(name);
+  FileDescriptor file(open(path.c_str(), (is_writable ? O_RDWR | O_CREAT : O_RDONLY) | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_open() && (is_writable || errno != ENOENT)) report_system_error("open", path);
+  if (is_writable) sync_directory();
+  return std::make_unique<DiskFile>(std::move(file), path);
+}
+
+std::uint64_t DiskVolume::find_file_id(const std::string& name) const {
+  const std::string path = get_path(name);
+  struct stat status{};
+  if (stat(path.c_str(), &status) == 0) return status.st_ino ^ std::uint64_t{status.st_dev} << 40;
+  if (errno != ENOENT && errno != ENOTDIR) report_system_error("examine", path);
+  return 0;
+}
+
+void DiskVolume::rename_file(const std::string& name, const std::string& new_name) {
+  if (renameat(descriptor_.get_number(), name.c_str(), descriptor_.get_number(), new_name.c_str()) != 0 &&
+      errno != ENOENT) {
+    report_system_error("rename", get_path(name));
+  }
+  sync_directory();
+}
+
+void DiskVolume::remove_file(const std::string& name) {
+  if (unlinkat(descriptor_.get_number(), name.c_str(), 0) != 0 && errno != ENOENT) {
+    report_system_error("delete", get_path(name));
+  }
+  sync_directory();
 }
 
 std::uint64_t DiskVolume::get_available_bytes() const {
   struct statvfs statistics{};
-  if (fstatvfs(descriptor_.get_number(), &statistics) != 0) return 0;
+  // The directory is missing if it could not be created, so the space is that of the nearest ancestor.
+  std::filesystem::path path = directory_;
+  for (; statvfs(path.c_str(), &statistics) != 0; path = path.parent_path()) {
+    if (!path.has_relative_path()) return 0;
+  }
   return std::uint64_t{statistics.f_bavail} * statistics.f_frsize;
 }
 
@@ -87,21 +186,8 @@ bool DiskVolume::allocate_reserve(std::uint64_t size) {
 
 void DiskVolume::release_reserve() { unlinkat(descriptor_.get_number(), kReserveName, 0); }
 
-Result<std::string> DiskVolume::quarantine_database() {
-  const std::string path = get_database_path();
-  std::string new_path;
-  std::error_code error;
-  for (int index = 1; new_path.empty() || std::filesystem::exists(new_path, error); ++index) {
-    new_path = directory_ / fmt::format("corrupt-{}.db", index);
-  }
-  // The log moves first. SQLite would delete a log that it found beside a new database.
-  for (const char* suffix : {"-wal", "-journal", ""}) {
-    if (rename((path + suffix).c_str(), (new_path + suffix).c_str()) != 0 && errno != ENOENT) {
-      return make_system_error("cannot move it to {}", new_path);
-    }
-  }
-  if (fsync(descriptor_.get_number()) != 0) return make_system_error("cannot sync {}", directory_.native());
-  return new_path;
+void DiskVolume::sync_directory() const {
+  if (fsync(descriptor_.get_number()) != 0) report_system_error("sync", directory_);
 }
 
 }  // namespace kestrel

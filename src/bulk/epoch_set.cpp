@@ -1,15 +1,6 @@
 #include "bulk/epoch_set.hpp"
 
 namespace kestrel {
-namespace {
-
-MessageTotals& select_totals(BulkUsage& usage, RowState state) {
-  if (state == RowState::kStored || state == RowState::kRetryPending) return usage.stored;
-  if (state == RowState::kDelivered) return usage.delivered;
-  return state == RowState::kReceived ? usage.inbox : usage.expired;
-}
-
-}  // namespace
 
 std::span<Epoch* const> EpochSet::get_stream_epochs(const std::string& stream) const {
   const auto entry = streams_.find(stream);
@@ -28,10 +19,17 @@ Epoch* EpochSet::find_epoch(std::uint64_t id) {
   return entry == epochs_.end() ? nullptr : &entry->second;
 }
 
+std::optional<Epoch> EpochSet::load_epoch(std::uint64_t id) {
+  if (const Epoch* epoch = find_epoch(id)) return *epoch;
+  return context_.store.find_finished_epoch(peer_, mailbox_, id);
+}
+
 Epoch& EpochSet::restore_epoch(Epoch epoch) {
   Epoch& restored = epochs_[epoch.id];
   restored = std::move(epoch);
-  streams_[restored.stream].push_back(&restored);
+  std::vector<Epoch*>& stream_epochs = streams_[restored.stream];
+  stream_epochs.insert(std::ranges::upper_bound(stream_epochs, restored.key, {}, &Epoch::key), &restored);
+  changed_ids_.insert(restored.id);
   add_usage(usage_, restored.usage);
   add_usage(context_.usage, restored.usage);
   return restored;
@@ -42,9 +40,11 @@ Epoch& EpochSet::create_epoch(std::uint64_t id, const std::string& stream) {
   return restore_epoch({.key = context_.next_key++, .id = id, .stream = stream});
 }
 
-void EpochSet::delete_epoch(Epoch& epoch) {
+void EpochSet::finish_epoch(Epoch& epoch) {
   const std::uint64_t id = epoch.id;
   context_.store.delete_epoch(epoch.key);
+  context_.store.save_finished_epoch(peer_, mailbox_, epoch);
+  changed_ids_.insert(id);
   const auto stream = streams_.find(epoch.stream);
   std::erase(stream->second, &epoch);
   if (stream->second.empty()) streams_.erase(stream);
@@ -63,13 +63,14 @@ std::vector<std::uint64_t> EpochSet::evict_epochs(std::size_t kept_count,
   std::vector<std::uint64_t> ids;
   for (Epoch* epoch : std::span(candidates).first(subtract_saturating(candidates.size(), kept_count))) {
     ids.push_back(epoch->id);
-    delete_epoch(*epoch);
+    finish_epoch(*epoch);
   }
   return ids;
 }
 
 void EpochSet::save_modified_epochs() {
   for (const std::uint64_t id : modified_ids_) context_.store.save_epoch(peer_, mailbox_, epochs_.at(id));
+  changed_ids_.merge(modified_ids_);
   modified_ids_.clear();
 }
 
@@ -90,10 +91,9 @@ void EpochSet::insert_message(Epoch& epoch, const MessageRow& row) {
   update_usage(epoch, row, add_usage);
 }
 
-void EpochSet::set_message_state(Epoch& epoch, MessageRow row, RowState state) {
+void EpochSet::replace_message(Epoch& epoch, const MessageRow& row, const MessageRow& new_row) {
   update_usage(epoch, row, subtract_usage);
-  row.state = state;
-  insert_message(epoch, row);
+  insert_message(epoch, new_row);
 }
 
 void EpochSet::detach_message(Epoch& epoch, const MessageRow& row) {
@@ -102,13 +102,12 @@ void EpochSet::detach_message(Epoch& epoch, const MessageRow& row) {
 }
 
 void EpochSet::delete_message(Epoch& epoch, const MessageRow& row) {
-  context_.store.delete_payload(row.payload_key);
+  context_.store.get_payloads().delete_payload(row.payload_key);
   detach_message(epoch, row);
 }
 
 void EpochSet::update_usage(Epoch& epoch, const MessageRow& row, void (*operation)(BulkUsage&, const BulkUsage&)) {
-  BulkUsage change;
-  select_totals(change, row.state) = {1, row.size};
+  const BulkUsage change = get_row_usage(row);
   for (BulkUsage* total : {&epoch.usage, &usage_, &context_.usage}) operation(*total, change);
   mark_modified(epoch);
 }

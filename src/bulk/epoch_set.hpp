@@ -9,9 +9,6 @@
 
 namespace kestrel {
 
-// Sequence numbers stay below this, so they are positive in SQLite and adding 1 cannot overflow.
-inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62;
-
 struct MessageLocation {
   Epoch* epoch = nullptr;
   MessageRow row;
@@ -24,27 +21,34 @@ class EpochSet {
   EpochSet(StoreContext& context, std::string peer, Mailbox mailbox)
       : context_(context), peer_(std::move(peer)), mailbox_(mailbox) {}
 
+  [[nodiscard]] const std::string& get_peer() const { return peer_; }
   [[nodiscard]] const BulkUsage& get_usage() const { return usage_; }
   [[nodiscard]] std::size_t get_epoch_count() const { return epochs_.size(); }
   [[nodiscard]] const StreamMap& get_streams() const { return streams_; }
   [[nodiscard]] std::span<Epoch* const> get_stream_epochs(const std::string& stream) const;
   [[nodiscard]] BulkUsage get_stream_usage(const std::string& stream) const;
   Epoch* find_epoch(std::uint64_t id);
+  // Returns a copy, also of a finished epoch.
+  std::optional<Epoch> load_epoch(std::uint64_t id);
 
   Epoch& restore_epoch(Epoch epoch);
   Epoch& create_epoch(std::uint64_t id, const std::string& stream);
-  // Requires that `epoch` holds no message.
-  void delete_epoch(Epoch& epoch);
-  // Of the epochs that hold no message and satisfy `is_idle`, deletes all but the `kept_count` newest. Returns the ids.
+  // Removes an epoch that holds no message from memory. It stays on the disk, for a peer that returns with an old one.
+  void finish_epoch(Epoch& epoch);
+  // Of the epochs that hold no message and satisfy `is_idle`, finishes all but the `kept_count` newest. Returns the
+  // ids.
   std::vector<std::uint64_t> evict_epochs(std::size_t kept_count, const std::function<bool(const Epoch&)>& is_idle);
 
   // Required after a change to a stored field. The methods for messages call it themselves.
   void mark_modified(const Epoch& epoch) { modified_ids_.insert(epoch.id); }
   void save_modified_epochs();
+  // The ids of the epochs that have been restored, saved or finished since the last call.
+  std::set<std::uint64_t> take_changed_epochs() { return std::exchange(changed_ids_, {}); }
 
   std::optional<MessageLocation> find_message(const std::string& stream, MessageId id);
   void insert_message(Epoch& epoch, const MessageRow& row);
-  void set_message_state(Epoch& epoch, MessageRow row, RowState state);
+  // `new_row` has the same sequence number.
+  void replace_message(Epoch& epoch, const MessageRow& row, const MessageRow& new_row);
   // Keeps the payload.
   void detach_message(Epoch& epoch, const MessageRow& row);
   void delete_message(Epoch& epoch, const MessageRow& row);
@@ -58,6 +62,7 @@ class EpochSet {
   std::map<std::uint64_t, Epoch> epochs_;  // By id.
   StreamMap streams_;
   std::set<std::uint64_t> modified_ids_;
+  std::set<std::uint64_t> changed_ids_;
   BulkUsage usage_;
 };
 

@@ -1,7 +1,7 @@
 #include "bulk/frames.hpp"
 
 #include "base/strings.hpp"
-#include "bulk/epoch_set.hpp"
+#include "bulk/settings.hpp"
 
 namespace kestrel {
 namespace {
@@ -18,13 +18,21 @@ class FieldEncoder {
 
   void visit_varint(std::uint64_t value, std::uint64_t /*max_value*/ = 0) { writer_.write_varint(value); }
   void visit_flag(bool value) { writer_.write_byte(value ? 1 : 0); }
-  void visit_epoch(std::uint64_t epoch) { writer_.write_integer(epoch, sizeof(epoch)); }
+  void visit_identifier(std::uint64_t value) { writer_.write_integer(value, sizeof(value)); }
   void visit_tail(ByteView bytes) { writer_.write_bytes(bytes); }
   void visit_stream(const std::string& name) { writer_.write_bytes(to_bytes(name)); }
 
   void visit_optional_id(MessageId id) {
     writer_.write_varint(id.sequence);
-    if (id.sequence != 0) visit_epoch(id.epoch);
+    if (id.sequence != 0) visit_identifier(id.epoch);
+  }
+
+  void visit_optional_key(const MessageKey& key) {
+    visit_flag(key.name_hash != 0);
+    if (key.name_hash == 0) return;
+    visit_identifier(key.name_hash);
+    visit_identifier(key.body_hash);
+    writer_.write_varint(key.post_time_s);
   }
 
   void visit_ranges(const std::vector<SequenceRange>& ranges, std::uint64_t /*max_sequence*/) {
@@ -48,9 +56,9 @@ class FieldDecoder {
   void visit_flag(bool& value) { value = reader_.read_varint(1) == 1; }
   void visit_tail(ByteView& bytes) { bytes = reader_.read_remaining_bytes(); }
 
-  void visit_epoch(std::uint64_t& epoch) {
-    epoch = reader_.read_integer(sizeof(epoch));
-    if (epoch == 0) reader_.invalidate();
+  void visit_identifier(std::uint64_t& value) {
+    value = reader_.read_integer(sizeof(value));
+    if (value == 0) reader_.invalidate();
   }
 
   void visit_stream(std::string& name) {
@@ -61,7 +69,14 @@ class FieldDecoder {
 
   void visit_optional_id(MessageId& id) {
     visit_varint(id.sequence, kMaxSequence);
-    if (id.sequence != 0) visit_epoch(id.epoch);
+    if (id.sequence != 0) visit_identifier(id.epoch);
+  }
+
+  void visit_optional_key(MessageKey& key) {
+    if (reader_.read_varint(1) == 0) return;
+    visit_identifier(key.name_hash);
+    visit_identifier(key.body_hash);
+    visit_varint(key.post_time_s, kMaxExpiryMs);
   }
 
   void visit_ranges(std::vector<SequenceRange>& ranges, std::uint64_t max_sequence) {
@@ -83,31 +98,36 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
   using Type = std::remove_const_t<Frame>;
   if constexpr (std::is_same_v<Type, HelloFrame>) {
     codec.visit_varint(frame.generation);
+  } else if constexpr (std::is_same_v<Type, SyncReplyFrame>) {
+    codec.visit_varint(frame.sent_number);
   } else if constexpr (std::is_same_v<Type, EpochFrame>) {
-    codec.visit_epoch(frame.epoch);
+    codec.visit_identifier(frame.epoch);
     codec.visit_varint(frame.last_sequence, kMaxSequence);
     codec.visit_varint(frame.resolved_sequence, frame.last_sequence);
     codec.visit_varint(frame.consumed_sequence, frame.resolved_sequence);
     codec.visit_optional_id(frame.predecessor);
     codec.visit_stream(frame.stream);
   } else if constexpr (std::is_same_v<Type, ForgetFrame> || std::is_same_v<Type, SelectFrame>) {
-    codec.visit_epoch(frame.epoch);
+    codec.visit_identifier(frame.epoch);
   } else if constexpr (std::is_same_v<Type, BeginFrame>) {
     codec.visit_varint(frame.sequence, kMaxSequence);
     codec.visit_varint(frame.size, kMaxMessageBytes);
     codec.visit_varint(frame.offset, frame.size);
     codec.visit_varint(frame.expiry_ms, kMaxExpiryMs);
     codec.visit_optional_id(frame.origin);
+    codec.visit_varint(frame.posting_number);
+    codec.visit_optional_key(frame.key);
   } else if constexpr (std::is_same_v<Type, DataFrame>) {
     codec.visit_flag(frame.is_last);
     codec.visit_tail(frame.bytes);
   } else if constexpr (std::is_same_v<Type, SkipFrame>) {
     codec.visit_varint(frame.last_sequence, kMaxSequence);
   } else if constexpr (std::is_same_v<Type, AckFrame>) {
-    codec.visit_epoch(frame.epoch);
+    codec.visit_identifier(frame.epoch);
     codec.visit_varint(frame.resolved_sequence, kMaxSequence);
     codec.visit_varint(frame.consumed_sequence, frame.resolved_sequence);
     codec.visit_varint(frame.partial_offset, kMaxMessageBytes);
+    codec.visit_varint(frame.forgotten_sequence, frame.resolved_sequence);
     codec.visit_ranges(frame.skipped_ranges, frame.resolved_sequence);
   } else if constexpr (std::is_same_v<Type, CreditFrame>) {
     codec.visit_varint(frame.window_limit);

@@ -13,7 +13,7 @@ inline constexpr std::size_t kMinFragmentBytes = 256;
 inline constexpr std::size_t kMaxSkippedRangeCount = 256;
 // The most window credit that a receiver grants, and what each message uses beyond its payload.
 inline constexpr std::uint64_t kMaxCreditWindowBytes = std::uint64_t{16} << 20;
-inline constexpr std::uint64_t kBeginWindowBytes = 96;
+inline constexpr std::uint64_t kBeginWindowBytes = 128;
 
 // Starts a session. Frames count only while both sides have sent the same generation.
 struct HelloFrame {
@@ -28,6 +28,7 @@ struct SyncEndFrame {
 
 // Everything before the other side's SyncEndFrame has been answered.
 struct SyncReplyFrame {
+  std::uint64_t sent_number = 0;  // No held message with a higher posting number was sent in an earlier session.
   bool operator==(const SyncReplyFrame&) const = default;
 };
 
@@ -42,7 +43,7 @@ struct EpochFrame {
   bool operator==(const EpochFrame&) const = default;
 };
 
-// From the sender: it has deleted its record of a finished epoch.
+// From the sender: it will not announce this finished epoch again unless it is asked.
 struct ForgetFrame {
   std::uint64_t epoch = 0;
   bool operator==(const ForgetFrame&) const = default;
@@ -60,6 +61,8 @@ struct BeginFrame {
   std::uint64_t offset = 0;     // Not 0 when a transfer resumes.
   std::uint64_t expiry_ms = 0;  // On the sender's monotonic clock, or 0 if the message does not expire.
   MessageId origin;
+  std::uint64_t posting_number = 0;
+  MessageKey key;
   bool operator==(const BeginFrame&) const = default;
 };
 
@@ -84,6 +87,7 @@ struct AckFrame {
   std::uint64_t consumed_sequence = 0;
   std::uint64_t partial_offset = 0;
   std::vector<SequenceRange> skipped_ranges;  // Ascending. Only those not yet reported in this session.
+  std::uint64_t forgotten_sequence = 0;       // Up to here the ranges may be incomplete.
   bool operator==(const AckFrame&) const = default;
 };
 

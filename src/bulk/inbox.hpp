@@ -10,9 +10,7 @@ namespace kestrel {
 class Inbox {
  public:
   Inbox(StoreContext& context, const std::string& peer)
-      : context_(context),
-        epochs_(context, peer, Mailbox::kInbox),
-        pending_watermarks_(context.pending_watermarks[peer]) {}
+      : context_(context), epochs_(context, peer, Mailbox::kInbox), record_(context.store.load_peer(peer)) {}
 
   EpochSet& get_epochs() { return epochs_; }
   [[nodiscard]] const EpochSet& get_epochs() const { return epochs_; }
@@ -20,23 +18,27 @@ class Inbox {
   // What the peer's messages count toward max_bytes.
   [[nodiscard]] std::uint64_t get_used_bytes() const;
 
+  // False from a start without proof that the store is current until the peer has sent its watermarks, because an old
+  // copy of the disk can hold messages that the application has already acknowledged.
+  [[nodiscard]] bool is_caught_up() const { return record_.recovery_key == context_.recovery_key; }
+  void finish_catch_up(const SyncReplyFrame& frame);
+
+  // Deletes the second copies that precede the stream's first message. Returns whether there were any.
+  bool discard_duplicates(const std::string& stream);
   BulkResult<std::optional<InboxMessage>> read_message(const std::string& stream, std::size_t max_size);
   void acknowledge_message(Epoch& epoch, const MessageRow& row);
+  // For a message that the inbox does not hold. It may have been read from a disk that is lost, and arrive again.
+  void acknowledge_absent_message(const std::string& stream, MessageId id);
   // Up to the result, every message has been acknowledged or skipped.
   std::uint64_t get_consumed_sequence(const Epoch& epoch);
 
   // Creates the epoch if it is new, and discards what the sender knows to have been consumed.
   Result<Epoch*> apply_watermarks(const EpochFrame& frame);
-  // For a read-only store: keeps the consumed sequence in memory, if it covers a message of the inbox.
-  void defer_watermarks(const EpochFrame& frame);
-  // The first runs inside a transaction, and the second after its commit.
-  void apply_pending_watermarks();
-  void clear_pending_watermarks() { pending_watermarks_.clear(); }
 
   // These act on the message after `epoch.resolved_sequence`.
   void begin_message(Epoch& epoch, std::uint64_t size);
   void append_fragment(Epoch& epoch, ByteView bytes);
-  void commit_message(Epoch& epoch, MessageId origin);
+  void commit_message(Epoch& epoch, const BeginFrame& frame);
   void discard_partial_message(Epoch& epoch);
   Result<> skip_messages(Epoch& epoch, std::uint64_t last_sequence);
 
@@ -45,14 +47,20 @@ class Inbox {
   std::set<std::uint64_t> take_consumed_epochs() { return std::exchange(consumed_ids_, {}); }
 
  private:
-  bool has_consumed_message(const Epoch& epoch, std::uint64_t consumed_sequence);
-  void discard_consumed_messages(Epoch& epoch, std::uint64_t consumed_sequence);
+  // What the epoch of an id records about the first copy of its message.
+  enum class FirstCopy : std::uint8_t { kAbsent, kSkipped, kForgotten, kHeld, kAcknowledged };
+
+  FirstCopy find_first_copy(const std::string& stream, MessageId id);
+  bool is_duplicate(const Epoch& epoch, const MessageRow& row);
+  [[nodiscard]] bool may_be_in_lost_disk(const MessageRow& row) const;
+  std::optional<MessageLocation> find_first_message(const std::string& stream);
+  void delete_message(Epoch& epoch, const MessageRow& row);
   MessageRow load_first_message(const Epoch& epoch);
   void set_partial_message(Epoch& epoch, PartialMessage partial);
 
   StoreContext& context_;
   EpochSet epochs_;
-  PendingWatermarks::mapped_type& pending_watermarks_;
+  PeerRecord record_;
   std::uint64_t partial_cost_ = 0;
   std::set<std::string> readable_streams_;
   std::set<std::uint64_t> consumed_ids_;

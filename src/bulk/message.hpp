@@ -18,6 +18,7 @@ enum class BulkErrorCode : std::uint8_t {
   kUnknownPeer,      // HTTP 404
   kNotFound,         // HTTP 404
   kTooLarge,         // HTTP 413
+  kKeyConflict,      // HTTP 422. The idempotency key was used with another body.
   kBacklogFull,      // HTTP 429, with kBacklogRetryInterval as Retry-After
   kStorageFull,      // HTTP 507
   kUnavailable,      // HTTP 503. The operation may or may not have taken effect; repeat it with the same key.
@@ -73,7 +74,8 @@ struct MessageInfo {
   MessageId id;
   MessageState state{};
   bool is_acknowledged = false;   // Delivered, acknowledged by the peer's application, and deleted here.
-  bool may_have_arrived = false;  // Expired here after it may have been sent, and the peer has not answered since.
+  bool may_have_arrived = false;  // Expired here after it may have been sent, and the peer has not ruled that out.
+  bool is_damaged = false;        // Its payload was lost to disk damage, so it cannot be sent or retried.
   std::uint64_t size = 0;         // 0 once acknowledged.
   Duration remaining_lifetime{};  // 0 unless stored.
 };
@@ -83,7 +85,12 @@ struct InboxMessage {
   Bytes payload;
   std::uint64_t expired_count = 0;  // Messages directly before this one that expired or were purged.
   bool follows_gap = false;         // A disk was lost, so messages before this one may be missing.
+  // This node cannot prove that its disk is current, and the application may have acknowledged the message before.
+  bool is_possible_repeat = false;
 };
+
+// Whether a read waits until the peer has confirmed that the inbox is not an old copy.
+enum class InboxAccess : std::uint8_t { kAfterCatchUp, kAllowRepeats };
 
 enum class Mailbox : std::uint8_t { kOutbox, kInbox };
 

@@ -1,10 +1,11 @@
-// Decides when a store that has failed is opened for writing again.
+// Decides when a store that has failed is opened for writing again, and when its disk is checked.
 //
 // Each attempt ends the sessions of the read-only store. On a slow link a session can need minutes to synchronize, so
-// on a full disk an attempt waits for free space or for idle sessions.
+// an attempt waits for free space, for idle sessions, or for a timeout.
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/time.hpp"
 #include "bulk/volume.hpp"
@@ -38,22 +39,55 @@ class OpenSchedule {
     if (now - check_time_ >= kIdleTimeout) min_freed_bytes_ = kMinFreedBytes;
     min_available_bytes_ = volume_.get_available_bytes() + min_freed_bytes_;
     max_timeout_ = now + kMaxReadOnlyTime;
+    idle_interval_ = kIdleTimeout;
     record_activity(now);
   }
 
-  void record_other_error() { max_timeout_ = kDistantPast; }
-  void record_activity(TimePoint now) { idle_timeout_ = now + kIdleTimeout; }
+  // The first error may be transient, so the first attempt does not wait.
+  void record_other_error(TimePoint now) {
+    min_available_bytes_ = UINT64_MAX;
+    max_timeout_ = now + error_backoff_;
+    idle_interval_ = kErrorIdleTimeout;
+    record_activity(now);
+    error_backoff_ = std::clamp(2 * error_backoff_, kCheckInterval, kMaxReadOnlyTime);
+  }
+
+  void record_read_error(TimePoint now) {
+    if (now - std::exchange(last_read_error_time_, now) > kMaxReadOnlyTime) first_read_error_time_ = kNever;
+    first_read_error_time_ = std::min(first_read_error_time_, now);
+  }
+
+  // Returns whether read errors have recurred for so long that a sector may be bad. That time then starts again.
+  bool take_disk_check() {
+    if (last_read_error_time_ < first_read_error_time_ ||
+        last_read_error_time_ - first_read_error_time_ < kDiskCheckDelay) {
+      return false;
+    }
+    first_read_error_time_ = kNever;
+    return true;
+  }
+
+  // Without a read-only store, a failed attempt ends no session.
+  void record_closed_store() { max_timeout_ = kDistantPast; }
+  void record_commit() { error_backoff_ = {}; }
+  void record_activity(TimePoint now) { idle_timeout_ = now + idle_interval_; }
 
  private:
   static constexpr Duration kCheckInterval = 1s;
   // The free space shows neither a quota nor what truncating the log would free, so these timeouts also cause attempts.
   static constexpr Duration kIdleTimeout = 10s;
+  static constexpr Duration kErrorIdleTimeout = 2s;  // Above the round trip of a satellite link.
   static constexpr Duration kMaxReadOnlyTime = 5min;
+  static constexpr Duration kDiskCheckDelay = 30s;
   static constexpr std::uint64_t kMinFreedBytes = std::uint64_t{256} << 10;
   static constexpr std::uint64_t kMaxFreedBytes = std::uint64_t{64} << 20;
 
   const Volume& volume_;
   TimePoint check_time_{};
+  Duration idle_interval_ = kIdleTimeout;
+  Duration error_backoff_{};
+  TimePoint first_read_error_time_ = kNever;
+  TimePoint last_read_error_time_ = kDistantPast;
   TimePoint idle_timeout_ = kDistantPast;
   TimePoint max_timeout_ = kDistantPast;
   std::uint64_t min_freed_bytes_ = kMinFreedBytes;

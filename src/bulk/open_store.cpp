@@ -15,20 +15,23 @@ OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironm
                      RetainedState& retained_state, StoreAccess access, TimePoint now)
     : buffers_(buffers),
       environment_(environment),
-      store_(volume),
-      context_{store_, settings, random, counters, retained_state.pending_watermarks, access == StoreAccess::kReadOnly,
-               now},
+      retained_state_(retained_state),
+      store_(volume, access),
+      context_{store_, settings, random, counters, access == StoreAccess::kReadOnly, now},
       disk_manager_(context_, volume) {
-  if (!retained_state.first_clock_reading) retained_state.first_clock_reading = {now, environment.read_wall_time()};
-  restore_clock(*retained_state.first_clock_reading);
-  store_.load_epochs([&](const std::string& name, Mailbox mailbox, Epoch epoch) {
-    open_peer(name).restore_epoch(mailbox, std::move(epoch));
-  });
-  if (context_.is_read_only) {
-    store_.make_read_only();
-  } else {
-    store_.flush_log();
+  const std::optional<StoreHeader> header = store_.load_header();
+  restore_clock(header);
+  if (header) {
+    context_.next_key = header->next_key;
+    context_.recovery_key = header->recovery_key;
+    context_.lost_count = header->lost_count;
+    commit_number_ = header->commit_number;
   }
+  restore_epochs();
+  // The header is ahead of the counter if the daemon stopped between the two, before it confirmed that commit.
+  const bool is_current = header && header->boot_id == environment.boot_id && retained_state.commit_number &&
+                          header->commit_number >= *retained_state.commit_number;
+  if (!is_current) begin_recovery();
 }
 
 void OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
@@ -42,6 +45,7 @@ void OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
     mark_active(*peer);
   }
   peers_by_id_ = std::move(peers_by_id);
+  context_.peer_count = peers.size();
 }
 
 void OpenStore::begin_step(TimePoint now) {
@@ -53,18 +57,34 @@ void OpenStore::begin_step(TimePoint now) {
 void OpenStore::commit_step() {
   activate_due_peers();
   for (const auto& [name, peer] : active_peers_) peer->update_store(kStepInputBytes / active_peers_.size());
-  if (!context_.is_read_only) maintain_disk();
+  const bool has_saved_header = !context_.is_read_only && maintain_disk();
   store_.commit_transaction();
+  if (has_saved_header) {
+    retained_state_.commit_number = commit_number_;
+    environment_.save_commit_number(commit_number_);
+  }
+  retain_committed_state();
 }
 
-void OpenStore::maintain_disk() {
+void OpenStore::retain_committed_state() {
+  if (std::exchange(is_first_step_, false)) retained_state_.watermarks.clear();
+  for (const auto& [name, peer] : active_peers_) peer->copy_watermarks(retained_state_.watermarks[peer->get_name()]);
+  if (context_.is_read_only) return;
+  retained_state_.undelivered_count = context_.usage.stored.count + context_.usage.expired.count;
+  retained_state_.lost_count = context_.lost_count;
+}
+
+bool OpenStore::maintain_disk() {
   const bool should_save_clock = disk_manager_.run_maintenance();
-  if (store_.has_uncommitted_writes() || should_save_clock || !is_header_saved_) {
-    store_.save_header({context_.get_store_time(), environment_.read_wall_time(), context_.now.time_since_epoch(),
-                        environment_.boot_id, context_.next_key});
-    is_header_saved_ = true;
-    disk_manager_.record_write();
+  if (!store_.has_uncommitted_writes() && !should_save_clock && !is_first_step_ &&
+      context_.lost_count == retained_state_.lost_count) {
+    return false;
   }
+  store_.save_header({context_.get_store_time(), environment_.read_wall_time(), context_.now.time_since_epoch(),
+                      environment_.boot_id, context_.next_key, context_.downtime, ++commit_number_,
+                      context_.recovery_key, context_.lost_count});
+  disk_manager_.record_write();
+  return true;
 }
 
 std::vector<BulkPeerStatus> OpenStore::publish_step() {
@@ -72,7 +92,7 @@ std::vector<BulkPeerStatus> OpenStore::publish_step() {
   std::vector<BulkPeerStatus> statuses;
   for (const auto& [name, peer] : std::exchange(active_peers_, {})) {
     peer->publish_changes();
-    statuses.push_back({peer->get_name(), peer->get_usage()});
+    statuses.push_back(peer->get_status());
     if (peer->is_credit_low()) {
       low_credit_peers_.emplace(name, peer);
     } else {
@@ -110,17 +130,39 @@ PeerEndpoint& OpenStore::open_peer(const std::string& name) {
 // Within one boot the monotonic clock measures the time since the last commit. Across a reboot only the wall clock
 // does, and if it went backward no time is counted. It is read once, because on a full disk the store opens many times
 // before a commit.
-void OpenStore::restore_clock(const RetainedState::ClockReading& first_reading) {
+void OpenStore::restore_clock(const std::optional<StoreHeader>& header) {
+  if (!retained_state_.first_clock_reading) {
+    retained_state_.first_clock_reading = {context_.now, environment_.read_wall_time()};
+  }
   const Duration monotonic_time = context_.now.time_since_epoch();
   context_.clock_offset = -monotonic_time;
-  const std::optional<StoreHeader> header = store_.load_header();
   if (!header) return;
-  const bool is_same_boot = header->boot_id == environment_.boot_id && monotonic_time >= header->monotonic_time;
-  const Duration elapsed = is_same_boot ? monotonic_time - header->monotonic_time
-                                        : std::max(first_reading.wall_time - header->wall_time, Duration{}) +
-                                              (context_.now - first_reading.monotonic_time);
+  context_.downtime = header->downtime;
+  Duration elapsed = monotonic_time - header->monotonic_time;
+  if (header->boot_id != environment_.boot_id || elapsed < Duration{}) {
+    const RetainedState::ClockReading& first_reading = *retained_state_.first_clock_reading;
+    const Duration downtime = std::max(first_reading.wall_time, header->wall_time) - header->wall_time;
+    context_.downtime += downtime;
+    elapsed = downtime + (context_.now - first_reading.monotonic_time);
+  }
   context_.clock_offset += header->store_time + elapsed;
-  context_.next_key = header->next_key;
+}
+
+void OpenStore::restore_epochs() {
+  for (auto stored = store_.find_next_epoch(0); stored; stored = store_.find_next_epoch(stored->position + 1)) {
+    open_peer(stored->peer).restore_epoch(stored->mailbox, std::move(stored->epoch));
+  }
+}
+
+// The store may be an old copy, so every inbox closes until its peer answers.
+void OpenStore::begin_recovery() {
+  context_.recovery_key = context_.next_key++;
+  // The clock keeps the numbers above those of this boot's other copies, also if the counter's file is lost.
+  commit_number_ = std::max(retained_state_.commit_number.value_or(0), encode_time(context_.now.time_since_epoch()));
+  // Messages are missing if the files changed under this process.
+  const std::uint64_t missing_count = subtract_saturating(retained_state_.undelivered_count,
+                                                          context_.usage.stored.count + context_.usage.expired.count);
+  context_.lost_count = std::max(context_.lost_count, retained_state_.lost_count + missing_count);
 }
 
 void OpenStore::activate_due_peers() {

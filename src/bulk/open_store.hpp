@@ -7,15 +7,20 @@
 
 namespace kestrel {
 
-// What the next OpenStore needs although a read-only store cannot commit it.
+// What outlives an OpenStore.
 struct RetainedState {
   struct ClockReading {
     TimePoint monotonic_time;
     Duration wall_time;
   };
 
-  PendingWatermarks pending_watermarks;
   std::optional<ClockReading> first_clock_reading;
+  std::optional<std::uint64_t> commit_number;  // Of the last commit during this boot.
+
+  // As of the last commit.
+  std::map<std::string, OutboxWatermarks> watermarks;  // By peer.
+  std::uint64_t undelivered_count = 0;
+  std::uint64_t lost_count = 0;
 };
 
 class OpenStore {
@@ -44,12 +49,17 @@ class OpenStore {
 
  private:
   PeerEndpoint& open_peer(const std::string& name);
-  void restore_clock(const RetainedState::ClockReading& first_reading);
+  void restore_clock(const std::optional<StoreHeader>& header);
+  void restore_epochs();
+  void begin_recovery();
+  void retain_committed_state();
   void activate_due_peers();
-  void maintain_disk();
+  // Returns whether it saved the header.
+  bool maintain_disk();
 
   ChannelBuffers& buffers_;
   const BulkEnvironment& environment_;
+  RetainedState& retained_state_;
   Store store_;
   StoreContext context_;
   DiskManager disk_manager_;
@@ -62,7 +72,8 @@ class OpenStore {
   std::map<std::pair<TimePoint, std::string_view>, PeerEndpoint*> timers_;
   std::unordered_map<const PeerEndpoint*, TimePoint> peer_timeouts_;
 
-  bool is_header_saved_ = false;
+  bool is_first_step_ = true;
+  std::uint64_t commit_number_ = 0;
   // What limited credit at the end of the last step.
   std::uint64_t free_bytes_ = 0;
   std::uint64_t max_window_ = 0;

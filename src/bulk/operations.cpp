@@ -1,6 +1,8 @@
 #include "bulk/operations.hpp"
 
+#include "base/strings.hpp"
 #include "bulk/admission.hpp"
+#include "bulk/checksum.hpp"
 
 namespace kestrel::bulk_operations {
 namespace {
@@ -50,7 +52,10 @@ BulkResult<std::vector<PeerEndpoint*>> select_peers(OpenStore& store, const std:
 
 MessageInfo describe_message(const StoreContext& context, const PeerEndpoint& peer, const Epoch& epoch,
                              const MessageRow& row) {
-  MessageInfo info{.address = {peer.get_name(), epoch.stream}, .id = epoch.get_message_id(row), .size = row.size};
+  MessageInfo info{.address = {peer.get_name(), epoch.stream},
+                   .id = epoch.get_message_id(row),
+                   .is_damaged = row.is_damaged,
+                   .size = row.size};
   const Duration remaining_lifetime = row.expiry_time - context.get_store_time();
   if (row.state == RowState::kReceived) {
     info.state = MessageState::kReceived;
@@ -62,7 +67,8 @@ MessageInfo describe_message(const StoreContext& context, const PeerEndpoint& pe
     info.remaining_lifetime = remaining_lifetime;
   } else {
     info.state = MessageState::kExpired;
-    info.may_have_arrived = row.state != RowState::kExpired && row.sequence <= epoch.outbound.sent_sequence;
+    info.may_have_arrived =
+        row.may_have_arrived || (row.state != RowState::kExpired && row.sequence <= epoch.outbound.sent_sequence);
   }
   return info;
 }
@@ -119,6 +125,38 @@ BulkResult<MatchPage> scan_messages(OpenStore& store, const MessageFilter& filte
   return page;
 }
 
+// Examines one batch of expired rows, in posting order. The cursor's sequence is a posting number.
+BulkResult<MatchPage> scan_expired_messages(OpenStore& store, const MessageFilter& filter, ScanCursor cursor) {
+  const auto peers = select_peers(store, filter.peer);
+  if (!peers) return tl::unexpected(peers.error());
+  std::map<std::uint64_t, std::pair<PeerEndpoint*, Epoch*>> candidates;
+  for (PeerEndpoint* peer : *peers) {
+    if (peer->get_epochs(Mailbox::kOutbox).get_usage().stored.count > 0) {
+      store.mark_active(*peer);
+      if (!peer->get_outbox().expire_messages()) return MatchPage{.next = cursor};
+    }
+    for (const auto& [stream, epochs] : peer->get_epochs(Mailbox::kOutbox).get_streams()) {
+      if (!filter.stream.empty() && stream != filter.stream) continue;
+      for (Epoch* epoch : epochs) {
+        if (epoch->usage.expired.count > 0) candidates[epoch->key] = {peer, epoch};
+      }
+    }
+  }
+
+  StoreContext& context = store.get_context();
+  MatchPage page;
+  if (candidates.empty()) return page;
+  const std::vector<StoredMessage> messages = context.store.load_expired_messages(cursor.sequence, kMessageBatchCount);
+  for (const auto& [epoch_key, row] : messages) {
+    if (const auto candidate = candidates.find(epoch_key); candidate != candidates.end()) {
+      const auto [peer, epoch] = candidate->second;
+      page.matches.push_back({peer, epoch, row, describe_message(context, *peer, *epoch, row)});
+    }
+  }
+  if (messages.size() == kMessageBatchCount) page.next = {.sequence = messages.back().row.payload_key + 1};
+  return page;
+}
+
 }  // namespace
 
 BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& address, ByteView payload,
@@ -142,9 +180,18 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
   const EpochSet& epochs = peer.get_epochs(Mailbox::kOutbox);
   const Backlog backlog{epochs.get_usage().stored.bytes, epochs.get_stream_usage(address.stream).stored.bytes,
                         peer.get_channel().best_recent_rate};
+  IdentityTables& identities = context.store.get_identities();
+  MessageKey key;
   if (!idempotency_key.empty()) {
-    if (const auto id = context.store.find_idempotency_key(address, idempotency_key)) {
-      return PostReceipt{*id, true, backlog.stream_bytes};
+    key = {compute_content_hash(to_bytes(idempotency_key)), compute_content_hash(payload),
+           static_cast<std::uint64_t>(context.get_uptime() / 1s)};
+    if (const std::optional<PostedKey> posted = identities.find_posted_key(address, idempotency_key)) {
+      if (posted->body_hash == 0 || posted->body_hash == key.body_hash) {
+        return PostReceipt{posted->id, true, backlog.stream_bytes};
+      }
+      return make_bulk_error(BulkErrorCode::kKeyConflict,
+                             "the idempotency key belongs to message {}, which has another body; use a new key",
+                             format_message_id(posted->id));
     }
   }
   if (const auto admission = admit_message(context, payload.size(), backlog); !admission) {
@@ -152,10 +199,10 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
   }
 
   store.mark_active(peer);
-  const std::optional<MessageId> id = peer.get_outbox().append_message(address.stream, payload);
+  const std::optional<MessageId> id = peer.get_outbox().append_message(address.stream, payload, key);
   if (!id) return make_epoch_limit_error(address.peer);
   if (!idempotency_key.empty()) {
-    context.store.save_idempotency_key(address, idempotency_key, *id, context.get_store_time());
+    identities.save_posted_key(address, idempotency_key, {*id, key.body_hash}, context.get_uptime());
   }
   return PostReceipt{*id, false, backlog.stream_bytes + payload.size()};
 }
@@ -173,18 +220,25 @@ BulkResult<MessageInfo> get_message_info(OpenStore& store, const StreamAddress& 
   });
 }
 
-BulkResult<std::optional<InboxMessage>> read_inbox(OpenStore& store, const StreamAddress& address,
-                                                   std::size_t max_size) {
-  return find_stream_peer(store, address).and_then([&](PeerEndpoint* peer) {
-    return peer->is_inbox_open() ? peer->get_inbox().read_message(address.stream, max_size) : std::nullopt;
+BulkResult<std::optional<InboxMessage>> read_inbox(OpenStore& store, const StreamAddress& address, std::size_t max_size,
+                                                   InboxAccess access) {
+  return find_stream_peer(store, address).and_then([&](PeerEndpoint* peer) -> BulkResult<std::optional<InboxMessage>> {
+    Inbox& inbox = peer->get_inbox();
+    if (!inbox.is_caught_up() && access == InboxAccess::kAfterCatchUp) return std::nullopt;
+    if (inbox.discard_duplicates(address.stream)) store.mark_active(*peer);
+    return inbox.read_message(address.stream, max_size);
   });
 }
 
 BulkResult<> acknowledge_message(OpenStore& store, const StreamAddress& address, MessageId id) {
   return find_stream_peer(store, address).map([&](PeerEndpoint* peer) {
-    if (const auto found = peer->get_epochs(Mailbox::kInbox).find_message(address.stream, id)) {
+    Inbox& inbox = peer->get_inbox();
+    if (const auto found = inbox.get_epochs().find_message(address.stream, id)) {
       store.mark_active(*peer);
-      peer->get_inbox().acknowledge_message(*found->epoch, found->row);
+      inbox.acknowledge_message(*found->epoch, found->row);
+      inbox.discard_duplicates(address.stream);
+    } else {
+      inbox.acknowledge_absent_message(address.stream, id);
     }
   });
 }
@@ -217,10 +271,11 @@ BulkResult<MessagePage> list_messages(OpenStore& store, const MessageFilter& fil
 }
 
 BulkResult<ScanProgress> retry_messages(OpenStore& store, const MessageFilter& filter, ScanCursor cursor) {
-  return scan_messages(store, filter, cursor).and_then([&](const MatchPage& page) -> BulkResult<ScanProgress> {
+  const auto scan = filter.id || filter.mailbox == Mailbox::kInbox ? scan_messages : scan_expired_messages;
+  return scan(store, filter, cursor).and_then([&](const MatchPage& page) -> BulkResult<ScanProgress> {
     ScanProgress progress{.next = page.next};
     for (const Match& match : page.matches) {
-      if (match.info.state != MessageState::kExpired) continue;
+      if (match.info.state != MessageState::kExpired || match.row.is_damaged) continue;
       store.mark_active(*match.peer);
       if (!match.peer->get_outbox().retry_message(*match.epoch, match.row)) {
         return make_epoch_limit_error(match.peer->get_name());
@@ -234,6 +289,9 @@ BulkResult<ScanProgress> retry_messages(OpenStore& store, const MessageFilter& f
 BulkResult<ScanProgress> purge_messages(OpenStore& store, const MessageFilter& filter, ScanCursor cursor) {
   return scan_messages(store, filter, cursor).map([&](const MatchPage& page) {
     ScanProgress progress{.next = page.next};
+    if (filter.mailbox == Mailbox::kOutbox && filter.peer.empty() && filter.stream.empty() && !filter.id) {
+      store.get_context().lost_count = 0;
+    }
     std::uint64_t purged_bytes = 0;
     for (const Match& match : page.matches) {
       if (purged_bytes >= kMaxPurgeBytes) {

@@ -8,8 +8,8 @@ namespace kestrel::bulk_operations {
 BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& address, ByteView payload,
                                      std::string_view idempotency_key);
 BulkResult<MessageInfo> get_message_info(OpenStore& store, const StreamAddress& address, MessageId id);
-BulkResult<std::optional<InboxMessage>> read_inbox(OpenStore& store, const StreamAddress& address,
-                                                   std::size_t max_size);
+BulkResult<std::optional<InboxMessage>> read_inbox(OpenStore& store, const StreamAddress& address, std::size_t max_size,
+                                                   InboxAccess access);
 BulkResult<> acknowledge_message(OpenStore& store, const StreamAddress& address, MessageId id);
 
 BulkResult<std::vector<BulkStreamStatus>> list_streams(OpenStore& store, const std::string& peer_name);

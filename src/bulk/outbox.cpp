@@ -3,39 +3,48 @@
 namespace kestrel {
 namespace {
 
-// A finished epoch answers state queries, and tells a receiver with an old disk what it has already consumed.
+// This many epochs without messages stay in memory, where they name the predecessor of a stream's next epoch.
 constexpr std::size_t kKeptEpochCount = 256;
+// A retry opens an epoch before it has emptied the old one, so it must be able to pass the limit.
+constexpr std::size_t kMaxRetryEpochCount = kMaxOutboundEpochCount + 256;
 constexpr Duration kMinExpiryInterval = 1s;
 
 }  // namespace
 
+EpochFrame make_epoch_frame(const Epoch& epoch) {
+  return {epoch.id,
+          epoch.last_sequence,
+          epoch.resolved_sequence,
+          epoch.outbound.consumed_sequence,
+          epoch.outbound.predecessor,
+          epoch.stream};
+}
+
 void Outbox::restore_epoch(Epoch epoch) {
   epoch.outbound.sent_sequence = epoch.last_sequence;
+  if (count_messages(epoch.usage) > 0) sent_number_ = context_.next_key - 1;
   if (epoch.usage.stored.count > 0 && !context_.is_read_only) expiry_timeout_ = context_.now;
   epochs_.restore_epoch(std::move(epoch));
 }
 
-std::optional<MessageId> Outbox::append_message(const std::string& stream, ByteView payload) {
-  Epoch* epoch = open_current_epoch(stream);
+std::optional<MessageId> Outbox::append_message(const std::string& stream, ByteView payload, const MessageKey& key) {
+  Epoch* epoch = open_current_epoch(stream, kMaxOutboundEpochCount);
   if (epoch == nullptr) return std::nullopt;
-  const MessageRow row{.payload_key = context_.next_key++, .size = payload.size()};
+  const MessageRow row{.key = key, .payload_key = context_.next_key++, .size = payload.size()};
   context_.write_payload(row.payload_key, 0, payload);
-  append_row(*epoch, row);
+  append_row(*epoch, row, RowState::kStored);
   ++context_.counters.posted.count;
   context_.counters.posted.bytes += payload.size();
   return MessageId{epoch->id, epoch->last_sequence};
 }
 
 bool Outbox::retry_message(Epoch& epoch, const MessageRow& row) {
-  // Until the receiver has skipped the message, a second copy could be a duplicate.
-  if (row.state != RowState::kExpired) {
-    epochs_.set_message_state(epoch, row, RowState::kRetryPending);
-    return true;
-  }
-  Epoch* current = open_current_epoch(epoch.stream);
+  Epoch* current = open_current_epoch(epoch.stream, kMaxRetryEpochCount);
   if (current == nullptr) return false;
   epochs_.detach_message(epoch, row);
-  append_row(*current, {.origin = epoch.get_message_id(row), .payload_key = row.payload_key, .size = row.size});
+  MessageRow moved_row = row;
+  moved_row.origin = epoch.get_message_id(row);
+  append_row(*current, moved_row, row.state == RowState::kExpired ? RowState::kStored : RowState::kRetryPending);
   return true;
 }
 
@@ -44,34 +53,74 @@ void Outbox::purge_message(Epoch& epoch, const MessageRow& row) {
   if (Epoch* origin = epochs_.find_epoch(id.epoch)) {
     origin->outbound.purged_sequence = std::max(origin->outbound.purged_sequence, id.sequence);
     epochs_.mark_modified(*origin);
+  } else if (std::optional<Epoch> finished = epochs_.load_epoch(id.epoch)) {
+    finished->outbound.purged_sequence = std::max(finished->outbound.purged_sequence, id.sequence);
+    context_.store.save_finished_epoch(epochs_.get_peer(), Mailbox::kOutbox, *finished);
   }
   epochs_.delete_message(epoch, row);
 }
 
+bool Outbox::is_at_stream_limit() const {
+  if (epochs_.get_epoch_count() < kMaxOutboundEpochCount) return false;
+  std::size_t unfinished_count = 0;
+  for (const auto& [stream, epochs] : epochs_.get_streams()) {
+    unfinished_count += std::ranges::count_if(epochs, [](Epoch* epoch) { return count_messages(epoch->usage) > 0; });
+  }
+  return unfinished_count >= kMaxOutboundEpochCount;
+}
+
 bool Outbox::is_acknowledged(const std::string& stream, MessageId id) {
-  const Epoch* epoch = epochs_.find_epoch(id.epoch);
-  return epoch != nullptr && epoch->stream == stream && id.sequence > epoch->outbound.purged_sequence &&
+  const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
+  return epoch && epoch->stream == stream && id.sequence > epoch->outbound.purged_sequence &&
          id.sequence <= epoch->last_sequence;
 }
 
 void Outbox::mark_delivered(Epoch& epoch, const MessageRow& row) {
-  epochs_.set_message_state(epoch, row, RowState::kDelivered);
+  MessageRow new_row = row;
+  new_row.state = RowState::kDelivered;
+  if (row.state == RowState::kRetryPending) {
+    new_row.expiry_time = context_.get_store_time() + context_.settings.lifetime;
+  }
+  epochs_.replace_message(epoch, row, new_row);
   ++context_.counters.delivered.count;
   context_.counters.delivered.bytes += row.size;
 }
 
 void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row) {
   if (row.state == RowState::kExpired) return;
+  MessageRow new_row = row;
+  new_row.state = RowState::kExpired;
+  new_row.may_have_arrived |= row.state == RowState::kDelivered;
+  epochs_.replace_message(epoch, row, new_row);
   if (row.state == RowState::kStored || row.state == RowState::kDelivered) ++context_.counters.outbox_expired_count;
-  epochs_.set_message_state(epoch, row, RowState::kExpired);
-  if (row.state != RowState::kRetryPending) return;
-  MessageRow expired_row = row;
-  expired_row.state = RowState::kExpired;
-  retry_message(epoch, expired_row);
+  // Format 1 left a pending retry at its first position, which the receiver may have skipped.
+  if (row.state == RowState::kRetryPending) retry_message(epoch, new_row);
 }
 
-void Outbox::expire_messages() {
-  if (context_.now < expiry_timeout_) return;
+void Outbox::mark_forgotten(Epoch& epoch, const MessageRow& row) {
+  MessageRow new_row = row;
+  new_row.state = RowState::kExpired;
+  new_row.may_have_arrived = true;
+  epochs_.replace_message(epoch, row, new_row);
+  if (get_row_usage(row).expired.count == 0) ++context_.counters.outbox_expired_count;
+}
+
+void Outbox::revoke_deliveries(Epoch& epoch, std::uint64_t sequence) {
+  if (sequence >= epoch.resolved_sequence) return;
+  for (; epoch.resolved_sequence > sequence; --epoch.resolved_sequence) {
+    const auto row = context_.store.find_message(epoch.key, epoch.resolved_sequence);
+    if (!row || row->state != RowState::kDelivered) continue;
+    MessageRow new_row = *row;
+    new_row.state = row->is_damaged ? RowState::kOverdue : RowState::kStored;
+    new_row.may_have_arrived = true;
+    epochs_.replace_message(epoch, *row, new_row);
+  }
+  epoch.outbound.overdue_sequence = sequence;
+  expiry_timeout_ = context_.now;
+  epochs_.mark_modified(epoch);
+}
+
+bool Outbox::expire_messages() {
   TimePoint next_expiry = kNever;
   std::size_t budget = kMessageBatchCount;
   for (const auto& [stream, epochs] : epochs_.get_streams()) {
@@ -79,14 +128,16 @@ void Outbox::expire_messages() {
       std::uint64_t& sequence = epoch->outbound.overdue_sequence;
       sequence = std::max(sequence, epoch->resolved_sequence);
       for (; sequence < epoch->last_sequence && epoch->usage.stored.count > 0; ++sequence) {
-        if (budget == 0) return;
+        if (budget == 0) return false;
         const auto row = context_.store.find_message(epoch->key, sequence + 1);
         if (row && row->state == RowState::kStored) {
           if (row->expiry_time > context_.get_store_time()) {
             next_expiry = std::min(next_expiry, context_.to_monotonic_time(row->expiry_time));
             break;
           }
-          epochs_.set_message_state(*epoch, *row, RowState::kOverdue);
+          MessageRow new_row = *row;
+          new_row.state = RowState::kOverdue;
+          epochs_.replace_message(*epoch, *row, new_row);
           ++context_.counters.outbox_expired_count;
         }
         --budget;
@@ -94,9 +145,10 @@ void Outbox::expire_messages() {
     }
   }
   expiry_timeout_ = std::max(next_expiry, context_.now + kMinExpiryInterval);
+  return true;
 }
 
-Epoch* Outbox::open_current_epoch(const std::string& stream) {
+Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_count) {
   const auto previous = epochs_.get_stream_epochs(stream);
   if (!previous.empty() && previous.back()->outbound.is_current) return previous.back();
   const MessageId predecessor =
@@ -110,19 +162,19 @@ Epoch* Outbox::open_current_epoch(const std::string& stream) {
   for (const std::uint64_t id : epochs_.evict_epochs(is_at_limit ? 0 : kKeptEpochCount, is_idle)) {
     if (evicted_ids_.size() < kMaxOutboundEpochCount) evicted_ids_.push_back(id);
   }
-  if (epochs_.get_epoch_count() >= kMaxOutboundEpochCount) return nullptr;
+  if (epochs_.get_epoch_count() >= max_count) return nullptr;
 
   std::uint64_t id = 0;
-  while (id == 0 || epochs_.find_epoch(id) != nullptr) id = context_.random.draw_integer();
+  while (id == 0 || epochs_.load_epoch(id)) id = context_.random.draw_integer();
   Epoch& epoch = epochs_.create_epoch(id, stream);
   epoch.outbound.is_current = true;
   epoch.outbound.predecessor = predecessor;
   return &epoch;
 }
 
-void Outbox::append_row(Epoch& epoch, MessageRow row) {
+void Outbox::append_row(Epoch& epoch, MessageRow row, RowState state) {
   row.sequence = ++epoch.last_sequence;
-  row.state = RowState::kStored;
+  row.state = state;
   row.expiry_time = context_.get_store_time() + context_.settings.lifetime;
   epochs_.insert_message(epoch, row);
   expiry_timeout_ = std::min(expiry_timeout_, context_.now + context_.settings.lifetime);

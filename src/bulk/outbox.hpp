@@ -2,10 +2,13 @@
 #pragma once
 
 #include "bulk/epoch_set.hpp"
+#include "bulk/frames.hpp"
 
 namespace kestrel {
 
 inline constexpr std::size_t kMaxOutboundEpochCount = 1024;
+
+EpochFrame make_epoch_frame(const Epoch& epoch);
 
 class Outbox {
  public:
@@ -17,10 +20,13 @@ class Outbox {
   void restore_epoch(Epoch epoch);
 
   // Returns nothing if the message needs a new epoch and there are kMaxOutboundEpochCount.
-  std::optional<MessageId> append_message(const std::string& stream, ByteView payload);
-  // Requires an expired message. Returns false if it needs a new epoch and there are kMaxOutboundEpochCount.
+  std::optional<MessageId> append_message(const std::string& stream, ByteView payload, const MessageKey& key);
+  // Moves an expired message to the end of its stream. The receiver discards it there if the first copy has arrived.
+  // Returns false if it needs a new epoch and there are too many.
   bool retry_message(Epoch& epoch, const MessageRow& row);
   void purge_message(Epoch& epoch, const MessageRow& row);
+  // Whether a message to a further stream would be refused.
+  [[nodiscard]] bool is_at_stream_limit() const;
 
   // Whether the message `id`, which the outbox does not hold, is known to have been acknowledged.
   bool is_acknowledged(const std::string& stream, MessageId id);
@@ -28,22 +34,31 @@ class Outbox {
   // Records that the receiver has committed or skipped a message.
   void mark_delivered(Epoch& epoch, const MessageRow& row);
   void mark_skipped(Epoch& epoch, const MessageRow& row);
+  // The receiver is past the message, and no longer knows whether it committed it.
+  void mark_forgotten(Epoch& epoch, const MessageRow& row);
+  // The receiver has lost the messages after `sequence`. They are stored again, and expire at their original time.
+  void revoke_deliveries(Epoch& epoch, std::uint64_t sequence);
 
-  // Marks one batch of messages whose lifetime has ended.
-  void expire_messages();
+  // No held message with a higher posting number has been sent.
+  [[nodiscard]] std::uint64_t get_sent_number() const { return sent_number_; }
+  void record_sent_message(const MessageRow& row) { sent_number_ = std::max(sent_number_, row.payload_key); }
+
+  // Marks one batch of messages whose lifetime has ended. Returns whether that was all of them.
+  bool expire_messages();
   [[nodiscard]] TimePoint get_next_timeout() const { return expiry_timeout_; }
 
-  // The ids of the epochs that have been appended to, and of those that have been deleted, since the last call.
+  // The ids of the epochs that have been appended to, and of those that have been finished, since the last call.
   std::set<std::uint64_t> take_appended_epochs() { return std::exchange(appended_ids_, {}); }
   std::vector<std::uint64_t> take_evicted_epochs() { return std::exchange(evicted_ids_, {}); }
 
  private:
-  Epoch* open_current_epoch(const std::string& stream);
-  void append_row(Epoch& epoch, MessageRow row);
+  Epoch* open_current_epoch(const std::string& stream, std::size_t max_count);
+  void append_row(Epoch& epoch, MessageRow row, RowState state);
 
   StoreContext& context_;
   EpochSet epochs_;
   TimePoint expiry_timeout_ = kNever;
+  std::uint64_t sent_number_ = 0;
   std::set<std::uint64_t> appended_ids_;
   std::vector<std::uint64_t> evicted_ids_;
 };

@@ -6,12 +6,8 @@ namespace {
 // Starting a session visits every epoch, so a peer must not be able to force it often.
 constexpr Duration kMinSessionInterval = 1s;
 constexpr Duration kMinLogInterval = 60s;
-
-// How long the inbox stays closed for a peer that is unreachable, and for one that is reachable but does not answer.
-constexpr Duration kAbsentPeerTimeout = 5s;
-constexpr Duration kSilentPeerTimeout = 30s;
-// Each watermark restarts both timeouts, because all of them can take minutes on a slow link. This is the limit.
-constexpr Duration kMaxInboxClosedTime = 10min;
+// With more peers, the greetings of pairs without messages would crowd a shared medium when the fleet starts.
+constexpr std::size_t kMaxGreetedPeerCount = 24;
 
 }  // namespace
 
@@ -33,10 +29,10 @@ EpochSet& PeerEndpoint::get_epochs(Mailbox mailbox) {
   return mailbox == Mailbox::kOutbox ? outbox_.get_epochs() : inbox_.get_epochs();
 }
 
-BulkUsage PeerEndpoint::get_usage() const {
+BulkPeerStatus PeerEndpoint::get_status() const {
   BulkUsage usage = outbox_.get_epochs().get_usage();
   add_usage(usage, inbox_.get_epochs().get_usage());
-  return usage;
+  return {name_, usage, usage.inbox.count > 0 && !inbox_.is_caught_up(), outbox_.is_at_stream_limit()};
 }
 
 ChannelSnapshot PeerEndpoint::get_channel() const {
@@ -44,10 +40,6 @@ ChannelSnapshot PeerEndpoint::get_channel() const {
 }
 
 void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {
-  if (epoch.usage.inbox.count > 0) {
-    max_inbox_timeout_ = context_.now + kMaxInboxClosedTime;
-    restart_inbox_timeouts();
-  }
   if (mailbox == Mailbox::kOutbox) {
     outbox_.restore_epoch(std::move(epoch));
   } else {
@@ -55,15 +47,9 @@ void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {
   }
 }
 
-void PeerEndpoint::restart_inbox_timeouts() {
-  inbox_timeout_ = std::min(context_.now + kAbsentPeerTimeout, max_inbox_timeout_);
-  silent_peer_timeout_ = std::min(context_.now + kSilentPeerTimeout, max_inbox_timeout_);
-}
-
 void PeerEndpoint::update_store(std::size_t max_input_bytes) {
   const ChannelSnapshot channel = get_channel();
   update_session(channel);
-  if (!context_.is_read_only) inbox_.apply_pending_watermarks();
   if (session_) {
     if (channel.is_input_congested) session_->receiver.reduce_window();
     const Result<> result = handle_input(max_input_bytes);
@@ -78,26 +64,32 @@ void PeerEndpoint::update_store(std::size_t max_input_bytes) {
       session_.reset();
     }
   }
-  outbox_.expire_messages();
-  if (context_.now >= inbox_timeout_) {
-    const bool is_waiting = channel.is_reachable && context_.now < silent_peer_timeout_;
-    inbox_timeout_ = is_waiting ? context_.now + kAbsentPeerTimeout : kNever;
-  }
+  if (context_.now >= outbox_.get_next_timeout()) outbox_.expire_messages();
   outbox_.get_epochs().save_modified_epochs();
   inbox_.get_epochs().save_modified_epochs();
 }
 
+void PeerEndpoint::copy_watermarks(OutboxWatermarks& watermarks) {
+  watermarks.sent_number = context_.next_key;
+  inbox_.get_epochs().take_changed_epochs();
+  for (const std::uint64_t id : outbox_.get_epochs().take_changed_epochs()) {
+    if (const Epoch* epoch = outbox_.get_epochs().find_epoch(id)) {
+      watermarks.epochs[id] = make_epoch_frame(*epoch);
+    } else {
+      watermarks.epochs.erase(id);
+    }
+  }
+}
+
 void PeerEndpoint::publish_changes() {
   if (session_) write_output();
-  if (context_.is_read_only) return;
-  inbox_.clear_pending_watermarks();
-  if (!is_inbox_open()) return;
+  if (context_.is_read_only || !inbox_.is_caught_up()) return;
   for (const std::string& stream : inbox_.take_readable_streams()) environment_.notify_inbox_readable({name_, stream});
 }
 
 TimePoint PeerEndpoint::get_next_timeout() const {
   if (session_ && session_->sender.has_unapplied_acks()) return context_.now;
-  return std::min({outbox_.get_next_timeout(), inbox_timeout_, is_session_delayed_ ? next_session_time_ : kNever});
+  return std::min(outbox_.get_next_timeout(), is_session_delayed_ ? next_session_time_ : kNever);
 }
 
 void PeerEndpoint::update_session(const ChannelSnapshot& channel) {
@@ -122,20 +114,19 @@ Result<> PeerEndpoint::handle_input(std::size_t max_bytes) {
 
 Result<> PeerEndpoint::handle_frame(const BulkFrame& frame, TimePoint peer_time) {
   Session& session = *session_;
-  if (std::holds_alternative<EpochFrame>(frame) && !is_inbox_open()) restart_inbox_timeouts();
   return std::visit(
       [&]<typename Frame>(const Frame& fields) -> Result<> {
         if constexpr (std::is_same_v<Frame, SyncEndFrame>) {
           if (!std::exchange(session.has_received_sync_end, true) && !context_.is_read_only) {
             session.receiver.clean_unannounced_epochs();
           }
-        } else if constexpr (std::is_same_v<Frame, SyncReplyFrame>) {
-          inbox_timeout_ = kNever;
         } else if constexpr (std::is_same_v<Frame, AckFrame> || std::is_same_v<Frame, CreditFrame>) {
           return session.sender.handle_frame(fields);
         } else if (context_.is_read_only) {
           // The session ends before the store can write again, and the peer then repeats the other frames.
-          if constexpr (std::is_same_v<Frame, EpochFrame>) inbox_.defer_watermarks(fields);
+          return {};
+        } else if constexpr (std::is_same_v<Frame, SyncReplyFrame>) {
+          inbox_.finish_catch_up(fields);
         } else if constexpr (std::is_same_v<Frame, DataFrame>) {
           return session.receiver.handle_frame(fields, peer_time);
         } else if constexpr (!std::is_same_v<Frame, HelloFrame>) {
@@ -149,6 +140,10 @@ Result<> PeerEndpoint::handle_frame(const BulkFrame& frame, TimePoint peer_time)
 void PeerEndpoint::write_output() {
   Session& session = *session_;
   const ChannelSnapshot channel = get_channel();
+  if (!channel.has_received_hello && context_.peer_count > kMaxGreetedPeerCount &&
+      outbox_.get_epochs().get_epoch_count() + inbox_.get_epochs().get_epoch_count() == 0) {
+    return;
+  }
   const std::size_t target = channel.target_output_bytes;
   // Control frames may pass the target, so messages do not hold them back. They are made from the current state when
   // there is room, so a slow channel carries only the latest.
@@ -157,17 +152,19 @@ void PeerEndpoint::write_output() {
 
   Bytes output;
   const bool has_announcements = session.sender.write_control_frames(output, max_control_size);
-  const bool has_acks = session.receiver.write_control_frames(output, max_control_size);
+  Bytes reports;
+  const bool has_acks =
+      session.receiver.write_control_frames(reports, subtract_saturating(target, channel.report_bytes));
   bool has_more = has_announcements || has_acks;
   if (!has_more && !std::exchange(session.has_sent_sync_end, true)) append_bulk_frame(output, SyncEndFrame{});
   if (!has_announcements) {
     if (session.has_received_sync_end && !std::exchange(session.has_sent_sync_reply, true)) {
-      append_bulk_frame(output, SyncReplyFrame{});
+      append_bulk_frame(output, session.sender.get_sync_reply());
     }
     const std::size_t fragment_size = std::clamp(target / 2, kMinFragmentBytes, kMaxChunkBytes);
     has_more |= session.sender.write_message_frames(output, max_size, fragment_size);
   }
-  if (buffers_.append_output(*id_, session.number, std::move(output), has_more, context_.now)) {
+  if (buffers_.append_output(*id_, session.number, std::move(output), has_more, context_.now, std::move(reports))) {
     environment_.notify_channel_readable(*id_);
   }
 }

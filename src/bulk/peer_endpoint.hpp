@@ -5,6 +5,7 @@
 #include "bulk/core.hpp"
 #include "bulk/receiver.hpp"
 #include "bulk/sender.hpp"
+#include "bulk/watermark_responder.hpp"
 
 namespace kestrel {
 
@@ -19,16 +20,15 @@ class PeerEndpoint {
   Outbox& get_outbox() { return outbox_; }
   Inbox& get_inbox() { return inbox_; }
   EpochSet& get_epochs(Mailbox mailbox);
-  [[nodiscard]] BulkUsage get_usage() const;
+  [[nodiscard]] BulkPeerStatus get_status() const;
   [[nodiscard]] ChannelSnapshot get_channel() const;
 
   void restore_epoch(Mailbox mailbox, Epoch epoch);
-  // False from the opening of the store until the peer has sent its watermarks or has proved to be away, because an
-  // old copy of the disk can hold messages that the application has already acknowledged.
-  [[nodiscard]] bool is_inbox_open() const { return inbox_timeout_ == kNever; }
 
   // Inside the transaction: handles up to `max_input_bytes` and the timers, and saves the epochs.
   void update_store(std::size_t max_input_bytes);
+  // After the commit: brings `watermarks` up to date.
+  void copy_watermarks(OutboxWatermarks& watermarks);
   // After the commit: queues frames, and notifies the engine and the readers.
   void publish_changes();
 
@@ -48,7 +48,6 @@ class PeerEndpoint {
     bool has_sent_sync_reply = false;
   };
 
-  void restart_inbox_timeouts();
   void update_session(const ChannelSnapshot& channel);
   Result<> handle_input(std::size_t max_bytes);
   Result<> handle_frame(const BulkFrame& frame, TimePoint peer_time);
@@ -66,9 +65,6 @@ class PeerEndpoint {
   bool is_session_delayed_ = false;
   TimePoint next_session_time_ = kDistantPast;
   TimePoint next_log_time_ = kDistantPast;
-  TimePoint inbox_timeout_ = kNever;
-  TimePoint silent_peer_timeout_ = kNever;
-  TimePoint max_inbox_timeout_ = kNever;
 };
 
 }  // namespace kestrel

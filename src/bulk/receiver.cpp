@@ -6,8 +6,12 @@ namespace {
 constexpr std::uint64_t kMinCreditWindowBytes = std::uint64_t{2} << 20;
 // Above this much space credit, the updates of the window renew it in time.
 constexpr std::uint64_t kAmpleSpaceCredit = kMaxCreditWindowBytes + 2 * kMaxMessageCost;
-// A finished epoch suppresses duplicates from a sender that returns with an old disk.
+// This many epochs without messages stay in memory, where they detect a gap before a stream's next epoch.
 constexpr std::size_t kKeptEpochCount = 512;
+// Fragments are joined into whole chunks, which are written only once. A restart repeats what is buffered, so a slow
+// channel's fragments are written after this time.
+constexpr Duration kMaxBufferTime = 2s;
+constexpr std::size_t kMaxBufferedBytes = 4 * kMaxChunkBytes;
 
 }  // namespace
 
@@ -23,7 +27,7 @@ Result<> BulkReceiver::handle_frame(const EpochFrame& frame) {
   return inbox_.apply_watermarks(frame).map([&](const Epoch* epoch) {
     Reception& reception = receptions_[epoch->id];
     reception.is_announced = true;
-    if (epoch->inbound.partial.payload_key == 0) reception.message.reset();
+    if (epoch->inbound.partial.payload_key == 0) end_message(reception);
     unacknowledged_ids_.insert(epoch->id);
   });
 }
@@ -31,10 +35,11 @@ Result<> BulkReceiver::handle_frame(const EpochFrame& frame) {
 Result<> BulkReceiver::handle_frame(const ForgetFrame& frame) {
   Epoch* epoch = inbox_.get_epochs().find_epoch(frame.epoch);
   if (epoch == nullptr) return {};
+  end_message(receptions_[frame.epoch]);
   receptions_.erase(frame.epoch);
   unacknowledged_ids_.erase(frame.epoch);
   inbox_.discard_partial_message(*epoch);
-  if (epoch->usage.inbox.count == 0 && epoch->inbound.expired_count == 0) inbox_.get_epochs().delete_epoch(*epoch);
+  if (epoch->usage.inbox.count == 0 && epoch->inbound.expired_count == 0) inbox_.get_epochs().finish_epoch(*epoch);
   return {};
 }
 
@@ -61,6 +66,7 @@ Result<> BulkReceiver::handle_frame(const BeginFrame& frame) {
       return make_error("a message cannot resume at offset {}", frame.offset);
     }
     used_window_ += kBeginWindowBytes;
+    end_message(receptions_.at(epoch->id));
     receptions_.at(epoch->id).message = frame;
     return {};
   });
@@ -68,24 +74,26 @@ Result<> BulkReceiver::handle_frame(const BeginFrame& frame) {
 
 Result<> BulkReceiver::handle_frame(const DataFrame& frame, TimePoint peer_time) {
   return get_selected_epoch().and_then([&](Epoch* epoch) -> Result<> {
-    std::optional<BeginFrame>& message = receptions_.at(epoch->id).message;
+    Reception& reception = receptions_.at(epoch->id);
+    const std::optional<BeginFrame>& message = reception.message;
     if (!message) return make_error("a fragment precedes its message");
     const std::uint64_t size = frame.bytes.size();
-    const std::uint64_t remaining_size = message->size - epoch->inbound.partial.offset;
+    const std::uint64_t remaining_size = message->size - epoch->inbound.partial.offset - reception.buffer.size();
     if (frame.is_last ? size != remaining_size : size >= remaining_size || size < kMinFragmentBytes) {
       return make_error("a fragment has {} bytes where {} remain", size, remaining_size);
     }
     used_window_ += size;
     window_ = std::min(window_ + size / 8, kMaxCreditWindowBytes);
-    inbox_.append_fragment(*epoch, frame.bytes);
+    buffer_fragment(*epoch, reception, frame);
     if (!frame.is_last) return {};
 
-    const BeginFrame complete = *std::exchange(message, std::nullopt);
+    const BeginFrame complete = *message;
+    end_message(reception);
     unacknowledged_ids_.insert(epoch->id);
     if (complete.expiry_ms != 0 && peer_time.time_since_epoch() >= std::chrono::milliseconds(complete.expiry_ms)) {
       return inbox_.skip_messages(*epoch, complete.sequence);
     }
-    inbox_.commit_message(*epoch, complete.origin);
+    inbox_.commit_message(*epoch, complete);
     return {};
   });
 }
@@ -95,7 +103,7 @@ Result<> BulkReceiver::handle_frame(const SkipFrame& frame) {
     if (frame.last_sequence <= epoch->resolved_sequence) {
       return make_error("sequence {} is skipped after it was resolved", frame.last_sequence);
     }
-    receptions_.at(epoch->id).message.reset();
+    end_message(receptions_.at(epoch->id));
     unacknowledged_ids_.insert(epoch->id);
     return inbox_.skip_messages(*epoch, frame.last_sequence);
   });
@@ -135,6 +143,7 @@ bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
 
     AckFrame ack{epoch->id, epoch->resolved_sequence, inbox_.get_consumed_sequence(*epoch),
                  epoch->inbound.partial.offset};
+    ack.forgotten_sequence = epoch->inbound.forgotten_sequence;
     const std::uint64_t reported_sequence =
         std::exchange(receptions_[epoch->id].reported_sequence, epoch->resolved_sequence);
     std::ranges::copy_if(epoch->inbound.skipped_ranges, std::back_inserter(ack.skipped_ranges),
@@ -155,6 +164,29 @@ Result<Epoch*> BulkReceiver::get_selected_epoch() {
     return make_error("epoch {:016x} has not been announced", selected_id_);
   }
   return inbox_.get_epochs().find_epoch(selected_id_);
+}
+
+void BulkReceiver::buffer_fragment(Epoch& epoch, Reception& reception, const DataFrame& frame) {
+  Bytes& buffer = reception.buffer;
+  if (buffer.empty()) {
+    if (frame.is_last || frame.bytes.size() == kMaxChunkBytes) return inbox_.append_fragment(epoch, frame.bytes);
+    reception.buffer_time = context_.now;
+  }
+  buffer.insert(buffer.end(), frame.bytes.begin(), frame.bytes.end());
+  buffered_bytes_ += frame.bytes.size();
+  const bool must_write_all =
+      frame.is_last || buffered_bytes_ > kMaxBufferedBytes || context_.now - reception.buffer_time >= kMaxBufferTime;
+  const std::size_t size = must_write_all ? buffer.size() : buffer.size() / kMaxChunkBytes * kMaxChunkBytes;
+  if (size == 0) return;
+  inbox_.append_fragment(epoch, ByteView(buffer).first(size));
+  buffer = Bytes(buffer.begin() + static_cast<std::ptrdiff_t>(size), buffer.end());
+  buffered_bytes_ -= size;
+  reception.buffer_time = context_.now;
+}
+
+void BulkReceiver::end_message(Reception& reception) {
+  reception.message.reset();
+  buffered_bytes_ -= std::exchange(reception.buffer, {}).size();
 }
 
 // A peer may hold as much as remains free, so one peer fills at most half of the space and the next always finds some.

@@ -32,10 +32,14 @@ class BulkReceiver {
   struct Reception {
     bool is_announced = false;
     std::optional<BeginFrame> message;    // The one that is being received.
+    Bytes buffer;                         // Its fragments that have not been written.
+    TimePoint buffer_time{};              // When the first of them arrived.
     std::uint64_t reported_sequence = 0;  // The resolved_sequence of the last AckFrame.
   };
 
   Result<Epoch*> get_selected_epoch();
+  void buffer_fragment(Epoch& epoch, Reception& reception, const DataFrame& frame);
+  void end_message(Reception& reception);
   [[nodiscard]] std::uint64_t get_space_allowance() const;
   [[nodiscard]] std::optional<CreditFrame> get_credit_update() const;
 
@@ -45,6 +49,7 @@ class BulkReceiver {
   std::set<std::uint64_t> unacknowledged_ids_;
   std::uint64_t last_acknowledged_id_ = 0;
   std::uint64_t selected_id_ = 0;
+  std::size_t buffered_bytes_ = 0;
 
   std::uint64_t window_ = kMaxCreditWindowBytes;
   CreditFrame credit_;  // The last one sent.

@@ -1,9 +1,17 @@
 #include "bulk/records.hpp"
 
+#include <algorithm>
+
 namespace kestrel {
 namespace {
 
 constexpr std::array kUsageFields = {&BulkUsage::stored, &BulkUsage::delivered, &BulkUsage::expired, &BulkUsage::inbox};
+
+// The bits of the integer that follows the fields. The second is set if forgotten_sequence follows it.
+constexpr std::uint64_t kGapFlag = 1;
+constexpr std::uint64_t kForgottenSequenceFlag = 2;
+// Format 1 kept at least this many skipped ranges.
+constexpr std::size_t kFormat1RangeCount = 16;
 
 // In the order of the store format.
 template <typename EpochType>
@@ -34,6 +42,26 @@ auto list_integer_fields(EpochType& epoch) {
 
 }  // namespace
 
+void append_range(std::vector<SequenceRange>& ranges, SequenceRange range) {
+  if (!ranges.empty() && range.first <= ranges.back().last + 1) {
+    ranges.back().last = std::max(ranges.back().last, range.last);
+  } else {
+    ranges.push_back(range);
+  }
+}
+
+bool contains_sequence(const std::vector<SequenceRange>& ranges, std::uint64_t sequence) {
+  const auto range = std::ranges::lower_bound(ranges, sequence, {}, &SequenceRange::last);
+  return range != ranges.end() && range->first <= sequence;
+}
+
+BulkUsage get_row_usage(const MessageRow& row) {
+  const MessageTotals totals{1, row.size};
+  if (row.state == RowState::kStored || row.state == RowState::kRetryPending) return {.stored = totals};
+  if (row.state == RowState::kDelivered) return {.delivered = totals};
+  return row.state == RowState::kReceived ? BulkUsage{.inbox = totals} : BulkUsage{.expired = totals};
+}
+
 void add_usage(BulkUsage& total, const BulkUsage& usage) {
   for (const auto field : kUsageFields) {
     (total.*field).count += (usage.*field).count;
@@ -54,10 +82,12 @@ std::uint64_t count_messages(const BulkUsage& usage) {
 
 Bytes encode_epoch(const Epoch& epoch) {
   const auto fields = list_integer_fields(epoch);
-  Bytes bytes((fields.size() + 1 + 2 * epoch.inbound.skipped_ranges.size()) * get_varint_size(UINT64_MAX));
+  Bytes bytes((fields.size() + 2 + 2 * epoch.inbound.skipped_ranges.size()) * get_varint_size(UINT64_MAX));
   ByteWriter writer(bytes);
   for (const std::uint64_t* field : fields) writer.write_varint(*field);
-  writer.write_varint(epoch.inbound.has_gap ? 1 : 0);
+  writer.write_varint((epoch.inbound.has_gap ? kGapFlag : 0) |
+                      (epoch.inbound.is_format_1 ? 0 : kForgottenSequenceFlag));
+  if (!epoch.inbound.is_format_1) writer.write_varint(epoch.inbound.forgotten_sequence);
   for (const SequenceRange& range : epoch.inbound.skipped_ranges) {
     writer.write_varint(range.first);
     writer.write_varint(range.last);
@@ -70,9 +100,16 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
   Epoch epoch;
   ByteReader reader(bytes);
   for (std::uint64_t* field : list_integer_fields(epoch)) *field = reader.read_varint();
-  epoch.inbound.has_gap = reader.read_varint(1) == 1;
+  InboundProgress& inbound = epoch.inbound;
+  const std::uint64_t flags = reader.read_varint(kGapFlag | kForgottenSequenceFlag);
+  inbound.has_gap = (flags & kGapFlag) != 0;
+  inbound.is_format_1 = (flags & kForgottenSequenceFlag) == 0;
+  if (!inbound.is_format_1) inbound.forgotten_sequence = reader.read_varint();
   while (reader.get_remaining_size() > 0) {
-    epoch.inbound.skipped_ranges.push_back({reader.read_varint(), reader.read_varint()});
+    inbound.skipped_ranges.push_back({reader.read_varint(), reader.read_varint()});
+  }
+  if (inbound.is_format_1 && inbound.skipped_ranges.size() >= kFormat1RangeCount) {
+    inbound.forgotten_sequence = inbound.skipped_ranges.front().first - 1;
   }
   if (!reader.is_valid()) return std::nullopt;
   return epoch;

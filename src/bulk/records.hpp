@@ -10,6 +10,14 @@ namespace kestrel {
 // Each message counts toward max_bytes with this much more than its payload.
 inline constexpr std::uint64_t kMessageOverheadBytes = 128;
 
+// The most messages that one step of a long operation handles, which bounds its time and the size of its commit.
+inline constexpr std::size_t kMessageBatchCount = 1024;
+// Sequence numbers stay below this, so they are positive in SQLite and adding 1 cannot overflow.
+inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62;
+
+constexpr std::uint64_t encode_time(Duration time) { return static_cast<std::uint64_t>(time.count()); }
+constexpr Duration decode_time(std::uint64_t value) { return Duration{static_cast<Duration::rep>(value)}; }
+
 constexpr std::uint64_t get_message_cost(std::uint64_t size) { return size + kMessageOverheadBytes; }
 constexpr std::uint64_t get_total_cost(const MessageTotals& totals) {
   return totals.bytes + totals.count * kMessageOverheadBytes;
@@ -24,18 +32,35 @@ enum class RowState : std::uint8_t {
   kStored,
   kDelivered,
   kOverdue,       // The lifetime has ended, and the receiver has not said whether the message arrived.
-  kRetryPending,  // Overdue, and to be appended to its stream again if it did not arrive.
-  kExpired,       // The receiver has skipped it.
+  kRetryPending,  // Retried while overdue. It has no lifetime, so it waits for the peer.
+  kExpired,       // The receiver has skipped it, or no longer knows whether it did.
   kReceived,
+};
+
+// An idempotency key as it travels with its message.
+struct MessageKey {
+  std::uint64_t name_hash = 0;  // 0 if the message has no key.
+  std::uint64_t body_hash = 0;
+  std::uint64_t post_time_s = 0;  // In the sender's uptime.
+
+  bool operator==(const MessageKey&) const = default;
 };
 
 struct MessageRow {
   std::uint64_t sequence = 0;
   MessageId origin;  // Zero unless a retry has moved the message from the sequence number that its id names.
-  std::uint64_t payload_key = 0;
+  MessageKey key;
+  std::uint64_t payload_key = 0;  // In the outbox it is also the posting number, which a retry keeps.
   std::uint64_t size = 0;
   RowState state{};
-  Duration expiry_time{};  // Outbox only, in store time.
+
+  // Outbox only.
+  Duration expiry_time{};         // In store time.
+  bool may_have_arrived = false;  // A receiver that had it has lost its disk, or has forgotten whether it had it.
+  bool is_damaged = false;        // It has no payload.
+
+  // Inbox only.
+  std::uint64_t posting_number = 0;
   std::uint64_t expired_count = 0;
   bool follows_gap = false;
 };
@@ -72,6 +97,9 @@ struct InboundProgress {
 
   PartialMessage partial;  // Of resolved_sequence + 1.
   std::vector<SequenceRange> skipped_ranges;
+  // Up to here a message may have been skipped although no range says so.
+  std::uint64_t forgotten_sequence = 0;
+  bool is_format_1 = false;  // forgotten_sequence is unknown until the sender announces the epoch.
 };
 
 // The messages of one stream that one run of the sender posted, numbered from 1.
@@ -97,9 +125,26 @@ struct StoreHeader {
   Duration wall_time{};
   Duration monotonic_time{};
   std::string boot_id;
-  std::uint64_t next_key = 1;  // For epochs and payloads.
+  std::uint64_t next_key = 1;       // For epochs and payloads.
+  Duration downtime{};              // The part of store_time that the wall clock measured.
+  std::uint64_t commit_number = 0;  // Increases with each commit during one boot.
+  std::uint64_t recovery_key = 0;   // Taken from next_key when the store last opened without proof of being current.
+  std::uint64_t lost_count = 0;     // BulkStatus::lost_count
 };
 
+// What the peer said when its inbox last caught up.
+struct PeerRecord {
+  std::uint64_t recovery_key = 0;      // The inbox is open if this is the header's.
+  std::uint64_t uncertain_number = 0;  // Messages up to this posting number may have been sent to a disk that is lost.
+
+  bool operator==(const PeerRecord&) const = default;
+};
+
+// Appends `range`, which must not start before the last of `ranges`, or extends that one if they touch.
+void append_range(std::vector<SequenceRange>& ranges, SequenceRange range);
+bool contains_sequence(const std::vector<SequenceRange>& ranges, std::uint64_t sequence);
+
+BulkUsage get_row_usage(const MessageRow& row);
 void add_usage(BulkUsage& total, const BulkUsage& usage);
 void subtract_usage(BulkUsage& total, const BulkUsage& usage);
 std::uint64_t count_messages(const BulkUsage& usage);

@@ -9,7 +9,8 @@ constexpr std::uint64_t kAckBytesPerMessage = kAckBatchBytes / kMessageBatchCoun
 
 }  // namespace
 
-BulkSender::BulkSender(StoreContext& context, Outbox& outbox) : context_(context), outbox_(outbox) {
+BulkSender::BulkSender(StoreContext& context, Outbox& outbox)
+    : context_(context), outbox_(outbox), sync_reply_{outbox.get_sent_number()} {
   for (const auto& [stream, epochs] : outbox_.get_epochs().get_streams()) {
     for (const Epoch* epoch : epochs) {
       if (epoch->outbound.consumed_sequence == epoch->last_sequence) continue;
@@ -20,9 +21,11 @@ BulkSender::BulkSender(StoreContext& context, Outbox& outbox) : context_(context
 }
 
 Result<> BulkSender::handle_frame(const AckFrame& frame) {
-  // The epoch is unknown if this node has lost its store since.
   Epoch* epoch = outbox_.get_epochs().find_epoch(frame.epoch);
-  if (epoch == nullptr) return {};
+  if (epoch == nullptr) {
+    announce_finished_epoch(frame.epoch);
+    return {};
+  }
   Transfer& transfer = open_transfer(*epoch);
   const std::uint64_t consumed_sequence = epoch->outbound.consumed_sequence;
 
@@ -36,30 +39,42 @@ Result<> BulkSender::handle_frame(const AckFrame& frame) {
     return {};
   }
 
-  if (is_first_ack) {
-    // A receiver with an old disk can have skipped a message that a later one committed. The payload must be kept.
-    for (const SequenceRange& range : frame.skipped_ranges) {
-      for (std::uint64_t sequence = std::max(range.first, consumed_sequence + 1);
-           sequence <= std::min(range.last, epoch->resolved_sequence); ++sequence) {
-        if (const auto row = context_.store.find_message(epoch->key, sequence)) outbox_.mark_skipped(*epoch, *row);
-      }
-    }
-  }
+  if (is_first_ack) reconcile_deliveries(*epoch, frame);
 
   AckFrame& ack = transfer.ack;
   // After this node's rollback the receiver can be past last_sequence.
   ack.resolved_sequence = std::min(frame.resolved_sequence, epoch->outbound.sent_sequence);
   ack.consumed_sequence = frame.consumed_sequence;
-  for (const SequenceRange& range : frame.skipped_ranges) {
-    if (!ack.skipped_ranges.empty() && range.first <= ack.skipped_ranges.back().last + 1) {
-      ack.skipped_ranges.back().last = std::max(ack.skipped_ranges.back().last, range.last);
-    } else {
-      ack.skipped_ranges.push_back(range);
-    }
-  }
+  ack.forgotten_sequence = frame.forgotten_sequence;
+  for (const SequenceRange& range : frame.skipped_ranges) append_range(ack.skipped_ranges, range);
   if (ack.skipped_ranges.size() > 2 * kMaxSkippedRangeCount) return make_error("too many skipped ranges");
   acknowledged_ids_.insert(epoch->id);
   return {};
+}
+
+// The epoch is unknown if this node has lost its store since.
+void BulkSender::announce_finished_epoch(std::uint64_t id) {
+  const std::optional<Epoch> epoch = outbox_.get_epochs().load_epoch(id);
+  if (epoch && queried_ids_.insert(id).second) finished_announcements_.push_back(make_epoch_frame(*epoch));
+}
+
+// A receiver with an old, empty or damaged disk can lack, or have skipped, a message that it once committed.
+void BulkSender::reconcile_deliveries(Epoch& epoch, const AckFrame& frame) {
+  const std::uint64_t consumed_sequence = epoch.outbound.consumed_sequence;
+  outbox_.revoke_deliveries(epoch, std::max(frame.resolved_sequence, consumed_sequence));
+  for (const SequenceRange& range : frame.skipped_ranges) {
+    for (std::uint64_t sequence = std::max(range.first, consumed_sequence + 1);
+         sequence <= std::min(range.last, epoch.resolved_sequence); ++sequence) {
+      if (const auto row = context_.store.find_message(epoch.key, sequence)) outbox_.mark_skipped(epoch, *row);
+    }
+  }
+  // If this node's disk is old too, the receiver may have skipped such a message and forgotten that.
+  const std::uint64_t last_sequence =
+      std::min({frame.forgotten_sequence, frame.consumed_sequence, epoch.resolved_sequence});
+  for (std::uint64_t sequence = consumed_sequence + 1; sequence <= last_sequence; ++sequence) {
+    const auto row = context_.store.find_message(epoch.key, sequence);
+    if (row && row->state == RowState::kDelivered) outbox_.mark_forgotten(epoch, *row);
+  }
 }
 
 Result<> BulkSender::handle_frame(const CreditFrame& frame) {
@@ -110,15 +125,15 @@ void BulkSender::update_read_only_costs(const Epoch& epoch, Transfer& transfer, 
 
 void BulkSender::resolve_messages(Epoch& epoch, Transfer& transfer, std::uint64_t& budget) {
   std::vector<SequenceRange>& ranges = transfer.ack.skipped_ranges;
-  auto range = ranges.begin();
   for (; budget > 0 && epoch.resolved_sequence < transfer.ack.resolved_sequence;
        budget = subtract_saturating(budget, kAckBytesPerMessage)) {
     const std::uint64_t sequence = epoch.resolved_sequence + 1;
-    while (range != ranges.end() && range->last < sequence) ++range;
     if (const auto row = context_.store.find_message(epoch.key, sequence)) {
       transfer.in_flight_cost = subtract_saturating(transfer.in_flight_cost, get_message_cost(row->size));
-      if (range != ranges.end() && range->first <= sequence) {
+      if (contains_sequence(ranges, sequence)) {
         outbox_.mark_skipped(epoch, *row);
+      } else if (sequence <= transfer.ack.forgotten_sequence) {
+        outbox_.mark_forgotten(epoch, *row);
       } else {
         outbox_.mark_delivered(epoch, *row);
       }
@@ -150,13 +165,15 @@ bool BulkSender::write_control_frames(Bytes& output, std::size_t max_size) {
     if (output.size() >= max_size) return true;
     append_bulk_frame(output, ForgetFrame{forgotten_ids_.front()});
   }
+  for (; !finished_announcements_.empty(); finished_announcements_.pop_front()) {
+    if (output.size() >= max_size) return true;
+    append_bulk_frame(output, finished_announcements_.front());
+  }
   // The order of the keys gives the receiver the order of each stream's epochs.
   for (; !announcements_.empty(); announcements_.erase(announcements_.begin())) {
     if (output.size() >= max_size) return true;
     if (const Epoch* epoch = outbox_.get_epochs().find_epoch(announcements_.begin()->second)) {
-      append_bulk_frame(output,
-                        EpochFrame{epoch->id, epoch->last_sequence, epoch->resolved_sequence,
-                                   epoch->outbound.consumed_sequence, epoch->outbound.predecessor, epoch->stream});
+      append_bulk_frame(output, make_epoch_frame(*epoch));
       transfers_.at(epoch->id).announced_sequence = epoch->resolved_sequence;
     }
   }
@@ -231,15 +248,16 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
       if (!has_space_credit(epoch, *row)) return SendResult::kBlocked;
       used_space_ += get_message_cost(row->size);
     }
-    // A delivered message is sent again only to a receiver that has lost it, and does not expire.
     std::uint64_t expiry_ms = 0;
-    if (row->state == RowState::kStored) {
+    if (row->state != RowState::kRetryPending) {
       const TimePoint expiry_time = std::min(context_.to_monotonic_time(row->expiry_time), kNever - 1ms);
       expiry_ms = std::chrono::ceil<std::chrono::milliseconds>(expiry_time.time_since_epoch()).count();
-      transfer.in_flight_cost += get_message_cost(row->size);
     }
+    transfer.in_flight_cost += get_message_cost(row->size);
     select_epoch(epoch, output);
-    append_bulk_frame(output, BeginFrame{row->sequence, row->size, transfer.offset, expiry_ms, row->origin});
+    append_bulk_frame(output, BeginFrame{row->sequence, row->size, transfer.offset, expiry_ms, row->origin,
+                                         row->payload_key, row->key});
+    outbox_.record_sent_message(*row);
     used_window_ += kBeginWindowBytes;
     transfer.has_begun = true;
     epoch.outbound.sent_sequence = std::max(epoch.outbound.sent_sequence, row->sequence);
@@ -250,7 +268,7 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
   const std::size_t size = std::clamp(chunk_rest, kMinFragmentBytes, fragment_size);
   std::array<std::uint8_t, kMaxChunkBytes> buffer;
   const MutableByteView bytes = MutableByteView(buffer).first(std::min(size, row->size - transfer.offset));
-  context_.store.read_payload(row->payload_key, transfer.offset, bytes);
+  context_.store.get_payloads().read_payload(row->payload_key, transfer.offset, bytes);
   transfer.offset += bytes.size();
   used_window_ += bytes.size();
   append_bulk_frame(output, DataFrame{transfer.offset == row->size, bytes});
@@ -275,15 +293,17 @@ void BulkSender::select_epoch(const Epoch& epoch, Bytes& output) {
   if (std::exchange(selected_id_, epoch.id) != epoch.id) append_bulk_frame(output, SelectFrame{epoch.id});
 }
 
+// A row is in kDelivered here only in a read-only store, which cannot revoke the delivery.
 bool BulkSender::is_sendable(const MessageRow& row) const {
-  return row.state == RowState::kDelivered ||
-         (row.state == RowState::kStored && row.expiry_time > context_.get_store_time());
+  if (row.is_damaged) return false;
+  if (row.state == RowState::kRetryPending) return true;
+  return (row.state == RowState::kStored || row.state == RowState::kDelivered) &&
+         row.expiry_time > context_.get_store_time();
 }
 
 bool BulkSender::has_space_credit(const Epoch& epoch, const MessageRow& row) const {
   const std::uint64_t credit = subtract_saturating(credit_.space_limit, used_space_);
   if (get_message_cost(row.size) > credit) return false;
-  if (row.state == RowState::kDelivered) return true;
   // A stream whose reader is slow stops while there is still credit for the others.
   std::uint64_t unread_cost = transfers_.at(epoch.id).in_flight_cost;
   for (const Epoch* other : outbox_.get_epochs().get_stream_epochs(epoch.stream)) {

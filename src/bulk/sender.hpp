@@ -19,6 +19,7 @@ class BulkSender {
   // Applies one batch of what the receiver has acknowledged, and picks up changes to the outbox.
   void update_outbox();
   [[nodiscard]] bool has_unapplied_acks() const { return !acknowledged_ids_.empty(); }
+  [[nodiscard]] SyncReplyFrame get_sync_reply() const { return sync_reply_; }
 
   // Each appends frames until `output` reaches `max_size`, and returns whether it stopped for that reason. They must
   // run after the commit, so that the peer learns only of durable state.
@@ -45,6 +46,8 @@ class BulkSender {
   enum class SendResult : std::uint8_t { kSent, kBlocked, kIdle };
 
   Transfer& open_transfer(const Epoch& epoch);
+  void announce_finished_epoch(std::uint64_t id);
+  void reconcile_deliveries(Epoch& epoch, const AckFrame& frame);
   void activate_stream(const std::string& stream);
   void collect_outbox_changes();
   void update_read_only_costs(const Epoch& epoch, Transfer& transfer, const AckFrame& frame);
@@ -60,8 +63,12 @@ class BulkSender {
 
   StoreContext& context_;
   Outbox& outbox_;
+  SyncReplyFrame sync_reply_;
   std::map<std::uint64_t, Transfer> transfers_;           // By epoch id.
   std::map<std::uint64_t, std::uint64_t> announcements_;  // The ids of the epochs to announce, by epoch key.
+  // The finished epochs in which the receiver still holds messages, and those of them that await their announcement.
+  std::set<std::uint64_t> queried_ids_;
+  std::deque<EpochFrame> finished_announcements_;
   std::deque<std::uint64_t> forgotten_ids_;
   std::set<std::uint64_t> acknowledged_ids_;
   std::deque<std::string> stream_queue_;  // Round robin.

@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "bulk/commit_counter.hpp"
 #include "bulk/core.hpp"
 #include "bulk/disk_volume.hpp"
 #include "bulk/realtime_sync.hpp"
@@ -39,6 +40,7 @@ class BulkService::Worker {
   Worker(BulkServiceOptions options, std::unique_ptr<DiskVolume> volume)
       : options_(std::move(options)),
         volume_(std::move(volume)),
+        commit_counter_(options_.commit_counter_path, read_boot_id()),
         core_(options_.settings, options_.peers, *volume_, *options_.random, make_environment()),
         thread_([this] { run_loop(); }) {}
 
@@ -58,7 +60,11 @@ class BulkService::Worker {
   BulkCore& get_core() { return core_; }
 
   void update_settings(const BulkSettings& settings, std::vector<BulkPeer> peers) {
-    modify_state([&] { settings_updates_.emplace_back(settings, std::move(peers)); });
+    {
+      const std::lock_guard lock(settings_mutex_);
+      settings_updates_.emplace_back(settings, std::move(peers));
+    }
+    wakeup_.notify_thread();
   }
 
   // Calls `method` of the core on the store's thread, and waits for the commit.
@@ -72,7 +78,7 @@ class BulkService::Worker {
   }
 
   BulkResult<std::optional<InboxMessage>> read_inbox(const StreamAddress& address, Duration timeout,
-                                                     std::size_t max_size) {
+                                                     std::size_t max_size, InboxAccess access) {
     const auto deadline = std::chrono::steady_clock::now() + std::min(timeout, kMaxWaitTime);
     Reader reader;
     std::unique_lock lock(mutex_);
@@ -81,7 +87,8 @@ class BulkService::Worker {
     do {
       reader.is_notified = false;
       lock.unlock();
-      result = call_core([&](BulkCore& core, TimePoint now) { return core.read_inbox(address, now, max_size); });
+      result =
+          call_core([&](BulkCore& core, TimePoint now) { return core.read_inbox(address, now, max_size, access); });
       lock.lock();
     } while (result && !*result &&
              reader.condition.wait_until(lock, deadline, [&] { return reader.is_notified || is_stopping_; }));
@@ -130,6 +137,8 @@ class BulkService::Worker {
         .boot_id = read_boot_id(),
         .read_wall_time =
             [] { return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()); },
+        .commit_number = commit_counter_.load_number(),
+        .save_commit_number = [this](std::uint64_t number) { commit_counter_.save_number(number); },
         .notify_channel_readable = options_.notify_channel_readable,
         .notify_inbox_readable = [this](const StreamAddress& address) { notify_readers(address); },
         .notify_timeout_changed = [this] { wakeup_.notify_thread(); },
@@ -179,8 +188,10 @@ class BulkService::Worker {
       std::unique_lock lock(mutex_);
       is_stopping = is_stopping_;
       const std::vector<Call*> calls = std::exchange(calls_, {});
-      const auto updates = std::exchange(settings_updates_, {});
       lock.unlock();
+      std::unique_lock settings_lock(settings_mutex_);
+      const auto updates = std::exchange(settings_updates_, {});
+      settings_lock.unlock();
 
       for (const auto& [settings, peers] : updates) {
         core_.update_settings(settings, peers, options_.read_monotonic_time());
@@ -211,14 +222,17 @@ class BulkService::Worker {
 
   BulkServiceOptions options_;
   std::unique_ptr<DiskVolume> volume_;
+  CommitCounter commit_counter_;
   BulkCore core_;
 
   WakeupEvent wakeup_;
   std::mutex mutex_;
   bool is_stopping_ = false;
   std::vector<Call*> calls_;
-  std::vector<std::pair<BulkSettings, std::vector<BulkPeer>>> settings_updates_;
   std::multimap<StreamAddress, Reader*> readers_;
+
+  PriorityMutex settings_mutex_;  // The engine's thread takes it.
+  std::vector<std::pair<BulkSettings, std::vector<BulkPeer>>> settings_updates_;
 
   std::mutex listener_mutex_;
   std::function<void(const StreamAddress&)> inbox_listener_;
@@ -230,8 +244,10 @@ class BulkService::Worker {
 Result<std::unique_ptr<BulkService>> BulkService::start(BulkServiceOptions options) {
   KESTREL_CHECK(options.random != nullptr);
   auto volume = std::make_unique<DiskVolume>(options.directory);
-  if (const Result<> result = volume->prepare_directory(); volume->has_lock_conflict()) {
-    return tl::unexpected(result.error());
+  try {
+    volume->prepare_directory();
+  } catch (const StoreError& error) {
+    if (volume->has_lock_conflict()) return make_error("{}", error.what());
   }
   return std::unique_ptr<BulkService>(new BulkService(std::make_unique<Worker>(std::move(options), std::move(volume))));
 }
@@ -257,8 +273,8 @@ BulkResult<MessageInfo> BulkService::get_message_info(const StreamAddress& addre
 }
 
 BulkResult<std::optional<InboxMessage>> BulkService::read_inbox(const StreamAddress& address, Duration timeout,
-                                                                std::size_t max_size) {
-  return worker_->read_inbox(address, timeout, max_size);
+                                                                std::size_t max_size, InboxAccess access) {
+  return worker_->read_inbox(address, timeout, max_size, access);
 }
 
 BulkResult<> BulkService::acknowledge_message(const StreamAddress& address, MessageId id) {

@@ -16,6 +16,8 @@ namespace kestrel {
 
 struct BulkServiceOptions {
   std::filesystem::path directory;  // Holds only the store, as STATE_DIRECTORY/bulk does. Created if it is missing.
+  // On a file system that a reboot erases. Without it, each inbox stays closed after a restart until its peer answers.
+  std::filesystem::path commit_counter_path;
   BulkSettings settings;
   std::vector<BulkPeer> peers;
   std::shared_ptr<RandomSource> random;  // Used on the store's thread.
@@ -36,7 +38,7 @@ struct BulkServiceOptions {
 class BulkService {
  public:
   // Fails only if another process has locked the store. After any other failure the service runs, its operations
-  // return errors, and it tries to open the store again each second. The thread inherits the caller's scheduling
+  // return errors, and it keeps trying to open the store. The thread inherits the caller's scheduling
   // policy and signal mask.
   static Result<std::unique_ptr<BulkService>> start(BulkServiceOptions options);
   ~BulkService();
@@ -53,15 +55,18 @@ class BulkService {
   // Does not wait for the disk.
   [[nodiscard]] BulkStatus get_status() const;
 
-  // Returns after the message is on stable storage. An empty `idempotency_key` is no key.
+  // Returns after the message is on stable storage. An empty `idempotency_key` is no key. A repeated key with
+  // another payload fails with kKeyConflict.
   BulkResult<PostReceipt> post_message(const StreamAddress& address, ByteView payload,
                                        std::string_view idempotency_key = {});
   BulkResult<MessageInfo> get_message_info(const StreamAddress& address, MessageId id);
 
   // Returns the oldest unacknowledged message, or nothing if none arrives within `timeout`. Fails with kTooLarge
-  // if that message exceeds `max_size`.
+  // if that message exceeds `max_size`. An inbox that has not caught up with its peer reads as empty, unless `access`
+  // allows repeats.
   BulkResult<std::optional<InboxMessage>> read_inbox(const StreamAddress& address, Duration timeout,
-                                                     std::size_t max_size = kMaxMessageBytes);
+                                                     std::size_t max_size = kMaxMessageBytes,
+                                                     InboxAccess access = InboxAccess::kAfterCatchUp);
   // Returns after the acknowledgement is on stable storage. Succeeds if the inbox has no message `id`.
   BulkResult<> acknowledge_message(const StreamAddress& address, MessageId id);
 
@@ -75,8 +80,8 @@ class BulkService {
   // Returns up to 1,024 messages. Those of one stream are in order.
   BulkResult<MessagePage> list_messages(const MessageFilter& filter, ScanCursor cursor = {});
 
-  // Appends the expired messages that match to their streams again, each with its original id and a new lifetime, and
-  // returns their number. A message whose expiry the peer has not confirmed is appended when the peer confirms it.
+  // Appends the expired messages that match to their streams again, in posting order, each with its original id and a
+  // new lifetime, and returns their number. A message whose expiry the peer has not confirmed waits for the peer.
   BulkResult<std::uint64_t> retry_messages(const MessageFilter& filter);
   // Deletes the messages that match, and returns their number. Set `filter.state` to kExpired to spare the others.
   BulkResult<std::uint64_t> purge_messages(const MessageFilter& filter);

@@ -41,6 +41,8 @@ struct BulkCounters {
 struct BulkPeerStatus {
   std::string name;
   BulkUsage usage;
+  bool is_inbox_closed = false;     // It holds messages, and waits for the peer's watermarks.
+  bool is_at_stream_limit = false;  // The outbox refuses messages to further streams.
 };
 
 struct BulkStreamStatus {
@@ -55,6 +57,8 @@ struct BulkStatus {
   std::string last_error;  // Empty if the store has had no error since the daemon started.
   std::uint64_t max_bytes = 0;
   std::uint64_t used_bytes = 0;  // What counts toward max_bytes.
+  // At least this many confirmed messages were lost with a damaged or deleted store. A purge of all peers clears it.
+  std::uint64_t lost_count = 0;
   BulkUsage usage;
   BulkCounters counters;
   std::vector<BulkPeerStatus> peers;  // Those with messages in the store, sorted by name.

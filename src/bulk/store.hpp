@@ -1,43 +1,60 @@
 // The tables of the store. Every method throws StoreError if it fails.
 #pragma once
 
-#include <functional>
-
-#include "bulk/database.hpp"
-#include "bulk/records.hpp"
-#include "bulk/volume.hpp"
+#include "bulk/identity_tables.hpp"
+#include "bulk/payload_table.hpp"
+#include "bulk/schema.hpp"
 
 namespace kestrel {
 
-// The log is copied into the database when it reaches this size.
-inline constexpr std::uint64_t kCheckpointBytes = std::uint64_t{1} << 20;
-// A chunk of this size fills whole pages almost exactly, and fits in one frame.
-inline constexpr std::size_t kMaxChunkBytes = 32'000;
-// The most messages that one step of a long operation handles, which bounds its time and the size of its commit.
-inline constexpr std::size_t kMessageBatchCount = 1024;
+struct StoredEpoch {
+  std::uint64_t position = 0;  // In its table.
+  std::string peer;
+  Mailbox mailbox{};
+  Epoch epoch;
+};
+
+struct StoredMessage {
+  std::uint64_t epoch_key = 0;
+  MessageRow row;
+};
 
 class Store {
  public:
-  // Creates the tables if the database is empty.
-  explicit Store(const Volume& volume);
+  Store(Volume& volume, StoreAccess access, const std::string& database_name = kDatabaseName);
+  Store(const Store&) = delete;
+  Store& operator=(const Store&) = delete;
+
+  Database& get_database() { return database_; }
+  PayloadTable& get_payloads() { return payloads_; }
+  IdentityTables& get_identities() { return identities_; }
 
   void begin_transaction();
+  // Fails if a file of the store has been deleted or replaced, because the commit is then lost with it.
   void commit_transaction();
   [[nodiscard]] bool has_uncommitted_writes() const { return database_.has_uncommitted_writes(); }
   // Syncs the log, copies it into the database, and truncates it. Not inside a transaction.
-  void flush_log();
-  void make_read_only() { database_.execute_script("PRAGMA query_only = ON"); }
+  void flush_log() { database_.flush_log(); }
 
   std::optional<StoreHeader> load_header();
   void save_header(const StoreHeader& header);
 
-  // In order of their keys.
-  void load_epochs(const std::function<void(const std::string& peer, Mailbox, Epoch)>& visitor);
+  PeerRecord load_peer(const std::string& name);
+  void save_peer(const std::string& name, const PeerRecord& record);
+
+  // Each returns the first epoch at or after `position`. That of an unfinished epoch is its key.
+  std::optional<StoredEpoch> find_next_epoch(std::uint64_t position);
+  std::optional<StoredEpoch> find_next_finished_epoch(std::uint64_t position);
   void save_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch);
   void delete_epoch(std::uint64_t epoch_key);
+  // Finished epochs are not kept in memory. The oldest are deleted past a fixed number.
+  std::optional<Epoch> find_finished_epoch(const std::string& peer, Mailbox mailbox, std::uint64_t id);
+  void save_finished_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch);
 
   // Returns the first `max_count` rows of `range`.
   std::vector<MessageRow> load_messages(std::uint64_t epoch_key, SequenceRange range, std::size_t max_count);
+  // Returns the first `max_count` rows in kOverdue or kExpired from `first_payload_key` on, in posting order.
+  std::vector<StoredMessage> load_expired_messages(std::uint64_t first_payload_key, std::size_t max_count);
   std::optional<MessageRow> find_message(std::uint64_t epoch_key, std::uint64_t sequence);
   std::optional<MessageRow> find_retried_message(std::uint64_t epoch_key, MessageId origin);
   // What the rows of `range` count toward max_bytes.
@@ -45,23 +62,20 @@ class Store {
   void save_message(std::uint64_t epoch_key, const MessageRow& row);
   void delete_message(std::uint64_t epoch_key, std::uint64_t sequence);
 
-  void write_payload(std::uint64_t payload_key, std::uint64_t offset, ByteView bytes);
-  // Fills `output`, after verifying the checksum of each chunk.
-  void read_payload(std::uint64_t payload_key, std::uint64_t offset, MutableByteView output);
-  void delete_payload(std::uint64_t payload_key);
-
-  std::optional<MessageId> find_idempotency_key(const StreamAddress& address, std::string_view key);
-  void save_idempotency_key(const StreamAddress& address, std::string_view key, MessageId id, Duration store_time);
-  // Deletes one batch of the keys that are due. Returns the store time at which the oldest remaining one is due.
-  std::optional<Duration> prune_idempotency_keys(Duration store_time, Duration lifetime);
-
-  std::uint64_t get_file_bytes();
+  std::uint64_t get_database_bytes();
   std::uint64_t get_free_page_bytes();
   // Returns up to `max_bytes` of free pages to the file system at the next checkpoint.
   void release_free_pages(std::uint64_t max_bytes);
 
  private:
+  [[nodiscard]] std::array<std::uint64_t, 3> find_file_ids() const;
+
+  const Volume& volume_;
+  std::string database_name_;
   Database database_;
+  PayloadTable payloads_;
+  IdentityTables identities_;
+  std::array<std::uint64_t, 3> file_ids_;
 };
 
 }  // namespace kestrel

@@ -1,36 +1,64 @@
-// The storage that holds the files of a store.
+// The storage that holds the files of a store. A method throws StoreError if it fails.
 #pragma once
 
-#include <cstdint>
+#include <memory>
 #include <string>
 
-#include "base/result.hpp"
+#include "base/bytes.hpp"
+#include "bulk/store_error.hpp"
 
 namespace kestrel {
+
+inline constexpr const char* kDatabaseName = "store.db";
+inline constexpr const char* kLogName = "store.db-wal";
+inline constexpr const char* kPayloadFileName = "payloads";
+
+// A read-only store serves the peers while its disk cannot be written. It sends its messages and watermarks, records
+// no acknowledgement, and receives no message.
+enum class StoreAccess : std::uint8_t { kReadWrite, kReadOnly };
+
+class VolumeFile {
+ public:
+  virtual ~VolumeFile() = default;
+
+  [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+  // Returns false if the file ends before `output` is full.
+  virtual bool read_bytes(std::uint64_t offset, MutableByteView output) = 0;
+  virtual void write_bytes(std::uint64_t offset, ByteView bytes) = 0;
+  virtual void sync_data() = 0;
+  virtual void truncate_to(std::uint64_t size) = 0;
+  // Frees the range's disk space, if the file system supports holes.
+  virtual void punch_hole(std::uint64_t offset, std::uint64_t size) = 0;
+};
 
 class Volume {
  public:
   virtual ~Volume() = default;
 
   // Called before each attempt to open the database.
-  virtual Result<> prepare_directory() = 0;
+  virtual void prepare_directory() = 0;
   // Syncs the closed database's write-ahead log and evicts it from the page cache, so that SQLite recovers only durable
   // commits. After a failed sync, Linux keeps pages that no later sync stores. Needs no free space.
-  virtual Result<> reload_log() = 0;
-  [[nodiscard]] virtual std::string get_database_path() const = 0;
+  virtual void reload_log() = 0;
+  [[nodiscard]] virtual std::string get_path(const std::string& name) const = 0;
   // Null selects SQLite's default.
-  [[nodiscard]] virtual const char* get_vfs_name() const = 0;
+  [[nodiscard]] virtual const char* get_vfs_name(StoreAccess access) const = 0;
+
+  // Creates a missing file if `access` is kReadWrite, and otherwise treats it as empty.
+  virtual std::unique_ptr<VolumeFile> open_file(const std::string& name, StoreAccess access) = 0;
+  // Returns 0 if there is no such file. The number changes if an open file is replaced.
+  [[nodiscard]] virtual std::uint64_t find_file_id(const std::string& name) const = 0;
+  // Both are durable when they return, and do nothing if there is no file `name`.
+  virtual void rename_file(const std::string& name, const std::string& new_name) = 0;
+  virtual void remove_file(const std::string& name) = 0;
 
   // The free space, which does not include the reserve.
   [[nodiscard]] virtual std::uint64_t get_available_bytes() const = 0;
 
   // The reserve is space that the store holds back, so that it can still commit deletions on a full file system.
-  // Returns whether the reserve is now allocated.
+  // Returns whether the reserve is now allocated. Neither throws.
   virtual bool allocate_reserve(std::uint64_t size) = 0;
   virtual void release_reserve() = 0;
-
-  // Moves the closed database's files to a new name, and returns that name.
-  virtual Result<std::string> quarantine_database() = 0;
 };
 
 }  // namespace kestrel

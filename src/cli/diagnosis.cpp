@@ -14,6 +14,7 @@
 #include "base/file_descriptor.hpp"
 #include "cli/status_view.hpp"
 #include "cli/text.hpp"
+#include "platform/interface_monitor.hpp"
 #include "platform/socket_address.hpp"
 
 namespace kestrel {
@@ -42,16 +43,10 @@ std::map<std::string, Interface> list_interfaces() {
   return interfaces;
 }
 
-// Returns the source address of the kernel's route. Connecting a UDP socket sends nothing.
-std::optional<IpAddress> find_route_source(const IpAddress& destination) {
-  SocketAddress address = to_socket_address({destination, kDefaultUdpPort});
-  socklen_t size = sizeof address;
-  const FileDescriptor descriptor(socket(address.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (!descriptor.is_open() || connect(descriptor.get_number(), &address.generic, size) != 0 ||
-      getsockname(descriptor.get_number(), &address.generic, &size) != 0) {
-    return std::nullopt;
-  }
-  return to_endpoint(&address.generic)->address;
+int read_sysctl(const filesystem::path& path) {
+  int value = 0;
+  std::ifstream(path) >> value;
+  return value;
 }
 
 Finding check_key_file(const filesystem::path& path) {
@@ -134,9 +129,7 @@ std::optional<Finding> check_udp_link(const LinkConfig& link, const std::map<std
 // Strict filtering drops a packet that arrives on any interface other than the one with the best route to its source.
 Finding check_reverse_path_filter(const Config& config, const filesystem::path& sysctl_directory) {
   const auto read_mode = [&](const std::string& interface) {
-    int mode = 0;
-    std::ifstream(sysctl_directory / "net/ipv4/conf" / interface / "rp_filter") >> mode;
-    return mode;
+    return read_sysctl(sysctl_directory / "net/ipv4/conf" / interface / "rp_filter");
   };
   std::vector<std::string> strict_interfaces;
   for (const LinkConfig& link : config.links) {
@@ -151,11 +144,48 @@ Finding check_reverse_path_filter(const Config& config, const filesystem::path& 
           "run `sysctl -w net.ipv4.conf.all.rp_filter=2`, and add the setting to /etc/sysctl.d"};
 }
 
+// The file does not say which prefixes the peers route to this node, so each local network that is not a link counts.
+Finding check_forwarding(const Config& config, const filesystem::path& sysctl_directory) {
+  std::set<std::string> lan_interfaces;
+  if (!config.node.lan_interface.empty()) lan_interfaces.insert(config.node.lan_interface);
+  for (const InterfaceAddress& address : list_interface_addresses()) {
+    if (address.broadcast && std::ranges::count(config.links, address.interface_name, &LinkConfig::interface) == 0) {
+      lan_interfaces.insert(address.interface_name);
+    }
+  }
+  if (lan_interfaces.empty()) return {"forwarding", "ok", "this node has no LAN"};
+  if (read_sysctl(sysctl_directory / "net/ipv4/ip_forward") != 0) {
+    return {"forwarding", "ok", "net.ipv4.ip_forward is 1"};
+  }
+  return {"forwarding", "warning",
+          "net.ipv4.ip_forward is 0, so peers cannot reach the hosts on " +
+              format_names({lan_interfaces.begin(), lan_interfaces.end()}),
+          "if they should, run `sysctl -w net.ipv4.ip_forward=1`, and add the setting to /etc/sysctl.d"};
+}
+
+// The tunnel's interface has no carrier while the daemon is stopped.
+Finding check_stopped_routes(const Config& config, const filesystem::path& sysctl_directory) {
+  for (const std::string family : {"ipv4", "ipv6"}) {
+    for (const std::string& interface : {std::string("all"), config.node.interface}) {
+      if (read_sysctl(sysctl_directory / "net" / family / "conf" / interface / "ignore_routes_with_linkdown") == 0) {
+        continue;
+      }
+      return {"leaks", "failing", "while the daemon is stopped, overlay traffic follows the default route unencrypted",
+              fmt::format("set net.{}.conf.{}.ignore_routes_with_linkdown to 0", family, interface)};
+    }
+  }
+  return {"leaks", "ok", "overlay traffic is dropped while the daemon is stopped"};
+}
+
 }  // namespace
 
 Findings diagnose_host(const Config& config, const filesystem::path& sysctl_directory) {
-  Findings findings = {check_key_file(config.node.private_key_file), check_tun_device(), check_disk(config),
-                       check_reverse_path_filter(config, sysctl_directory)};
+  Findings findings = {check_key_file(config.node.private_key_file),
+                       check_tun_device(),
+                       check_disk(config),
+                       check_reverse_path_filter(config, sysctl_directory),
+                       check_forwarding(config, sysctl_directory),
+                       check_stopped_routes(config, sysctl_directory)};
   const std::size_t previous_count = findings.size();
   const auto interfaces = list_interfaces();
   for (const LinkConfig& link : config.links) {
@@ -177,6 +207,15 @@ Findings diagnose_routes(const Config& config) {
   for (const LinkConfig& link : config.links) {
     if (link.interface.empty()) unbound_links.insert(link.name);
   }
+  // A standby and its primary both serve an address or a LAN, and each lists it for the other.
+  const std::vector<InterfaceAddress> local_addresses = list_interface_addresses();
+  const auto is_served_locally = [&](const IpPrefix& prefix) {
+    return std::ranges::any_of(local_addresses, [&](const InterfaceAddress& local) {
+      const bool is_host = prefix.length == prefix.address.get_bytes().size() * 8;
+      return prefix.contains_address(local.prefix.address) && (is_host || prefix.length == local.prefix.length);
+    });
+  };
+  std::vector<std::string> shared_prefixes;
   std::vector<std::string> diverted_prefixes;
   std::vector<std::string> unrouted_endpoints;
   for (const PeerSettings& peer : config.engine.peers) {
@@ -185,7 +224,8 @@ Findings diagnose_routes(const Config& config) {
       const std::size_t size = host.get_bytes().size();
       if (prefix.length == 0) continue;  // No one address represents a default route.
       if (prefix.length < size * 8) host.bytes[size - 1] |= 1;
-      if (!is_tunnel_address(find_route_source(host))) diverted_prefixes.push_back(format_prefix(prefix));
+      if (is_tunnel_address(find_route_source(host))) continue;
+      (is_served_locally(prefix) ? shared_prefixes : diverted_prefixes).push_back(format_prefix(prefix));
     }
     for (const PathSettings& path : peer.paths) {
       if (!path.endpoint || !unbound_links.contains(path.link_name)) continue;
@@ -206,6 +246,11 @@ Findings diagnose_routes(const Config& config) {
   }
   if (findings.empty()) {
     findings.push_back({"routes", "ok", "every peer's allowed_ips are routed to " + config.node.interface});
+  }
+  if (!shared_prefixes.empty()) {
+    findings.push_back({"routes", "ok",
+                        "this node also serves " + format_names(shared_prefixes) +
+                            ", as one of a standby pair, so that traffic stays local"});
   }
   return findings;
 }

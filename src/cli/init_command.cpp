@@ -1,7 +1,7 @@
 #include <unistd.h>
 
+#include "base/file_output.hpp"
 #include "cli/command.hpp"
-#include "cli/file_output.hpp"
 #include "config/fleet.hpp"
 #include "config/sections.hpp"
 #include "config/text_file.hpp"

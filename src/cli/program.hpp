@@ -14,7 +14,8 @@ struct Streams {
   std::istream& input;
   std::ostream& output;
   std::ostream& error;
-  bool is_terminal = false;  // Of `output`.
+  bool is_terminal = false;    // Of `output`.
+  int output_descriptor = -1;  // To which `output` writes, if any.
 };
 
 // `arguments` excludes the program's name. Returns the exit status.

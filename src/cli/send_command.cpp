@@ -1,15 +1,12 @@
 // This process reads the files, so the daemon needs no access to them.
 #include <fcntl.h>
 
-#include <thread>
-
 #include "cli/command.hpp"
 #include "cli/send_progress.hpp"
 #include "crypto/keys.hpp"
 #include "files/api_transport.hpp"
 #include "files/tree_walker.hpp"
 #include "platform/clock.hpp"
-#include "platform/file_lock.hpp"
 
 namespace kestrel {
 namespace {
@@ -21,22 +18,7 @@ struct SendOptions {
   double timeout_seconds = 0;
 };
 
-struct Slot {
-  unsigned index = 0;
-  FileDescriptor lock;
-};
-
-// Two commands on one slot would consume each other's replies. `peer` is a configured name, hence a valid file name.
-Result<Slot> acquire_slot(const CommandContext& context, const std::string& peer) {
-  const std::string_view socket_path = context.socket_path.empty() ? kDefaultControlSocket : context.socket_path;
-  for (unsigned index = kOutboxSlot + 1;; ++index) {
-    auto lock = acquire_file_lock(fmt::format("{}.send-{}-{}.lock", socket_path, peer, index));
-    if (lock) return Slot{index, std::move(*lock)};
-    if (index == kMaxFileSlot) {
-      return make_error("{}; at most {} commands can send to one peer at a time", lock.error().message, kMaxFileSlot);
-    }
-  }
-}
+FileDescriptor open_source_file(const OutgoingFile& file) { return open_path(file.path, O_RDONLY); }
 
 SendTotals count_files(const std::vector<std::string>& paths) {
   SendTotals totals;
@@ -50,15 +32,13 @@ SendTotals count_files(const std::vector<std::string>& paths) {
 
 class SendOperation {
  public:
-  SendOperation(CommandContext& context, const SendOptions& options, unsigned slot, std::uint64_t store_bytes)
+  SendOperation(CommandContext& context, const SendOptions& options)
       : context_(context),
         options_(options),
         display_(context, count_files(options.paths), start_time_),
-        transport_(context.get_client(), options.peer, slot),
-        sender_(transport_, {.open_file = [](const OutgoingFile& file) { return open_path(file.path, O_RDONLY); },
+        transport_(context.get_client(), options.peer),
+        sender_(transport_, {.open_file = open_source_file,
                              .report_outcome = std::bind_front(&SendOperation::print_outcome, this),
-                             .store_bytes = store_bytes,
-                             .first_request_id = SystemRandom().draw_integer(),
                              .id_salt = options.is_repeated ? SystemRandom().draw_integer() : 0}) {}
 
   Result<int> send_files() {
@@ -76,41 +56,45 @@ class SendOperation {
     const TimePoint deadline =
         options_.timeout_seconds > 0 ? start_time_ + from_seconds(options_.timeout_seconds) : kNever;
     for (bool has_more = true; has_more || !sender_.is_idle();) {
-      while (has_more && sender_.get_file_count() < FileSender::kMaxFileCount) has_more = add_next_file(walker);
+      while (has_more && can_add_file()) has_more = add_next_file(walker);
       const Result<TimePoint> send_time = sender_.advance_transfers(read_clock());
       if (!send_time) return tl::unexpected(send_time.error());
-      if (sender_.is_idle() || (has_more && sender_.get_file_count() < FileSender::kMaxFileCount)) continue;
-      if (read_clock() >= deadline) {
+      if (sender_.is_idle() || (has_more && can_add_file())) continue;
+      const TimePoint now = read_clock();
+      const TimePoint display_time = display_.update_display(sender_.get_progress(), done_count_, now);
+      if (now >= deadline) {
         return make_error("the transfer did not finish in {} s; run the command again to resume",
                           options_.timeout_seconds);
       }
-      const TimePoint display_time = display_.update_display(sender_.get_progress(), done_count_, read_clock());
-      wait_for_reply(std::min({*send_time, display_time, deadline}));
+      transport_.wait_for_change(std::min({*send_time, display_time, deadline}) - read_clock());
     }
     return {};
+  }
+
+  [[nodiscard]] bool can_add_file() const {
+    return sender_.get_file_count() < FileSender::kMaxFileCount && snapshot_bytes_ < kMaxSnapshotBytes;
   }
 
   bool add_next_file(TreeWalker& walker) {
     std::optional<TreeEntry> entry = walker.read_entry();
     if (!entry) return false;
-    if (entry->error.empty()) {
-      sender_.add_file(std::move(entry->file));
-    } else {
-      print_outcome({.file = entry->file, .state = FileState::kFailed, .error = entry->error});
+    OutgoingFile& file = entry->file;
+    try {
+      if (!entry->error.empty()) throw FileError(entry->error);
+      take_snapshot_if_generated(file, open_source_file);
+    } catch (const FileError& error) {
+      print_outcome({.file = file, .state = FileState::kFailed, .error = error.what()});
+      return true;
     }
+    if (file.snapshot) snapshot_bytes_ += file.version.size;
+    sender_.add_file(std::move(file));
     return true;
-  }
-
-  void wait_for_reply(TimePoint timeout) {
-    const Duration wait_time = timeout - read_clock();
-    if (wait_time > Duration{} && !transport_.read_reply(wait_time)) {
-      std::this_thread::sleep_for(timeout - read_clock());
-    }
   }
 
   void print_outcome(const FileOutcome& outcome) {
     const OutgoingFile& file = outcome.file;
     ++done_count_;
+    if (file.snapshot) snapshot_bytes_ -= file.version.size;
     if (outcome.is_delivered()) {
       ++delivered_count_;
       delivered_bytes_ += file.version.size;
@@ -160,6 +144,7 @@ class SendOperation {
   ProgressDisplay display_;
   ApiTransport transport_;
   FileSender sender_;
+  std::uint64_t snapshot_bytes_ = 0;  // Of the sender's files.
   std::uint64_t done_count_ = 0;
   std::uint64_t delivered_count_ = 0;
   std::uint64_t already_delivered_count_ = 0;
@@ -168,15 +153,9 @@ class SendOperation {
 
 Result<int> send_files(CommandContext& context, const SendOptions& options) {
   if (const Result<> result = TreeWalker(options.paths).check_paths(); !result) return tl::unexpected(result.error());
-  ApiClient& client = context.get_client();
-  const Result<Json> status =
-      client.request_json("GET", "/v1/peers/" + encode_url_component(options.peer)).and_then([&](const Json&) {
-        return client.request_json("GET", "/v1/status");
-      });
-  if (!status) return tl::unexpected(status.error());
-  return acquire_slot(context, options.peer).and_then([&](const Slot& slot) {
-    return SendOperation(context, options, slot.index, status->at("bulk").at("max_bytes")).send_files();
-  });
+  return context.get_client()
+      .request_json("GET", "/v1/peers/" + encode_url_component(options.peer))
+      .and_then([&](const Json&) { return SendOperation(context, options).send_files(); });
 }
 
 }  // namespace

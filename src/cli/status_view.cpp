@@ -5,12 +5,11 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/text.hpp"
+#include "cli/status_fleet_view.hpp"
 
 namespace kestrel {
 namespace {
 
-using Rows = std::vector<Row>;
 using Names = std::vector<std::string>;
 
 // With more peers than this, the default view has one row for each peer.
@@ -32,17 +31,16 @@ std::string join_tables(const std::vector<Rows>& tables, bool uses_color) {
   return fmt::format("{}", fmt::join(texts, "\n"));
 }
 
-Rows add_heading(const Names& titles, Rows rows) {
-  if (!rows.empty()) rows.insert(rows.begin(), make_heading(titles));
-  return rows;
-}
-
 Cell get_peer_state(const Json& peer) {
-  if (!peer.at("connected")) {
-    return {peer.at("silence_ms").is_null() ? "never heard" : "lost " + format_time(peer.at("silence_ms")),
-            Style::kFailing};
-  }
-  if (!peer.at("command_warning").is_null()) return {"P1 fails", Style::kFailing};
+  if (peer.at("contact") == "one_way") return {"one-way", Style::kFailing};
+  if (peer.at("contact") == "never_heard") return {"never heard", Style::kFailing};
+  if (peer.at("contact") == "older_protocol") return {"older protocol", Style::kFailing};
+  if (peer.at("contact") == "newer_protocol") return {"newer protocol", Style::kFailing};
+  if (peer.at("contact") == "unanswered") return {"no answer", Style::kFailing};
+  if (peer.at("contact") == "lost") return {"lost " + format_time(peer.at("silence_ms")), Style::kFailing};
+  if (peer.at("command_state") == "failing") return {"P1 fails", Style::kFailing};
+  if (const std::optional<Cell> problem = describe_node_problem(peer.at("node"))) return *problem;
+  if (peer.at("command_state") == "warning") return {"P1 at risk", Style::kWarning};
   const bool is_shedding =
       std::ranges::any_of(peer.at("streams"), [](const Json& stream) { return !stream.at("shed_reason").is_null(); });
   return is_shedding ? Cell("shedding", Style::kWarning) : Cell("ok", Style::kGood);
@@ -64,9 +62,17 @@ std::map<std::string, Names> group_avoidance_reasons(const Json& path) {
 }
 
 Row make_peer_row(const Json& peer) {
-  if (!peer.at("connected")) return {get_text(peer, "name"), get_peer_state(peer), "-", "-", "-"};
-  return {get_text(peer, "name"), get_peer_state(peer), format_time(peer.at("deadlines_ms").at("command")),
-          format_percent(peer.at("predicted_command_miss_ratio")), format_rate(peer.at("usable_video_rate_kbit"))};
+  const std::string roster = format_roster_version(peer.at("node"));
+  if (!peer.at("connected")) return {get_text(peer, "name"), get_peer_state(peer), roster, "-", "-", "-", "-"};
+  const Json& delivered_ratio = peer.at("delivered_command_ratio");
+  return {get_text(peer, "name"),
+          get_peer_state(peer),
+          roster,
+          format_command_links(peer.at("node")),
+          format_time(peer.at("deadlines_ms").at("command")),
+          delivered_ratio.is_null() ? "~" + format_percent(peer.at("predicted_command_miss_ratio"))
+                                    : format_percent(1 - delivered_ratio.get<double>()),
+          format_rate(peer.at("usable_video_rate_kbit"))};
 }
 
 Rows list_paths(const Json& peers) {
@@ -84,9 +90,9 @@ Rows list_paths(const Json& peers) {
                       fmt::format("{}", fmt::join(reasons, "; "))});
     }
   }
-  return add_heading(
-      {"PEER", "LINK", "STATE", "ENDPOINT", "RTT", "QUEUE", "LOSS", "CONGESTION", "SENDING", "LIMIT", "AVOIDED BY"},
-      std::move(rows));
+  return add_heading({"PEER", "LINK", "STATE", "ENDPOINT", "RTT", "QUEUE", "LOSS", "CONGESTION", "SENDING",
+                      "SEND LIMIT", "AVOIDED BY"},
+                     std::move(rows));
 }
 
 // A hub has a serial link for each peer, so all serial links share one column, as do all relayed paths.
@@ -131,7 +137,7 @@ Cell make_grid_cell(const Json& peer, const LinkColumns& columns, const std::str
 }
 
 Rows list_peers(const Json& peers, const LinkColumns* columns) {
-  Names titles = {"PEER", "STATE", "DEADLINE", "COMMAND MISS", "USABLE VIDEO"};
+  Names titles = {"PEER", "STATE", "ROSTER", "COMMANDS ON", "DEADLINE", "COMMAND MISS", "ROOM FOR VIDEO TO IT"};
   const Names column_names = columns ? columns->list_names() : Names();
   titles.insert(titles.end(), column_names.begin(), column_names.end());
   std::multimap<Style, Row, std::greater<>> rows_by_severity;
@@ -165,6 +171,13 @@ Rows list_avoided_links(const Json& peers, const LinkColumns& columns) {
   return add_heading({"LINK", "AVOIDED BY", "REASON", "PEERS"}, std::move(rows));
 }
 
+std::string format_stream_name(const Json& peer, const Json& stream) {
+  const double allowance_ms = stream.at("keyframe_allowance_ms");
+  if (allowance_ms == 0) return get_text(stream, "flow");
+  return fmt::format("{} (deadline {} for its keyframes)", get_text(stream, "flow"),
+                     format_time(peer.at("deadlines_ms").at("video").get<double>() + allowance_ms));
+}
+
 Rows list_streams(const Json& peers) {
   Rows rows;
   for (const Json& peer : peers) {
@@ -172,7 +185,7 @@ Rows list_streams(const Json& peers) {
       const bool is_protected = stream.at("meets_minimum_protection");
       const std::string shed = format_percent(stream.at("shed_ratio"));
       rows.push_back({get_text(peer, "name"),
-                      get_text(stream, "flow"),
+                      format_stream_name(peer, stream),
                       format_rate(stream.at("offered_rate_kbit")),
                       {get_text(stream, "protection") + (is_protected ? "" : " (below minimum)"),
                        is_protected ? Style::kPlain : Style::kWarning},
@@ -185,21 +198,8 @@ Rows list_streams(const Json& peers) {
                           : Cell(shed + ": " + get_text(stream, "shed_reason"), Style::kWarning)});
     }
   }
-  return add_heading({"PEER", "STREAM", "OFFERED", "PROTECTION", "LINKS", "PARITY", "MISS (PREDICTED)", "SHED"},
+  return add_heading({"SENT TO", "STREAM", "OFFERED", "PROTECTION", "LINKS", "PARITY", "MISS (PREDICTED)", "SHED"},
                      std::move(rows));
-}
-
-// Only a stream's sender knows what it sheds.
-Rows list_video_senders(const Json& peers) {
-  Names names;
-  for (const Json& peer : peers) {
-    if (peer.at("classes").at("video").at("delivered_packets") > 0) names.push_back(peer.at("name"));
-  }
-  // A node that only sends video needs no such hint.
-  if (names.empty() && !list_streams(peers).empty()) return {};
-  if (names.empty()) return {{"No video has arrived. If a peer is sending some, run `kestrel status` there."}};
-  return {{fmt::format("Video has arrived from {}. If it freezes, run `kestrel status` on its sender to see why.",
-                       format_names(names, 3))}};
 }
 
 std::string format_counters(const Json& counters) {
@@ -209,16 +209,22 @@ std::string format_counters(const Json& counters) {
 }
 
 // `deadlines` is null for the whole node.
-Rows list_classes(const Json& classes, const Json& deadlines) {
+// `peer` is null for the totals of the node.
+Rows list_classes(const Json& classes, const Json& peer) {
   Rows rows = {make_heading({"CLASS", "PACKETS OFFERED", "ACKNOWLEDGED", "RECEIVED", "DROPPED"})};
-  if (!deadlines.is_null()) rows[0].emplace(rows[0].begin() + 1, "DEADLINE", Style::kHeading);
+  if (!peer.is_null()) {
+    rows[0].emplace(rows[0].begin() + 1, "DEADLINE", Style::kHeading);
+    rows[0].emplace(rows[0].begin() + 2, "GUARANTEED AGE", Style::kHeading);
+  }
   for (const auto& entry : classes.items()) {
     if (entry.key() == "bulk") continue;  // The store counts messages.
     const Json& counters = entry.value();
     Row& row = rows.emplace_back(
         Row{entry.key(), counters.at("offered_packets").dump(), counters.at("acknowledged_packets").dump(),
             counters.at("delivered_packets").dump(), format_counters(counters.at("dropped_packets"))});
-    if (!deadlines.is_null()) row.emplace(row.begin() + 1, format_time(deadlines.value(entry.key(), Json())));
+    if (peer.is_null()) continue;
+    row.emplace(row.begin() + 1, format_time(peer.at("deadlines_ms").value(entry.key(), Json())));
+    row.emplace(row.begin() + 2, format_time(peer.at("guaranteed_ages_ms").value(entry.key(), Json())));
   }
   return rows;
 }
@@ -270,6 +276,7 @@ Rows list_summary(const Json& status) {
                     {state, get_state_style(state)},
                     get_text(promise, "summary")});
   }
+  if (const std::string text = describe_roster(status); !text.empty()) rows.push_back({text});
   return rows;
 }
 
@@ -295,8 +302,10 @@ Rows list_store(const Json& status) {
   Rows rows = {make_heading({"STORE", "TO SEND", "UNREAD AT PEERS", "EXPIRED", "INBOX"}),
                {fmt::format("{} of {}", format_bytes(bulk.at("used_bytes")), format_bytes(bulk.at("max_bytes"))),
                 format_usage("stored"), format_usage("delivered"), format_usage("expired"), format_usage("inbox")}};
-  if (!status.at("rejected_frames").empty()) {
-    rows.insert(rows.end(), {{}, {"Rejected frames: " + format_counters(status.at("rejected_frames"))}});
+  for (const auto& [key, label] : {std::pair{"rejected_frames", "Rejected frames: "},
+                                   {"relay_dropped_frames", "Dropped on relayed routes: "},
+                                   {"host_dropped_packets", "Dropped by the host: "}}) {
+    if (!status.at(key).empty()) rows.insert(rows.end(), {{}, {label + format_counters(status.at(key))}});
   }
   return rows;
 }
@@ -313,9 +322,9 @@ std::string format_node_status(const Json& status, const StatusViewOptions& opti
   const bool shows_paths = options.shows_paths || peers.size() <= kMaxDetailedPeerCount;
   return join_tables(
       {list_summary(status), list_alerts(status.at("alerts")), list_peers(peers, shows_paths ? nullptr : &columns),
-       shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_streams(peers),
-       list_video_senders(peers), list_classes(status.at("classes"), Json()), list_links(status.at("links"), columns),
-       list_store(status)},
+       shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_fleet_streams(status),
+       list_streams(peers), list_classes(status.at("classes"), Json()), list_links(status.at("links"), columns),
+       list_metered_links(status), list_store(status)},
       options.uses_color);
 }
 
@@ -324,12 +333,17 @@ std::string format_peer_status(const Json& peer, bool uses_color) {
   Rows notes = {{fmt::format("Last heard: {}. Clock uncertainty: {}.",
                              peer.at("silence_ms").is_null() ? "never" : format_time(peer.at("silence_ms")) + " ago",
                              format_time(peer.at("clock_uncertainty_ms")))}};
+  if (peer.at("wall_clock") == "contradicted") {
+    notes.push_back({Cell("clock_error_ms is ignored: the two wall clocks differ by more. Check their time sources.",
+                          Style::kWarning)});
+  }
   if (!peer.at("command_warning").is_null()) {
     notes.push_back({Cell("P1 cannot hold: " + get_text(peer, "command_warning"), Style::kFailing)});
   }
-  return join_tables({list_peers(peers, nullptr), notes, list_paths(peers), list_streams(peers),
-                      list_video_senders(peers), list_classes(peer.at("classes"), peer.at("deadlines_ms"))},
-                     uses_color);
+  return join_tables(
+      {list_peers(peers, nullptr), notes, list_node_problems(peer), list_paths(peers), list_node_links(peer),
+       list_node_streams(peer), list_streams(peers), list_classes(peer.at("classes"), peer)},
+      uses_color);
 }
 
 }  // namespace kestrel

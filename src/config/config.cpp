@@ -75,9 +75,9 @@ std::vector<GroupSettings> read_groups(const TomlValue& value) {
 }
 
 void read_node(const TomlValue& value, const std::optional<Key>& private_key, Config& config) {
-  const TomlTable table(
-      value, {"name", "private_key_file", "address", "interface", "mtu", "state_directory", "control_socket",
-              "dashboard", "relay", "groups", "lan", "min_delay_fraction", "rekey_interval_s", "congestion_control"});
+  const TomlTable table(value, {"name", "private_key_file", "address", "interface", "mtu", "state_directory", "shards",
+                                "control_socket", "dashboard", "watch", "relay", "groups", "lan", "min_delay_fraction",
+                                "clock_error_ms", "rekey_interval_s", "congestion_control"});
   NodeConfig& node = config.node;
   EngineSettings& engine = config.engine;
   engine.name = read_name(table.require_value("name", "\"engine-7\" under [node]")).value_or("");
@@ -89,7 +89,9 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
       std::ranges::any_of(node.addresses, [](const IpPrefix& prefix) { return prefix.address.is_ipv6; });
   node.mtu = table.find_value("mtu").get_integer(has_ipv6 ? kMinIpv6Mtu : kMinIpv4Mtu, kMaxTunMtu).value_or(node.mtu);
   node.state_directory = table.find_value("state_directory").get_path().value_or(node.state_directory);
+  node.shard_count = table.find_value("shards").get_integer(1, ShardId::kMaxCount);
   read_listeners(table, node);
+  node.is_watching = table.find_value("watch").get_boolean().value_or(node.dashboard.has_value());
 
   engine.relays_traffic = table.find_value("relay").get_boolean().value_or(engine.relays_traffic);
   engine.groups = read_groups(table.find_value("groups"));
@@ -101,8 +103,11 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
   if (!node.lan_interface.empty() && engine.groups.empty()) {
     lan.report_error("forwards only multicast groups; add groups = [\"239.2.3.1\"], or remove it");
   }
-  engine.min_delay_fraction =
-      table.find_value("min_delay_fraction").get_number(0, 0.5).value_or(engine.min_delay_fraction);
+  // Configuration files that have this key still open. It has no effect.
+  std::ignore = table.find_value("min_delay_fraction").get_number(0, 0.5);
+  if (const auto error_ms = table.find_value("clock_error_ms").get_integer(1, 1000)) {
+    engine.clock_error = *error_ms * 1ms;
+  }
   if (const auto seconds = table.find_value("rekey_interval_s").get_integer(5, 86400)) {
     engine.rekey_interval = *seconds * 1s;
   }
@@ -147,11 +152,12 @@ void read_bulk(const TomlValue& value, Config& config) {
 }  // namespace
 
 Result<Config> read_config(TomlDocument& document, const std::optional<Key>& private_key) {
-  const TomlTable root(document.get_root(), {"node", "link", "peer", "rule", "class", "bulk"});
+  const TomlTable root(document.get_root(), {"node", "link", "peer", "roster", "rule", "class", "bulk"});
   Config config;
   read_node(root.find_value("node"), private_key, config);
   read_links(root.find_value("link"), config);
   read_peers(root.find_value("peer"), config);
+  read_roster_table(root.find_value("roster"), /*reads_files=*/!private_key, config);
   config.engine.rules = read_rules(root.find_value("rule"));
   read_classes(root.find_value("class"), config.engine.classes);
   read_bulk(root.find_value("bulk"), config);

@@ -2,14 +2,18 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/address.hpp"
 #include "base/result.hpp"
+#include "base/shard.hpp"
 #include "bulk/settings.hpp"
 #include "engine/settings.hpp"
+#include "fleet/allowance.hpp"
+#include "fleet/roster.hpp"
 
 namespace kestrel {
 
@@ -28,7 +32,9 @@ struct NodeConfig {
   // Shows the fleet's health in a browser. Off by default, because every local user can connect to a TCP port. Turn it
   // on at a command post; see journal/http-server.md.
   std::optional<Endpoint> dashboard;
-  std::string lan_interface;  // The multicast groups extend to this Ethernet interface. Empty: none.
+  bool is_watching = false;                // Peers send their summaries to this node.
+  std::string lan_interface;               // The multicast groups extend to this Ethernet interface. Empty: none.
+  std::optional<std::size_t> shard_count;  // Of the data plane. Unset: chosen at the start.
 
   bool operator==(const NodeConfig&) const = default;
 };
@@ -41,6 +47,7 @@ struct LinkConfig {
   std::string interface;  // Empty: the socket is not bound to an interface.
   std::uint16_t port = kDefaultUdpPort;
   std::optional<IpAddress> gateway;  // The next hop of this link's own default route. Requires `interface`.
+  bool marks_dscp = true;
   // Serial only.
   std::filesystem::path device;
   std::uint32_t baud = 0;
@@ -58,12 +65,22 @@ struct DnsEndpoint {
   bool operator==(const DnsEndpoint&) const = default;
 };
 
+struct RosterConfig {
+  std::optional<Key> operator_key;  // Absent: this node accepts no roster.
+  std::shared_ptr<const Roster> current;
+  std::set<Key> revoked_keys;  // By any roster that this node has ever accepted.
+  // Config::engine.peers starts with this many [[peer]] tables. The others come from the roster.
+  std::size_t static_peer_count = 0;
+};
+
 // Every file path is absolute.
 struct Config {
   NodeConfig node;
   std::vector<LinkConfig> links;  // In the order of engine.links.
   std::vector<DnsEndpoint> dns_endpoints;
   EngineSettings engine;
+  RosterConfig roster;
+  std::vector<Allowance> allowances;
   BulkSettings bulk;
   // Files placed here are sent without a client. Off (empty) by default, because whoever can write to the directory
   // can send. Set it where a logger only writes files; see journal/http-server.md.

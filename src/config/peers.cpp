@@ -21,13 +21,6 @@ bool is_host_name(std::string_view text) {
          text.substr(text.rfind('.') + 1).find_first_not_of("0123456789") != std::string_view::npos;
 }
 
-std::optional<DnsEndpoint> parse_dns_endpoint(std::string_view text) {
-  const std::string_view host = text.substr(0, text.find(':'));
-  const auto endpoint = parse_endpoint_or_address(fmt::format("0.0.0.0{}", text.substr(host.size())), kDefaultUdpPort);
-  if (!endpoint || !is_host_name(host)) return std::nullopt;
-  return DnsEndpoint{.host = std::string(host), .port = endpoint->port};
-}
-
 class PeerReader {
  public:
   explicit PeerReader(Config& config) : config_(config), own_public_key_(derive_public_key(config.engine.private_key)) {
@@ -66,7 +59,10 @@ class PeerReader {
     const auto key = decode_key(*text);
     if (!key) {
       value.report_error("is not 44 base64 characters; copy the output of `kestrel pubkey` on the peer");
-    } else if (*key == config_.engine.private_key && *key != Key{}) {
+    } else if (!is_valid_public_key(*key)) {
+      value.report_error(
+          "is a low-order point, which is no node's key; copy the output of `kestrel pubkey` on the peer");
+    } else if (*key == config_.engine.private_key) {
       value.report_error("is this node's private key; copy the output of `kestrel pubkey` on the peer");
     } else if (*key == own_public_key_) {
       value.report_error("is this node's own public key; copy the output of `kestrel pubkey` on the peer");
@@ -127,6 +123,13 @@ class PeerReader {
 };
 
 }  // namespace
+
+std::optional<DnsEndpoint> parse_dns_endpoint(std::string_view text) {
+  const std::string_view host = text.substr(0, text.find(':'));
+  const auto endpoint = parse_endpoint_or_address(fmt::format("0.0.0.0{}", text.substr(host.size())), kDefaultUdpPort);
+  if (!endpoint || !is_host_name(host)) return std::nullopt;
+  return DnsEndpoint{.host = std::string(host), .port = endpoint->port};
+}
 
 void read_peers(const TomlValue& value, Config& config) {
   PeerReader reader(config);

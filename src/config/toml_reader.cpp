@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "config/text_file.hpp"
+#include "config/toml_limits.hpp"
 
 namespace kestrel {
 namespace {
@@ -96,6 +97,9 @@ Result<TomlDocument> TomlDocument::load(const std::filesystem::path& path) {
 
 Result<TomlDocument> TomlDocument::parse(std::string_view text, const std::filesystem::path& path,
                                          std::vector<std::uint32_t> source_lines) {
+  if (const Result<> result = check_toml_limits(text); !result) {
+    return make_error("{}:{}", path.string(), result.error().message);
+  }
   TomlDocument document;
   document.source_lines_ = std::move(source_lines);
   document.path_ = path;
@@ -120,7 +124,7 @@ std::uint32_t TomlDocument::get_line(const toml::node& node) const {
 }
 
 void TomlDocument::add_error(std::uint32_t line, std::string_view key, std::string_view message) {
-  errors_.emplace_back(line, fmt::format("{}:{}: {}: {}", path_.string(), line, key, message));
+  if (!is_abandoned()) errors_.emplace_back(line, fmt::format("{}:{}: {}: {}", path_.string(), line, key, message));
 }
 
 Result<> TomlDocument::check_errors() const {
@@ -131,12 +135,15 @@ Result<> TomlDocument::check_errors() const {
   for (auto& error : std::span(errors).first(std::min(errors.size(), kMaxReportedErrors))) {
     lines.push_back(std::move(error.second));
   }
-  if (errors.size() > lines.size()) lines.push_back(fmt::format("and {} more errors", errors.size() - lines.size()));
+  if (errors.size() > lines.size()) {
+    lines.push_back(
+        fmt::format("and {}{} more errors", is_abandoned() ? "at least " : "", errors.size() - lines.size()));
+  }
   return make_error("{}", fmt::join(lines, "\n"));
 }
 
 std::optional<std::string> TomlValue::get_string() const {
-  if (!node_) return std::nullopt;
+  if (!node_ || document_->is_abandoned()) return std::nullopt;
   auto text = node_->value_exact<std::string>();
   if (!text) {
     report_error("is {}; write a string in double quotes", describe_type(*node_));
@@ -196,7 +203,7 @@ std::optional<std::filesystem::path> TomlValue::get_path() const {
 }
 
 std::vector<TomlValue> TomlValue::list_items() const {
-  if (!node_) return {};
+  if (!node_ || document_->is_abandoned()) return {};
   if (!node_->is_array()) return {*this};
   std::vector<TomlValue> items;
   for (const toml::node& item : *node_->as_array()) {
@@ -215,6 +222,7 @@ TomlTable::TomlTable(TomlValue value) : value_(std::move(value)) {
 
 TomlTable::TomlTable(TomlValue value, std::span<const std::string_view> known_keys) : TomlTable(std::move(value)) {
   for (const std::string_view key : list_keys()) {
+    if (value_.document_->is_abandoned()) return;
     if (std::ranges::find(known_keys, key) != known_keys.end()) continue;
     if (const auto similar = find_similar(key, known_keys)) misspelled_keys_.insert(*similar);
     find_value(key).report_error("unknown key; {}", suggest_alternative(key, known_keys));

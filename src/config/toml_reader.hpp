@@ -31,10 +31,14 @@ class TomlDocument {
 
   [[nodiscard]] std::uint32_t get_line(const toml::node& node) const;
   void add_error(std::uint32_t line, std::string_view key, std::string_view message);
+  // After so many errors, further ones are ignored, and strings and lists read as absent.
+  [[nodiscard]] bool is_abandoned() const { return errors_.size() >= kMaxErrorCount; }
   // Fails with the first errors, in order of line.
   [[nodiscard]] Result<> check_errors() const;
 
  private:
+  static constexpr std::size_t kMaxErrorCount = 1000;
+
   std::filesystem::path path_;
   toml::table root_;
   std::vector<std::uint32_t> source_lines_;

@@ -7,7 +7,6 @@
 namespace kestrel {
 namespace {
 
-constexpr std::uint8_t kProtocolVersion = 1;
 constexpr std::size_t kMaxPayloadSize = 64;
 constexpr std::size_t kMacSize = sizeof(HandshakeMac::Tag);
 constexpr std::size_t kSipHashKeySize = 16;

@@ -11,6 +11,13 @@ namespace {
 
 constexpr std::size_t kEncodedKeySize = 44;
 
+// 0, 1, the two points of order 8, p - 1, p and p + 1. A key agreement would find the same, in 50 us for each key.
+constexpr std::array<std::string_view, 7> kLowOrderPoints = {
+    "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=", "AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=",
+    "4Ot6fDtBuK4WVuP68Z/EatoJjeucMrH9hmIFFl9JuAA=", "X5yVvKNQjCSx0LFVnIPvWwREXMRYHI6G2CJO3dCfEVc=",
+    "7P///////////////////////////////////////38=", "7f///////////////////////////////////////38=",
+    "7v///////////////////////////////////////38="};
+
 }  // namespace
 
 void SystemRandom::fill_bytes(MutableByteView output) {
@@ -26,6 +33,12 @@ Key generate_private_key(RandomSource& random) {
 }
 
 Key derive_public_key(const Key& private_key) { return KeyPair(private_key).get_public_key(); }
+
+bool is_valid_public_key(const Key& public_key) {
+  Key point = public_key;
+  point.back() &= 0x7f;  // X25519 ignores the top bit.
+  return std::ranges::find(kLowOrderPoints, encode_key(point)) == kLowOrderPoints.end();
+}
 
 std::string encode_key(const Key& key) {
   std::array<std::uint8_t, kEncodedKeySize + 1> text{};

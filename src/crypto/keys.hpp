@@ -18,6 +18,8 @@ class SystemRandom final : public RandomSource {
 // The result is clamped as in RFC 7748.
 Key generate_private_key(RandomSource& random);
 Key derive_public_key(const Key& private_key);
+// False for a point of low order, such as all zeros, with which every shared secret is known.
+bool is_valid_public_key(const Key& public_key);
 
 // Returns 44 characters of base64, the format of wg(8).
 std::string encode_key(const Key& key);

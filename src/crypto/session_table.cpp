@@ -62,8 +62,13 @@ struct Peer {
 }  // namespace
 
 struct SessionTable::State {
-  State(const Key& private_key, RandomSource& random_source)
-      : random(random_source), static_key(private_key), mac(static_key.get_public_key()), throttle(random_source) {}
+  State(const Key& private_key, RandomSource& random_source, ShardId shard_id, PeerLookup peer_lookup)
+      : random(random_source),
+        shard(shard_id),
+        find_peer(std::move(peer_lookup)),
+        static_key(private_key),
+        mac(static_key.get_public_key()),
+        throttle(random_source) {}
 
   Peer& get_peer(PeerId id) {
     const auto entry = peers.find(id);
@@ -75,7 +80,8 @@ struct SessionTable::State {
 
   std::uint32_t draw_unused_index() {
     while (true) {
-      const std::uint32_t index = random.draw_integer() % (1U << 8 * kSessionIndexSize);
+      const std::uint32_t index =
+          random.draw_integer() % ((1U << 8 * kSessionIndexSize) / shard.count) * shard.count + shard.index;
       if (!directory.by_index.contains(index) && !initiating_peers.contains(index)) return index;
     }
   }
@@ -134,12 +140,19 @@ struct SessionTable::State {
     budget.charge_multiplications(1);
     const std::optional<Key> initiator_key = noise.read_initiator_key(message.noise_message);
     const auto entry = initiator_key ? peers_by_key.find(*initiator_key) : peers_by_key.end();
-    if (entry == peers_by_key.end()) return {Kind::kForged};
+    if (entry == peers_by_key.end()) {
+      const std::optional<PeerId> other = initiator_key && find_peer ? find_peer(*initiator_key) : std::nullopt;
+      if (!other) return {Kind::kForged};
+      return {.kind = Kind::kOtherShard, .shard = shard.get_owner(*other)};
+    }
     Peer& peer = *entry->second;
 
     budget.charge_multiplications(1);
     const std::optional<Bytes> payload = noise.read_payload();
     if (!payload) return {Kind::kForged};
+    if (!payload->empty() && payload->front() != kProtocolVersion) {
+      return {.kind = Kind::kOtherVersion, .peer = peer.id, .protocol_version = payload->front()};
+    }
     const std::optional<HandshakePayload> remote = decode_handshake_payload(*payload);
     if (!remote) return {Kind::kMalformed};
     if (peer.sessions.is_superseded(remote->incarnation, get_rank(peer, remote->generation, /*is_initiator=*/false))) {
@@ -160,6 +173,9 @@ struct SessionTable::State {
   }
 
   HandshakeResult handle_response(const HandshakeMessage& message, KeyAgreementBudget& budget, TimePoint now) {
+    if (const std::size_t owner = message.initiator_index % shard.count; owner != shard.index) {
+      return {.kind = Kind::kOtherShard, .shard = owner};
+    }
     const auto entry = initiating_peers.find(message.initiator_index);
     if (entry == initiating_peers.end()) return {Kind::kIgnored};
     Peer& peer = *entry->second;
@@ -180,6 +196,8 @@ struct SessionTable::State {
   }
 
   RandomSource& random;
+  ShardId shard;
+  PeerLookup find_peer;
   KeyPair static_key;
   HandshakeMac mac;
   SourceThrottle throttle;
@@ -192,8 +210,8 @@ struct SessionTable::State {
   std::unordered_map<std::uint32_t, Peer*> initiating_peers;  // By the index of each outstanding initiation.
 };
 
-SessionTable::SessionTable(const Key& private_key, RandomSource& random)
-    : state_(std::make_unique<State>(private_key, random)) {}
+SessionTable::SessionTable(const Key& private_key, RandomSource& random, ShardId shard, PeerLookup find_peer)
+    : state_(std::make_unique<State>(private_key, random, shard, std::move(find_peer))) {}
 
 SessionTable::~SessionTable() = default;
 
@@ -234,6 +252,8 @@ HandshakeResult SessionTable::handle_message(ByteView message, bool is_known_sou
   if (may_throttle && result.kind == Kind::kForged) state_->throttle.add_failure(*source, now);
   return result;
 }
+
+void SessionTable::add_failure(const Endpoint& source, TimePoint now) { state_->throttle.add_failure(source, now); }
 
 Session* SessionTable::find_session(std::uint32_t local_index) {
   const auto entry = state_->directory.by_index.find(local_index);

@@ -1,10 +1,12 @@
 // The handshake state machine for all peers. The caller decides when and where to send.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/address.hpp"
 #include "base/random.hpp"
+#include "base/shard.hpp"
 #include "crypto/handshake_message.hpp"
 #include "crypto/session.hpp"
 
@@ -12,18 +14,22 @@ namespace kestrel {
 
 struct HandshakeResult {
   enum class Kind : std::uint8_t {
-    kMalformed,    // Wrong size, type or protocol version.
-    kForged,       // Failed authentication, or came from a key that is not a peer.
-    kRateLimited,  // The source's key agreement budget is exhausted.
-    kIgnored,      // A duplicate or a superseded message.
-    kReply,        // Send `reply` back the way the message came. The message may be a replay.
-    kEstablished,  // `session` is now the send session. The peer switches to it on the first frame.
+    kMalformed,     // Wrong size or type.
+    kOtherVersion,  // An authentic initiation of another protocol version. The message may be a replay.
+    kForged,        // Failed authentication, or came from a key that is not a peer.
+    kRateLimited,   // The source's key agreement budget is exhausted.
+    kIgnored,       // A duplicate or a superseded message.
+    kReply,         // Send `reply` back the way the message came. The message may be a replay.
+    kEstablished,   // `session` is now the send session. The peer switches to it on the first frame.
+    kOtherShard,    // `shard` owns the peer that an initiation names, or the initiation that a response answers.
   };
 
   Kind kind = Kind::kMalformed;
-  PeerId peer{};  // Valid for kReply and kEstablished.
+  PeerId peer{};  // Valid for kOtherVersion, kReply and kEstablished.
   Bytes reply;
-  Session* session = nullptr;  // Set for kEstablished.
+  Session* session = nullptr;         // Set for kEstablished.
+  std::uint8_t protocol_version = 0;  // Set for kOtherVersion.
+  std::size_t shard = 0;              // Set for kOtherShard.
 };
 
 // handle_message, confirm_session, discard_sessions and remove_peer may destroy sessions of the peer concerned, and
@@ -36,8 +42,10 @@ class SessionTable {
   // A response to an older initiation is ignored.
   static constexpr Duration kInitiationLifetime = 15s;
 
-  // `random` must outlive the table.
-  SessionTable(const Key& private_key, RandomSource& random);
+  using PeerLookup = std::function<std::optional<PeerId>(const Key& public_key)>;
+
+  // `random` must outlive the table. Every local index belongs to `shard`. `find_peer` knows the peers of all shards.
+  SessionTable(const Key& private_key, RandomSource& random, ShardId shard = {}, PeerLookup find_peer = {});
   ~SessionTable();
 
   // Draws this node's incarnation toward `peer`. Neither `peer` nor `public_key` may be in the table. The other
@@ -56,6 +64,9 @@ class SessionTable {
   // have their own key agreement budget. Any other `source` is throttled if its key agreements keep failing.
   HandshakeResult handle_message(ByteView message, bool is_known_source, TimePoint now,
                                  const std::optional<Endpoint>& source = std::nullopt);
+
+  // Another shard has rejected an initiation from `source` for which this table returned kOtherShard.
+  void add_failure(const Endpoint& source, TimePoint now);
 
   // Returns null if no session has `local_index`.
   Session* find_session(std::uint32_t local_index);

@@ -1,26 +1,61 @@
 #include "daemon/config_update.hpp"
 
-namespace kestrel {
+#include <algorithm>
 
-Result<> check_reload(const Config& current, const Config& next) {
-  const std::initializer_list<std::pair<std::string_view, bool>> keys = {
-      {"the private key", current.engine.private_key != next.engine.private_key},
-      {"node.interface", current.node.interface != next.node.interface},
-      {"node.state_directory", current.node.state_directory != next.node.state_directory},
-      {"node.control_socket", current.node.control_socket != next.node.control_socket},
-      {"node.dashboard", current.node.dashboard != next.node.dashboard},
-  };
-  for (const auto& [name, is_changed] : keys) {
-    if (is_changed) return make_error("{} cannot change in a reload; restore it, or restart the daemon", name);
-  }
-  return {};
+#include "platform/interface_monitor.hpp"
+
+namespace kestrel {
+namespace {
+
+// IPv4 finds a route for any bound socket, and takes the source address of another interface if necessary.
+bool has_route(const IpAddress& destination, const std::string& interface_name,
+               std::span<const InterfaceAddress> addresses) {
+  const std::optional<IpAddress> source = find_route_source(destination, interface_name);
+  if (!source || interface_name.empty()) return source.has_value();
+  // A router advertisement may give an interface a default route, and no address but its link-local one.
+  const IpPrefix link_local = *parse_prefix("fe80::/10");
+  if (link_local.contains_address(*source) && !link_local.contains_address(destination)) return false;
+  return std::ranges::any_of(addresses, [&](const InterfaceAddress& address) {
+    return address.interface_name == interface_name && address.prefix.address == source;
+  });
 }
 
-Config insert_resolved_endpoints(Config config, const std::map<std::string, IpAddress>& addresses) {
+}  // namespace
+
+std::vector<std::string_view> keep_restart_keys(const Config& current, Config& next) {
+  std::vector<std::string_view> names;
+  const auto keep_key = [&](std::string_view name, auto member) {
+    if (std::exchange(next.node.*member, current.node.*member) != current.node.*member) names.push_back(name);
+  };
+  if (next.inbox_directory == next.node.state_directory / "inbox") {
+    next.inbox_directory = current.node.state_directory / "inbox";
+  }
+  keep_key("node.interface", &NodeConfig::interface);
+  keep_key("node.state_directory", &NodeConfig::state_directory);
+  keep_key("node.control_socket", &NodeConfig::control_socket);
+  keep_key("node.dashboard", &NodeConfig::dashboard);
+  keep_key("node.shards", &NodeConfig::shard_count);
+  return names;
+}
+
+Config resolve_config(Config config, const DnsAddresses& dns_addresses) {
+  const std::vector<InterfaceAddress> addresses = list_interface_addresses();
+  for (std::size_t index = 0; index < config.links.size(); ++index) {
+    std::optional<Endpoint>& broadcast = config.engine.links[index].broadcast_endpoint;
+    const LinkConfig& link = config.links[index];
+    const auto subnet = std::ranges::find_if(addresses, [&](const InterfaceAddress& address) {
+      return address.interface_name == link.interface && address.broadcast;
+    });
+    if (!broadcast && subnet != addresses.end()) broadcast = {*subnet->broadcast, link.port};
+  }
   for (const DnsEndpoint& endpoint : config.dns_endpoints) {
-    if (const auto entry = addresses.find(endpoint.host); entry != addresses.end()) {
-      config.engine.peers[endpoint.peer_index].paths[endpoint.path_index].endpoint = {entry->second, endpoint.port};
-    }
+    const auto entry = dns_addresses.find(endpoint.host);
+    if (entry == dns_addresses.end()) continue;
+    PathSettings& path = config.engine.peers[endpoint.peer_index].paths[endpoint.path_index];
+    const LinkConfig& link = *std::ranges::find(config.links, path.link_name, &LinkConfig::name);
+    const auto routed = std::ranges::find_if(
+        entry->second, [&](const IpAddress& address) { return has_route(address, link.interface, addresses); });
+    path.endpoint = {routed != entry->second.end() ? *routed : entry->second.front(), endpoint.port};
   }
   return config;
 }

@@ -7,10 +7,14 @@
 
 namespace kestrel {
 
-// Fails if `next` changes a key that only a restart can change.
-Result<> check_reload(const Config& current, const Config& next);
+// Gives the keys of `next` that only a restart can change their values in `current`, and returns the names of those
+// that differed.
+std::vector<std::string_view> keep_restart_keys(const Config& current, Config& next);
 
-// Returns `config` with an endpoint for each DNS name that `addresses` holds.
-Config insert_resolved_endpoints(Config config, const std::map<std::string, IpAddress>& addresses);
+using DnsAddresses = std::map<std::string, std::vector<IpAddress>>;
+
+// Returns `config` with what depends on the host's network as it is now: each link's default broadcast address, and for
+// each DNS name in `dns_addresses`, the first address to which its link has a route.
+Config resolve_config(Config config, const DnsAddresses& dns_addresses);
 
 }  // namespace kestrel

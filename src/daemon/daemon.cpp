@@ -9,17 +9,19 @@
 #include "daemon/config_update.hpp"
 #include "daemon/data_plane.hpp"
 #include "daemon/dns_resolver.hpp"
+#include "daemon/fleet_service.hpp"
 #include "daemon/lan_manager.hpp"
 #include "daemon/link_manager.hpp"
 #include "daemon/tun_routes.hpp"
+#include "files/api_transport.hpp"
 #include "files/service.hpp"
 #include "platform/file_lock.hpp"
 
 namespace kestrel {
 namespace {
 
-// The results of many lookups share one update of the engine's settings.
-constexpr Duration kEndpointUpdateDelay = 50ms;
+// Many DNS answers and changes of the host's network share one update.
+constexpr Duration kNetworkUpdateDelay = 50ms;
 
 sigset_t get_control_signals() {
   sigset_t signals;
@@ -29,7 +31,7 @@ sigset_t get_control_signals() {
 }
 
 FileSettings get_file_settings(const Config& config) {
-  FileSettings settings{config.inbox_directory, config.outbox_directory, config.bulk.max_bytes};
+  FileSettings settings{config.inbox_directory, config.outbox_directory};
   for (const PeerSettings& peer : config.engine.peers) settings.peers.insert(peer.name);
   return settings;
 }
@@ -40,41 +42,64 @@ class Daemon {
   ~Daemon();
 
   Result<> start();
-  Result<> run_loop();
+  // Returns the configuration with which to start again, or nothing to exit.
+  Result<std::optional<Config>> run_loop();
 
  private:
   Result<> start_bulk_service();
   void handle_signal();
   Result<> reload_config();
+  void handle_roster(const RosterPointer& roster);
+  void handle_fleet_controls(FleetControls controls);
   void update_dns_hosts();
-  void handle_dns_address(const std::string& host, const IpAddress& address);
-  void publish_config();
+  void handle_dns_addresses(const std::string& host, const std::vector<IpAddress>& addresses);
+  void schedule_network_update();
+  void update_network();
+  void publish_config(Config config);
+  void update_tunnel(std::span<const IpPrefix> obsolete_addresses);
   void notify_watchdog(TimePoint now);
 
   std::filesystem::path config_path_;
   Config config_;
   EventLoop loop_;
   FileDescriptor signals_;
-  TunRoutes tun_routes_;
+  int tun_index_;
+  std::string tunnel_error_;  // As last logged.
   DataPlane data_plane_;
   LinkManager link_manager_;
   LanManager lan_manager_{loop_, std::bind_front(&DataPlane::set_lan_device, &data_plane_)};
+  FleetService fleet_{
+      {// Messages follow a new roster through this thread, so that none reaches a peer that it revokes.
+       .send_message =
+           [this](const std::string& peer, const Bytes& message) {
+             loop_.post_task([this, peer, message] { data_plane_.send_message(peer, message); });
+           },
+       .request_sample = std::bind_front(&DataPlane::request_fleet_sample, &data_plane_),
+       .apply_roster =
+           [this](const RosterPointer& roster) { loop_.post_task([this, roster] { handle_roster(roster); }); },
+       .apply_controls =
+           [this](const FleetControls& controls) {
+             loop_.post_task([this, controls] { handle_fleet_controls(controls); });
+           }}};
+  FleetControls fleet_controls_;
   DnsResolver dns_resolver_;
-  std::map<std::string, IpAddress> dns_addresses_;
+  DnsAddresses dns_addresses_;
+  std::shared_ptr<const Config> published_config_;
   std::unique_ptr<BulkService> bulk_;
+  FileChannel file_channel_{std::bind_front(&DataPlane::notify_channel_readable, &data_plane_)};
   std::optional<FileService> files_;
   std::unique_ptr<ApiServer> api_;
-  TimePoint publish_time_ = kNever;
+  TimePoint network_update_time_ = kNever;
   TimePoint watchdog_time_ = kDistantPast;
-  std::optional<Result<>> exit_result_;
+  std::optional<Result<std::optional<Config>>> exit_result_;
 };
 
 Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr<TunDevice> tun)
     : config_path_(std::move(config_path)),
       config_(std::move(config)),
-      tun_routes_(tun->get_interface_index()),
+      tun_index_(tun->get_interface_index()),
       data_plane_(
-          std::move(tun),
+          std::move(tun), choose_shard_count(config_, count_cpus()),
           {.release_device =
                [this](std::shared_ptr<LinkDevice> device) {
                  loop_.post_task([this, device = std::move(device)] { link_manager_.handle_released_device(device); });
@@ -84,16 +109,22 @@ Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr
            .handle_fatal_error =
                [this](Error error) {
                  loop_.post_task([this, error = std::move(error)] { exit_result_ = tl::unexpected(error); });
-               }}),
-      link_manager_(loop_, {.set_link_state = std::bind_front(&DataPlane::set_link_state, &data_plane_),
-                            .set_loop_filter = std::bind_front(&DataPlane::set_loop_filter, &data_plane_)}),
-      dns_resolver_({.handle_address = [this](const std::string& host, const IpAddress& address) {
-        loop_.post_task([this, host, address] { handle_dns_address(host, address); });
+               },
+           .handle_message = [this](std::string peer,
+                                    Bytes message) { fleet_.handle_message(std::move(peer), std::move(message)); }}),
+      link_manager_(loop_,
+                    {.set_link_state = std::bind_front(&DataPlane::set_link_state, &data_plane_),
+                     .set_loop_filter = std::bind_front(&DataPlane::set_loop_filter, &data_plane_),
+                     .handle_network_change = [this] { schedule_network_update(); }},
+                    data_plane_.get_shard_count()),
+      dns_resolver_({.handle_addresses = [this](const std::string& host, const std::vector<IpAddress>& addresses) {
+        loop_.post_task([this, host, addresses] { handle_dns_addresses(host, addresses); });
       }}) {}
 
 // The store stops first, which ends the API requests that wait for it.
 Daemon::~Daemon() {
   data_plane_.stop();
+  fleet_.stop();
   if (bulk_) bulk_->stop();
 }
 
@@ -103,18 +134,21 @@ Result<> Daemon::start() {
   if (!signals_.is_open()) return make_system_error("cannot open a signalfd");
   loop_.watch_descriptor(signals_.get_number(), [this] { handle_signal(); });
 
-  if (Result<> result = tun_routes_.update_config(config_); !result) return result;
   if (Result<> result = start_bulk_service(); !result) return result;
-  data_plane_.start(config_, *bulk_);
+  published_config_ = std::make_shared<const Config>(resolve_config(config_, dns_addresses_));
+  data_plane_.start(*published_config_, *bulk_, file_channel_);
+  fleet_.start(config_);
   link_manager_.update_config(config_);
   link_manager_.refresh_links();
   lan_manager_.update_config(config_);
   update_dns_hosts();
 
-  files_.emplace(*bulk_, get_file_settings(config_), [](std::string_view text) { spdlog::info("files: {}", text); });
+  files_.emplace(file_channel_, *bulk_, get_file_settings(config_),
+                 [](std::string_view text) { spdlog::info("files: {}", text); });
   auto api = ApiServer::start({config_.node.control_socket, config_.node.dashboard,
-                               std::bind_front(&FileService::handle_readable_stream, &*files_)},
-                              data_plane_, bulk_.get());
+                               std::bind_front(&FileService::handle_readable_stream, &*files_),
+                               config_.node.state_directory, std::bind_front(add_file_routes, std::ref(file_channel_))},
+                              data_plane_, fleet_, bulk_.get());
   if (!api) return tl::unexpected(api.error());
   api_ = std::move(*api);
   sd_notify(0, "READY=1");
@@ -127,6 +161,7 @@ Result<> Daemon::start() {
 Result<> Daemon::start_bulk_service() {
   return BulkService::start(
              {.directory = config_.node.state_directory / "bulk",
+              .commit_counter_path = config_.node.control_socket.native() + ".commit",
               .settings = config_.bulk,
               .random = std::make_shared<SystemRandom>(),
               .notify_channel_readable = [this](PeerId peer) { data_plane_.notify_channel_readable(peer); },
@@ -135,15 +170,15 @@ Result<> Daemon::start_bulk_service() {
       .map([this](std::unique_ptr<BulkService> service) { bulk_ = std::move(service); });
 }
 
-Result<> Daemon::run_loop() {
+Result<std::optional<Config>> Daemon::run_loop() {
   while (!exit_result_) {
-    loop_.dispatch_events(std::min({link_manager_.get_next_timeout(), publish_time_, watchdog_time_}), read_clock());
+    loop_.dispatch_events(std::min({link_manager_.get_next_timeout(), network_update_time_, watchdog_time_}),
+                          read_clock());
     const TimePoint now = read_clock();
     if (now >= link_manager_.get_next_timeout()) link_manager_.refresh_links();
-    if (now >= publish_time_) publish_config();
+    if (now >= network_update_time_) update_network();
     if (now >= watchdog_time_) notify_watchdog(now);
   }
-  sd_notify(0, "STOPPING=1");
   return *exit_result_;
 }
 
@@ -152,7 +187,8 @@ void Daemon::handle_signal() {
   if (read(signals_.get_number(), &signal, sizeof signal) != sizeof signal) return;
   if (signal.ssi_signo != SIGHUP) {
     spdlog::info("stopping");
-    exit_result_ = Result<>();
+    sd_notify(0, "STOPPING=1");
+    exit_result_.emplace(std::nullopt);
     return;
   }
   sd_notify(0, "RELOADING=1");
@@ -161,23 +197,47 @@ void Daemon::handle_signal() {
   } else {
     spdlog::error("the reload failed, and the previous configuration remains in use:\n{}", result.error().message);
   }
-  sd_notify(0, "READY=1");
+  if (!exit_result_) sd_notify(0, "READY=1");
 }
 
 Result<> Daemon::reload_config() {
   Result<Config> config = load_config(config_path_);
   if (!config) return tl::unexpected(config.error());
-  if (Result<> result = check_reload(config_, *config); !result) return result;
-  config_ = std::move(*config);
+  inherit_roster(config_.roster, *config);
+  for (const std::string_view key : keep_restart_keys(config_, *config)) {
+    spdlog::warn("{} keeps its previous value until the daemon restarts; the rest of the file is applied", key);
+  }
+  if (config->engine.private_key != config_.engine.private_key) {
+    spdlog::info("the private key changed, so every session starts again");
+    exit_result_.emplace(std::move(*config));
+    return {};
+  }
+  const Config previous_config = std::exchange(config_, std::move(*config));
 
   link_manager_.update_config(config_);
   update_dns_hosts();
-  publish_config();
+  publish_config(resolve_config(config_, dns_addresses_));
+  fleet_.update_config(config_);
   files_->update_settings(get_file_settings(config_));
   link_manager_.refresh_links();
   lan_manager_.update_config(config_);
-  if (const Result<> result = tun_routes_.update_config(config_); !result) spdlog::error("{}", result.error().message);
+  update_tunnel(previous_config.node.addresses);
   return {};
+}
+
+void Daemon::handle_roster(const RosterPointer& roster) {
+  if (roster->operator_key != config_.roster.operator_key) return;  // A reload has changed the operator.
+  apply_roster(roster, config_);
+  fleet_.update_config(config_);
+  update_dns_hosts();
+  publish_config(resolve_config(config_, dns_addresses_));
+  files_->update_settings(get_file_settings(config_));
+  update_tunnel({});
+}
+
+void Daemon::handle_fleet_controls(FleetControls controls) {
+  fleet_controls_ = std::move(controls);
+  publish_config(resolve_config(config_, dns_addresses_));
 }
 
 void Daemon::update_dns_hosts() {
@@ -187,18 +247,40 @@ void Daemon::update_dns_hosts() {
   dns_resolver_.set_hosts(hosts);
 }
 
-void Daemon::handle_dns_address(const std::string& host, const IpAddress& address) {
-  spdlog::info("{} resolves to {}", host, format_address(address));
-  dns_addresses_[host] = address;
-  publish_time_ = std::min(publish_time_, read_clock() + kEndpointUpdateDelay);
+void Daemon::handle_dns_addresses(const std::string& host, const std::vector<IpAddress>& addresses) {
+  for (const IpAddress& address : addresses) spdlog::info("{} resolves to {}", host, format_address(address));
+  dns_addresses_[host] = addresses;
+  schedule_network_update();
 }
 
-void Daemon::publish_config() {
-  data_plane_.update_config(std::make_shared<const Config>(insert_resolved_endpoints(config_, dns_addresses_)));
-  publish_time_ = kNever;
+void Daemon::schedule_network_update() {
+  network_update_time_ = std::min(network_update_time_, read_clock() + kNetworkUpdateDelay);
 }
 
-// The notification passes through the data plane, so it stops if either thread hangs.
+void Daemon::update_network() {
+  network_update_time_ = kNever;
+  update_tunnel({});
+  Config config = resolve_config(config_, dns_addresses_);
+  if (config.engine.peers != published_config_->engine.peers ||
+      config.engine.links != published_config_->engine.links) {
+    publish_config(std::move(config));
+  }
+}
+
+void Daemon::publish_config(Config config) {
+  published_config_ = std::make_shared<const Config>(std::move(config));
+  auto controlled_config = std::make_shared<Config>(*published_config_);
+  fleet_controls_.apply_to(controlled_config->engine);
+  data_plane_.update_config(std::move(controlled_config));
+}
+
+void Daemon::update_tunnel(std::span<const IpPrefix> obsolete_addresses) {
+  const Result<> result = configure_tunnel(tun_index_, config_, obsolete_addresses);
+  const std::string error = result ? "" : result.error().message;
+  if (std::exchange(tunnel_error_, error) != error && !result) spdlog::error("{}: {}", config_.node.interface, error);
+}
+
+// The notification passes through the data plane, so it stops if any thread hangs.
 void Daemon::notify_watchdog(TimePoint now) {
   std::uint64_t timeout_microseconds = 0;
   if (sd_watchdog_enabled(0, &timeout_microseconds) <= 0) {
@@ -206,7 +288,7 @@ void Daemon::notify_watchdog(TimePoint now) {
     return;
   }
   watchdog_time_ = now + Duration(timeout_microseconds / 3);
-  data_plane_.post_task([this] { loop_.post_task([] { sd_notify(0, "WATCHDOG=1"); }); });
+  data_plane_.check_progress([this] { loop_.post_task([] { sd_notify(0, "WATCHDOG=1"); }); });
 }
 
 }  // namespace
@@ -221,22 +303,20 @@ Result<> run_daemon(const std::filesystem::path& config_path) {
   Result<Config> config = load_config(config_path);
   if (!config) return tl::unexpected(config.error());
 
-  // A second daemon stops here, before it touches anything that the first one uses.
-  std::vector<FileDescriptor> locks;
-  for (const std::filesystem::path& path : {config->node.state_directory / "kestreld.lock",
-                                            std::filesystem::path(config->node.control_socket.native() + ".lock")}) {
-    Result<FileDescriptor> lock = acquire_file_lock(path);
-    if (!lock) {
-      return make_error("{}; each daemon needs its own writable state_directory and control_socket",
-                        lock.error().message);
-    }
-    locks.push_back(std::move(*lock));
-  }
+  // A second daemon stops here, or at the bulk store's lock, before it touches anything that the first one uses.
+  const Result<FileDescriptor> lock = acquire_file_lock(config->node.control_socket.native() + ".lock");
+  if (!lock) return make_error("{}; each daemon needs its own writable control_socket", lock.error().message);
 
-  auto tun = TunDevice::open_device(config->node.interface, config->node.mtu);
-  if (!tun) return tl::unexpected(tun.error());
-  Daemon daemon(config_path, std::move(*config), std::move(*tun));
-  return daemon.start().and_then([&] { return daemon.run_loop(); });
+  while (true) {
+    auto tun = open_tunnel(*config, config_path);
+    if (!tun) return tl::unexpected(tun.error());
+    Daemon daemon(config_path, std::move(*config), std::move(*tun));
+    Result<std::optional<Config>> result = daemon.start().and_then([&] { return daemon.run_loop(); });
+    if (!result) return tl::unexpected(result.error());
+    std::optional<Config>& next_config = *result;
+    if (!next_config) return {};
+    config = std::move(*next_config);
+  }
 }
 
 }  // namespace kestrel

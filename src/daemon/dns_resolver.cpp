@@ -26,7 +26,7 @@ std::vector<IpAddress> look_up_host(const std::string& host) {
 
 struct DnsResolver::State {
   struct Host {
-    std::optional<IpAddress> address;
+    std::vector<IpAddress> addresses;
     std::chrono::steady_clock::time_point lookup_time;
   };
 
@@ -82,10 +82,14 @@ void DnsResolver::run_lookups(State& state) {
     State::Host& host = entry->second;
     host.lookup_time = std::chrono::steady_clock::now() +
                        (addresses.empty() ? state.options.retry_interval : state.options.refresh_interval);
+    if (addresses.empty()) continue;
     // A server that rotates several addresses does not move the endpoint.
-    if (addresses.empty() || (host.address && std::ranges::count(addresses, *host.address) > 0)) continue;
-    host.address = addresses.front();
-    state.options.handle_address(name, addresses.front());
+    std::vector<IpAddress> merged = host.addresses;
+    std::erase_if(merged, [&](const IpAddress& address) { return std::ranges::count(addresses, address) == 0; });
+    for (const IpAddress& address : addresses) {
+      if (std::ranges::count(merged, address) == 0) merged.push_back(address);
+    }
+    if (merged != std::exchange(host.addresses, merged)) state.options.handle_addresses(name, merged);
   }
 }
 

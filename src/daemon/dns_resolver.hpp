@@ -16,9 +16,10 @@ namespace kestrel {
 std::vector<IpAddress> look_up_host(const std::string& host);
 
 struct DnsResolverOptions {
-  // Called on the resolver's thread when a host gets its first or a different address, and never after the resolver is
-  // destroyed. A failed lookup keeps the last address. Must not block or call the resolver.
-  std::function<void(const std::string& host, const IpAddress& address)> handle_address;
+  // Called on the resolver's thread when a host's addresses change, and never after the resolver is destroyed. Those
+  // that remain keep their order, ahead of the new ones. A failed lookup keeps the last addresses. Must not block or
+  // call the resolver.
+  std::function<void(const std::string& host, const std::vector<IpAddress>& addresses)> handle_addresses;
   std::function<std::vector<IpAddress>(const std::string& host)> look_up = look_up_host;
   Duration refresh_interval = 30s;
   Duration retry_interval = 2s;  // After a failed lookup.

@@ -1,5 +1,7 @@
 #include "daemon/gateway_route.hpp"
 
+#include <algorithm>
+
 namespace kestrel {
 namespace {
 
@@ -15,24 +17,43 @@ std::uint32_t get_table_number(const std::string& interface_name) {
 
 GatewayRoute::GatewayRoute(RouteSocket& route_socket, const std::string& interface_name, const IpAddress& gateway)
     : route_socket_(route_socket),
-      rule_{interface_name, gateway.is_ipv6, get_table_number(interface_name), kRulePriority},
-      route_{.destination = {.address = {.is_ipv6 = gateway.is_ipv6}}, .gateway = gateway, .table = rule_.table} {}
+      interface_name_(interface_name),
+      route_{.destination = {.address = {.is_ipv6 = gateway.is_ipv6}},
+             .gateway = gateway,
+             .table = get_table_number(interface_name)} {}
 
 GatewayRoute::~GatewayRoute() {
   if (route_.interface_index == 0) return;
-  route_socket_.change_rule(Change::kRemove, rule_);
+  set_rules({});
   route_socket_.change_route(Change::kRemove, route_);
 }
 
-Result<> GatewayRoute::install_route(int interface_index) {
+Result<> GatewayRoute::install_route(int interface_index, std::span<const InterfaceAddress> addresses) {
   if (route_.interface_index == 0) {
     // A killed daemon may have left a route through another gateway.
     route_socket_.change_route(Change::kRemove, {.destination = route_.destination, .table = route_.table});
   }
   route_.interface_index = interface_index;
-  return route_socket_.change_rule(Change::kAdd, rule_).and_then([&] {
-    return route_socket_.change_route(Change::kAdd, route_);
-  });
+  const bool is_ipv6 = route_.gateway->is_ipv6;
+  std::vector<RoutingRule> rules = {{interface_name_, std::nullopt, is_ipv6, route_.table, kRulePriority}};
+  for (const InterfaceAddress& address : addresses) {
+    if (address.interface_name == interface_name_ && address.prefix.address.is_ipv6 == is_ipv6) {
+      rules.push_back({"", address.prefix.address, is_ipv6, route_.table, kRulePriority});
+    }
+  }
+  return set_rules(rules).and_then([&] { return route_socket_.change_route(Change::kAdd, route_); });
+}
+
+Result<> GatewayRoute::set_rules(const std::vector<RoutingRule>& rules) {
+  for (const RoutingRule& rule : route_socket_.list_rules(route_.table)) {
+    if (rule.is_ipv6 == route_.gateway->is_ipv6 && std::ranges::count(rules, rule) == 0) {
+      route_socket_.change_rule(Change::kRemove, rule);
+    }
+  }
+  for (const RoutingRule& rule : rules) {
+    if (Result<> result = route_socket_.change_rule(Change::kAdd, rule); !result) return result;
+  }
+  return {};
 }
 
 }  // namespace kestrel

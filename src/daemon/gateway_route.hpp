@@ -1,11 +1,13 @@
 // The default route of one link, in a routing table of its own.
 #pragma once
 
+#include "platform/interface_monitor.hpp"
 #include "platform/route_socket.hpp"
 
 namespace kestrel {
 
-// Only sockets that are bound to the interface use the route, so other programs are unaffected.
+// The route serves sockets that are bound to the interface, and packets from its addresses that have no other route.
+// The reverse-path filter looks up the second kind for each packet that arrives.
 class GatewayRoute {
  public:
   GatewayRoute(RouteSocket& route_socket, const std::string& interface_name, const IpAddress& gateway);
@@ -13,12 +15,15 @@ class GatewayRoute {
   GatewayRoute& operator=(const GatewayRoute&) = delete;
   ~GatewayRoute();
 
-  // Must be repeated after the interface or its addresses change, because the kernel then deletes the route.
-  Result<> install_route(int interface_index);
+  // Must be repeated after each change of the host's network: the kernel deletes the route with an address, and
+  // systemd-networkd deletes the rules of other programs. `addresses` are those of all interfaces.
+  Result<> install_route(int interface_index, std::span<const InterfaceAddress> addresses);
 
  private:
+  Result<> set_rules(const std::vector<RoutingRule>& rules);
+
   RouteSocket& route_socket_;
-  InterfaceRule rule_;
+  std::string interface_name_;
   Route route_;
 };
 

@@ -9,8 +9,8 @@ namespace kestrel {
 
 // The control thread opens and closes a device, because both can block. In between, only the data plane uses it.
 struct LinkDevice {
-  // IPv4 and IPv6 on the link's port, then the same on its alternate port. Any may be null.
-  std::array<std::unique_ptr<UdpSocket>, 4> sockets;
+  // IPv4 and IPv6 on the link's port, then the same on its alternate port. Each has a socket for every shard, or none.
+  std::array<std::vector<std::unique_ptr<UdpSocket>>, 4> ports;
   std::unique_ptr<SerialPort> serial_port;
   std::unique_ptr<LanSocket> lan_socket;
 };

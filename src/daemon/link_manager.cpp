@@ -6,6 +6,8 @@ namespace kestrel {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+// A mesh routing daemon changes routes many times a second.
+constexpr Duration kMinRefreshInterval = 20ms;
 // A link without an interface is always up. The engine's probes find any smaller MTU.
 constexpr InterfaceState kUnboundInterface{.is_up = true, .mtu = 1500};
 
@@ -14,28 +16,32 @@ std::optional<IpAddress> get_multicast_group(const LinkSettings& settings) {
   return settings.broadcast_endpoint->address;
 }
 
-Result<std::shared_ptr<LinkDevice>> open_sockets(int interface_index, std::uint16_t port,
-                                                 const std::optional<IpAddress>& group) {
+Result<std::shared_ptr<LinkDevice>> open_sockets(int interface_index, const LinkConfig& config,
+                                                 const std::optional<IpAddress>& group, std::size_t shard_count) {
   auto device = std::make_shared<LinkDevice>();
   for (const bool is_ipv6 : {false, true}) {
-    auto socket = UdpSocket::open_socket(
-        {is_ipv6, interface_index, port, group && group->is_ipv6 == is_ipv6 ? group : std::nullopt});
+    auto socket =
+        UdpSocket::open_sockets({is_ipv6, interface_index, config.port,
+                                 group && group->is_ipv6 == is_ipv6 ? group : std::nullopt, config.marks_dscp},
+                                shard_count);
     if (!socket) return tl::unexpected(socket.error());
-    device->sockets[is_ipv6] = std::move(*socket);
+    device->ports[is_ipv6] = std::move(*socket);
     // The link works without it, so another program may hold this port.
-    auto alternate = UdpSocket::open_socket({is_ipv6, interface_index, get_alternate_port(port)});
-    if (alternate) device->sockets[kFirstAlternateSocket + is_ipv6] = std::move(*alternate);
+    auto alternate = UdpSocket::open_sockets(
+        {is_ipv6, interface_index, get_alternate_port(config.port), std::nullopt, config.marks_dscp}, shard_count);
+    if (alternate) device->ports[kFirstAlternateSocket + is_ipv6] = std::move(*alternate);
   }
   return device;
 }
 
 }  // namespace
 
-LinkManager::LinkManager(EventLoop& loop, LinkManagerCallbacks callbacks)
-    : loop_(loop), callbacks_(std::move(callbacks)) {
+LinkManager::LinkManager(EventLoop& loop, LinkManagerCallbacks callbacks, std::size_t shard_count)
+    : loop_(loop), callbacks_(std::move(callbacks)), shard_count_(shard_count) {
   loop_.watch_descriptor(monitor_.get_descriptor(), [this] {
     monitor_.discard_notifications();
-    refresh_links();
+    retry_time_ = std::min(retry_time_, refresh_time_ + kMinRefreshInterval);
+    callbacks_.handle_network_change();
   });
 }
 
@@ -61,6 +67,8 @@ void LinkManager::update_config(const Config& config) {
 
 void LinkManager::refresh_links() {
   retry_time_ = kNever;
+  refresh_time_ = read_clock();
+  addresses_ = list_interface_addresses();
   refresh_loop_filter();
   for (Link& link : links_) {
     LinkState state = link.state;
@@ -79,7 +87,7 @@ std::string LinkManager::refresh_udp_link(Link& link, LinkState& state) {
   if (!name.empty() && interface.index == 0) return fmt::format("waiting for the interface {} to appear", name);
 
   if (!state.device) {
-    auto device = open_sockets(interface.index, link.config.port, link.multicast_group);
+    auto device = open_sockets(interface.index, link.config, link.multicast_group, shard_count_);
     if (!device) {
       schedule_retry();
       return device.error().message;
@@ -91,7 +99,7 @@ std::string LinkManager::refresh_udp_link(Link& link, LinkState& state) {
   if (!interface.is_up) return fmt::format("the interface {} is down", name);
 
   if (link.gateway_route) {
-    if (const Result<> result = link.gateway_route->install_route(interface.index); !result) {
+    if (const Result<> result = link.gateway_route->install_route(interface.index, addresses_); !result) {
       schedule_retry();
       return fmt::format("up, but the gateway is not usable: {}", result.error().message);
     }
@@ -119,7 +127,9 @@ void LinkManager::refresh_loop_filter() {
       filter.unbound_ports.push_back(get_alternate_port(link.config.port));
     }
   }
-  if (!filter.unbound_ports.empty()) filter.local_addresses = list_local_addresses();
+  if (!filter.unbound_ports.empty()) {
+    for (const InterfaceAddress& address : addresses_) filter.local_addresses.push_back(address.prefix.address);
+  }
   if (filter != loop_filter_) callbacks_.set_loop_filter(loop_filter_ = filter);
 }
 

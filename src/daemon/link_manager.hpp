@@ -15,12 +15,14 @@ namespace kestrel {
 struct LinkManagerCallbacks {
   std::function<void(const std::string& link_name, LinkState state)> set_link_state;
   std::function<void(LoopFilter filter)> set_loop_filter;
+  // An interface, address, route or rule of the host has changed.
+  std::function<void()> handle_network_change = [] {};
 };
 
 // Runs on the control thread.
 class LinkManager {
  public:
-  LinkManager(EventLoop& loop, LinkManagerCallbacks callbacks);
+  LinkManager(EventLoop& loop, LinkManagerCallbacks callbacks, std::size_t shard_count = 1);
   ~LinkManager() { loop_.unwatch_descriptor(monitor_.get_descriptor()); }
 
   // Withdraws the devices of the links that were removed or changed. The next refresh_links opens the new ones.
@@ -51,10 +53,13 @@ class LinkManager {
 
   EventLoop& loop_;
   LinkManagerCallbacks callbacks_;
+  std::size_t shard_count_;
   InterfaceMonitor monitor_;
   RouteSocket route_socket_;
   std::list<Link> links_;
+  std::vector<InterfaceAddress> addresses_;  // As of the last refresh_links.
   LoopFilter loop_filter_;
+  TimePoint refresh_time_ = kDistantPast;
   TimePoint retry_time_ = kNever;
 };
 

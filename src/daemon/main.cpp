@@ -10,6 +10,7 @@
 
 #include "config/config.hpp"
 #include "daemon/daemon.hpp"
+#include "daemon/tun_routes.hpp"
 
 namespace {
 
@@ -38,6 +39,12 @@ void limit_resident_memory() {
   prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
 }
 
+kestrel::Result<> create_interface(const std::string& config_path) {
+  return kestrel::load_config(config_path)
+      .and_then([&](const kestrel::Config& config) { return kestrel::open_tunnel(config, config_path); })
+      .map([](const auto& /*device*/) {});
+}
+
 int run_program(int argument_count, char** arguments) {
   kestrel::block_control_signals();
   CLI::App application("Bonds this node's links into one tunnel to its peers. SIGHUP reloads the configuration.");
@@ -45,12 +52,21 @@ int run_program(int argument_count, char** arguments) {
   application.add_option("-c,--config", config_path, "The configuration file")
       ->type_name("FILE")
       ->capture_default_str();
+  CLI::Option* create_option =
+      application.add_flag("--create-interface")
+          ->description("Create the tunnel's interface and routes, which drop traffic until the daemon runs, and exit");
+  const CLI::Option* remove_option =
+      application.add_flag("--remove-interface")
+          ->description("Remove the interface and routes that a stopped daemon left, and exit")
+          ->excludes(create_option);
   application.set_version_flag("--version", "kestreld " KESTREL_VERSION);
   CLI11_PARSE(application, argument_count, arguments);
 
   limit_resident_memory();
   start_logging();
-  const kestrel::Result<> result = kestrel::run_daemon(config_path);
+  const kestrel::Result<> result = *create_option   ? create_interface(config_path)
+                                   : *remove_option ? kestrel::remove_unused_tunnels(config_path)
+                                                    : kestrel::run_daemon(config_path);
   if (!result) spdlog::error("{}", result.error().message);
   const int exit_status = result ? EXIT_SUCCESS : EXIT_FAILURE;
   // A blocked stderr must not prevent the exit.

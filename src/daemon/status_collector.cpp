@@ -7,22 +7,34 @@ constexpr std::size_t kSlicePeerCount = 16;
 
 }  // namespace
 
-void StatusCollector::add_request(const Engine& engine, Callback callback) {
-  Request& request =
-      requests_.emplace_back(Request{std::move(callback), engine.get_node_status(), engine.list_peers()});
-  request.status.peers.reserve(request.peers.size());
+void StatusRequest::add_shard(EngineStatus status, const RefusedPackets& refused_packets) {
+  if (status_) {
+    add_shard_status(*status_, status);
+  } else {
+    status_ = std::move(status);
+  }
+  if (refused_packets.count > 0) refused_packets_.count += std::exchange(refused_packets_, refused_packets).count;
+}
+
+void StatusRequest::complete_request(const HostDropCounts& host_drops) {
+  status_->peers.reserve(peers_.size());
+  for (auto& [id, peer] : peers_) status_->peers.push_back(std::move(peer));
+  callback_({std::move(*status_), refused_packets_, host_drops});
+}
+
+void StatusCollector::add_request(const Engine& engine, StatusRequest& result, Callback callback) {
+  requests_.push_back({std::move(callback), result, engine.list_peers()});
 }
 
 void StatusCollector::collect_slice(const Engine& engine, TimePoint now) {
   Request& request = requests_.front();
   const std::size_t end_index = std::min(request.peers.size(), request.next_peer_index + kSlicePeerCount);
   for (; request.next_peer_index < end_index; ++request.next_peer_index) {
-    if (auto peer = engine.get_peer_status(request.peers[request.next_peer_index], now)) {
-      request.status.peers.push_back(std::move(*peer));
-    }
+    const PeerId id = request.peers[request.next_peer_index];
+    if (auto peer = engine.get_peer_status(id, now)) request.result.add_peer(id, std::move(*peer));
   }
   if (end_index < request.peers.size()) return;
-  request.callback(std::move(request.status));
+  request.callback();
   requests_.pop_front();
 }
 

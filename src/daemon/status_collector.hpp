@@ -3,16 +3,35 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "engine/engine.hpp"
+#include "fleet/fleet_monitor.hpp"
 
 namespace kestrel {
 
+// The shards add their parts one after another.
+class StatusRequest {
+ public:
+  explicit StatusRequest(std::function<void(FleetSample)> callback) : callback_(std::move(callback)) {}
+
+  void add_shard(EngineStatus status, const RefusedPackets& refused_packets);
+  void add_peer(PeerId peer, PeerStatus status) { peers_.emplace(peer, std::move(status)); }
+  void complete_request(const HostDropCounts& host_drops);
+
+ private:
+  std::function<void(FleetSample)> callback_;
+  std::optional<EngineStatus> status_;
+  RefusedPackets refused_packets_;
+  std::map<PeerId, PeerStatus> peers_;
+};
+
 class StatusCollector {
  public:
-  using Callback = std::function<void(EngineStatus)>;
+  using Callback = std::function<void()>;
 
-  void add_request(const Engine& engine, Callback callback);
+  // Adds the peers of `engine` to `result`, which must remain valid until `callback` runs.
+  void add_request(const Engine& engine, StatusRequest& result, Callback callback);
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
 
   // Advances the oldest request, and calls its callback if that completes it. Requires has_requests.
@@ -21,7 +40,7 @@ class StatusCollector {
  private:
   struct Request {
     Callback callback;
-    EngineStatus status;
+    StatusRequest& result;
     std::vector<PeerId> peers;
     std::size_t next_peer_index = 0;
   };

@@ -1,6 +1,7 @@
 #include "daemon/tun_routes.hpp"
 
-#include "platform/tun_device.hpp"
+#include "platform/interface_monitor.hpp"
+#include "platform/route_socket.hpp"
 
 namespace kestrel {
 namespace {
@@ -8,6 +9,25 @@ namespace {
 // Above the metrics of connected, DHCP and router-advertised routes, so that a local network stays local even if a peer
 // serves the same prefix.
 constexpr std::uint32_t kRouteMetric = 2000;
+
+bool is_own_route(const Route& route) {
+  return route.metric == kRouteMetric && (route.table == Route::kMainTable || route.table == Route::kLocalTable);
+}
+
+// Marks a device as that of one configuration file.
+std::string get_interface_alias(const std::filesystem::path& config_path) {
+  constexpr std::size_t kMaxPathSize = 240;  // An alias has at most 255 bytes.
+  const std::string path = std::filesystem::absolute(config_path).lexically_normal();
+  return "kestreld " + path.substr(path.size() - std::min(path.size(), kMaxPathSize));
+}
+
+std::vector<IpPrefix> list_addresses(const std::string& interface_name) {
+  std::vector<IpPrefix> prefixes;
+  for (const InterfaceAddress& address : list_interface_addresses()) {
+    if (address.interface_name == interface_name) prefixes.push_back(address.prefix);
+  }
+  return prefixes;
+}
 
 }  // namespace
 
@@ -29,38 +49,63 @@ std::set<IpPrefix> list_routed_prefixes(const EngineSettings& settings) {
   return prefixes;
 }
 
-Result<> TunRoutes::update_config(const Config& config) {
+Result<std::unique_ptr<TunDevice>> open_tunnel(const Config& config, const std::filesystem::path& config_path) {
+  auto tun = TunDevice::open_device(config.node.interface, config.node.mtu);
+  if (!tun) return tun;
+  const int index = (*tun)->get_interface_index();
+  return RouteSocket()
+      .set_interface_alias(index, get_interface_alias(config_path))
+      .and_then([&] { return configure_tunnel(index, config, list_addresses(config.node.interface)); })
+      .and_then([&] { return remove_unused_tunnels(config_path); })
+      .map([&] { return std::move(*tun); });
+}
+
+Result<> remove_unused_tunnels(const std::filesystem::path& config_path) {
+  RouteSocket route_socket;
+  const std::string alias = get_interface_alias(config_path);
+  for (const InterfaceInfo& interface : route_socket.list_interfaces()) {
+    if (interface.alias != alias || interface.has_carrier) continue;
+    if (Result<> result = route_socket.remove_interface(interface.index); !result) return result;
+  }
+  return {};
+}
+
+Result<> configure_tunnel(int interface_index, const Config& config, std::span<const IpPrefix> obsolete_addresses) {
+  RouteSocket route_socket;
   Result<> first_result;
   const auto record_result = [&](const Result<>& result) {
     if (first_result) first_result = result;
   };
-  const auto change_route = [&](Change change, const IpPrefix& prefix) {
+  record_result(route_socket.set_interface_up(interface_index, config.node.mtu, TunDevice::kQueueLength));
+
+  // The kernel deletes an IPv4 subnet's secondary addresses with its primary one, and all routes with the last address.
+  // So the addresses are added both before and after the removals.
+  const auto add_addresses = [&] {
+    for (const IpPrefix& address : config.node.addresses) {
+      record_result(route_socket.change_address(Change::kAdd, interface_index, address));
+    }
+  };
+  add_addresses();
+  for (const IpPrefix& address : obsolete_addresses) {
+    if (std::ranges::count(config.node.addresses, address) > 0) continue;
+    record_result(route_socket.change_address(Change::kRemove, interface_index, address));
+    add_addresses();
+  }
+
+  std::set<IpPrefix> missing_prefixes = list_routed_prefixes(config.engine);
+  std::vector<Route> obsolete_routes;
+  for (const Route& route : route_socket.list_routes(interface_index)) {
+    if (is_own_route(route) && missing_prefixes.erase(route.destination) == 0) obsolete_routes.push_back(route);
+  }
+  for (const IpPrefix& prefix : missing_prefixes) {
     // IPv6 looks up a multicast destination in the local table, where every interface has a route to ff00::/8.
     const bool is_local = prefix.address.is_ipv6 && prefix.address.is_multicast();
-    record_result(route_socket_.change_route(change, {.destination = prefix,
-                                                      .interface_index = interface_index_,
-                                                      .table = is_local ? Route::kLocalTable : Route::kMainTable,
-                                                      .metric = kRouteMetric}));
-  };
-  std::set<IpPrefix> addresses(config.node.addresses.begin(), config.node.addresses.end());
-  std::set<IpPrefix> prefixes = list_routed_prefixes(config.engine);
-
-  record_result(route_socket_.set_interface_up(interface_index_, config.node.mtu, TunDevice::kQueueLength));
-  // Removals come first, because the kernel deletes routes and secondary addresses along with an address.
-  for (const IpPrefix& prefix : prefixes_) {
-    if (!prefixes.contains(prefix)) change_route(Change::kRemove, prefix);
+    record_result(route_socket.change_route(Change::kAdd, {.destination = prefix,
+                                                           .interface_index = interface_index,
+                                                           .table = is_local ? Route::kLocalTable : Route::kMainTable,
+                                                           .metric = kRouteMetric}));
   }
-  for (const IpPrefix& address : addresses_) {
-    if (!addresses.contains(address)) {
-      record_result(route_socket_.change_address(Change::kRemove, interface_index_, address));
-    }
-  }
-  for (const IpPrefix& address : config.node.addresses) {
-    record_result(route_socket_.change_address(Change::kAdd, interface_index_, address));
-  }
-  for (const IpPrefix& prefix : prefixes) change_route(Change::kAdd, prefix);
-  addresses_ = std::move(addresses);
-  prefixes_ = std::move(prefixes);
+  for (const Route& route : obsolete_routes) record_result(route_socket.change_route(Change::kRemove, route));
   return first_result;
 }
 

@@ -1,10 +1,10 @@
-// The addresses and routes of the TUN device.
+// The TUN device's addresses and routes, which outlive the daemon. See journal/stopped-daemon.md.
 #pragma once
 
 #include <set>
 
 #include "config/config.hpp"
-#include "platform/route_socket.hpp"
+#include "platform/tun_device.hpp"
 
 namespace kestrel {
 
@@ -12,19 +12,15 @@ namespace kestrel {
 // precedence over the host's own default route without replacing it.
 std::set<IpPrefix> list_routed_prefixes(const EngineSettings& settings);
 
-// Nothing is removed on destruction: the kernel removes everything with the device.
-class TunRoutes {
- public:
-  explicit TunRoutes(int interface_index) : interface_index_(interface_index) {}
+// Opens the TUN device of `config`, with its addresses and routes. Removes the devices that the file at `config_path`
+// named earlier.
+Result<std::unique_ptr<TunDevice>> open_tunnel(const Config& config, const std::filesystem::path& config_path);
 
-  // Also restores what another program removed. Continues after a failure, and returns the first.
-  Result<> update_config(const Config& config);
+// Removes the devices that were opened for the file at `config_path`, except those that are in use.
+Result<> remove_unused_tunnels(const std::filesystem::path& config_path);
 
- private:
-  RouteSocket route_socket_;
-  int interface_index_;
-  std::set<IpPrefix> addresses_;
-  std::set<IpPrefix> prefixes_;
-};
+// Adds the addresses and routes of `config` that the device lacks, and removes the routes that `config` lacks. Of the
+// device's other addresses, it removes `obsolete_addresses`. Continues after a failure, and returns the first.
+Result<> configure_tunnel(int interface_index, const Config& config, std::span<const IpPrefix> obsolete_addresses = {});
 
 }  // namespace kestrel

@@ -1,13 +1,13 @@
 #include "engine/engine.hpp"
 
-#include "engine/node.hpp"
-#include "engine/ping_service.hpp"
+#include "engine/node/node.hpp"
+#include "engine/node/ping_service.hpp"
 
 namespace kestrel {
 
 Engine::Engine(const EngineSettings& settings, EngineOutput& output, ChannelHandler* channel_handler,
-               RandomSource& random, TimePoint now)
-    : node_(std::make_unique<Node>(settings, output, channel_handler, random, now)) {}
+               RandomSource& random, TimePoint now, ShardId shard)
+    : node_(std::make_unique<Node>(settings, output, channel_handler, random, now, shard)) {}
 
 Engine::~Engine() = default;
 
@@ -22,8 +22,7 @@ std::optional<LinkId> Engine::find_link(std::string_view name) const {
 }
 
 std::optional<PeerId> Engine::find_peer(std::string_view name) const {
-  const Peer* peer = node_->find_peer(name);
-  return peer != nullptr ? std::optional(peer->get_id()) : std::nullopt;
+  return node_->get_context().directory.find_peer(name);
 }
 
 void Engine::set_link_state(LinkId link, bool is_up, std::size_t mtu, TimePoint now) {
@@ -54,6 +53,11 @@ void Engine::handle_serial_bytes(LinkId link, ByteView bytes, TimePoint now) {
   }
 }
 
+void Engine::handle_shard_task(const ShardTask& task, TimePoint now) {
+  node_->advance_time(now);
+  node_->run_task(task);
+}
+
 void Engine::notify_channel_readable(PeerId peer, TimePoint now) {
   node_->advance_time(now);
   Peer* target = node_->find_peer(peer);
@@ -69,9 +73,24 @@ bool Engine::send_ping(PeerId peer, TrafficClass traffic_class, std::optional<Li
   return target != nullptr && send_ping_request(node_->get_context(), *target, traffic_class, link, request_id);
 }
 
-void Engine::process_timeouts(TimePoint now) {
+bool Engine::send_message(PeerId peer, ByteView message, TimePoint now) {
   node_->advance_time(now);
-  node_->get_context().timers.run_due_timers(now);
+  Peer* target = node_->find_peer(peer);
+  return target != nullptr && message.size() <= kMaxMessageSize &&
+         target->offer_service_packet({Service::kMessage, TrafficClass::kDefault, Policy::kBest, message, now});
+}
+
+void Engine::handle_host_load(const HostLoad& load, TimePoint now) {
+  node_->advance_time(now);
+  node_->handle_host_load(load);
+}
+
+void Engine::process_timeouts(TimePoint now, const TimeoutOptions& options) {
+  node_->advance_time(now);
+  node_->get_context().backlog_age = options.backlog_age;
+  node_->get_context().pass_interval = options.pass_interval;
+  node_->get_context().next_pass_time = options.next_pass_time;
+  node_->get_context().timers.run_due_timers(now, options.max_timer_count);
 }
 
 TimePoint Engine::get_next_timeout() const { return node_->get_next_timeout(); }

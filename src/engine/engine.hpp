@@ -5,19 +5,33 @@
 // more input or for get_next_timeout. All calls come from one thread, and `now` never decreases.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/random.hpp"
+#include "base/shard.hpp"
 #include "bulk/channel.hpp"
+#include "congestion/host_capacity_estimator.hpp"
 #include "engine/settings.hpp"
 #include "engine/status.hpp"
 
 namespace kestrel {
 
+inline constexpr std::size_t kMaxMessageSize = 1000;
+
 struct PingReply {
   std::uint64_t request_id = 0;
   Duration round_trip{};
   std::string link_name;  // The link on which the reply arrived.
+};
+
+struct ShardComponents;
+
+// Work that one shard passes to another. It owns its data.
+struct ShardTask {
+  // Set if the task carries a packet, which an overloaded shard may drop.
+  std::optional<TrafficClass> traffic_class;
+  std::function<void(const ShardComponents&)> run;
 };
 
 // Each view is valid only during the call. No method may block or call the engine.
@@ -26,9 +40,16 @@ class EngineOutput {
   virtual ~EngineOutput() = default;
 
   // The driver may batch datagrams until process_timeouts returns. A datagram that cannot be sent is dropped.
-  virtual void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram) = 0;
+  // `traffic_class` selects the outer DSCP.
+  virtual void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram,
+                             TrafficClass traffic_class) = 0;
   // Sends from the link's alternate port.
-  virtual void send_alternate_datagram(LinkId /*link*/, const Endpoint& /*destination*/, ByteView /*datagram*/) {}
+  virtual void send_alternate_datagram(LinkId /*link*/, const Endpoint& /*destination*/, ByteView /*datagram*/,
+                                       TrafficClass /*traffic_class*/) {}
+
+  // True while the driver holds datagrams that the link's interface has no room for. Video, default and bulk traffic
+  // then waits in the engine, which asks again every millisecond.
+  [[nodiscard]] virtual bool is_link_busy(LinkId /*link*/) const { return false; }
 
   // Writes one whole frame. Returns false, having written nothing, if the port has not drained the earlier ones.
   virtual bool send_serial_frame(LinkId link, ByteView frame) = 0;
@@ -39,8 +60,27 @@ class EngineOutput {
 
   // A peer, a path or a promise changed state. The engine limits the rate of these calls.
   virtual void log_event(std::string_view /*message*/) {}
+  // Returns the Unix time less the time on the engine's clock, or nothing if the host has no wall clock.
+  virtual std::optional<Duration> read_wall_clock_offset() { return std::nullopt; }
 
   virtual void handle_ping_reply(const PingReply& /*reply*/) {}
+
+  // From the peer's Engine::send_message.
+  virtual void handle_message(PeerId /*peer*/, ByteView /*message*/) {}
+
+  // The driver passes `task` to Engine::handle_shard_task of another shard, in order, and after that shard has got
+  // the settings that this one has.
+  virtual void post_shard_task(std::size_t /*shard*/, ShardTask&& /*task*/) {}
+};
+
+// What a busy driver tells Engine::process_timeouts.
+struct TimeoutOptions {
+  Duration backlog_age{};  // How long the datagrams that the driver has yet to pass have waited.
+  // If positive, timers run next at `next_pass_time`, and then at this interval.
+  Duration pass_interval{};
+  TimePoint next_pass_time = kDistantPast;
+  // Frames are stamped with the time of the call, so the duration of a long call would count as the link's delay.
+  std::size_t max_timer_count = SIZE_MAX;
 };
 
 class Node;
@@ -48,8 +88,10 @@ class Node;
 class Engine {
  public:
   // `channel_handler` may be null. It, `output` and `random` must outlive the engine. Every link starts down.
+  // The shards of a node need the same settings and link states. Any of them accepts a datagram, only the primary one
+  // accepts host packets and serial bytes, and only the owner accepts a PeerId.
   Engine(const EngineSettings& settings, EngineOutput& output, ChannelHandler* channel_handler, RandomSource& random,
-         TimePoint now);
+         TimePoint now, ShardId shard = {});
   ~Engine();
 
   // Applies new links, peers, rules, groups and classes. Links are matched by name, and peers by name and public key;
@@ -57,6 +99,7 @@ class Engine {
   void update_settings(const EngineSettings& settings, TimePoint now);
 
   [[nodiscard]] std::optional<LinkId> find_link(std::string_view name) const;
+  // Also finds the peers of other shards.
   [[nodiscard]] std::optional<PeerId> find_peer(std::string_view name) const;
 
   // `mtu` is that of the link's interface, and is ignored for a serial link.
@@ -71,6 +114,8 @@ class Engine {
 
   void handle_serial_bytes(LinkId link, ByteView bytes, TimePoint now);
 
+  void handle_shard_task(const ShardTask& task, TimePoint now);
+
   // The channel handler has bytes for `peer`.
   void notify_channel_readable(PeerId peer, TimePoint now);
 
@@ -79,8 +124,15 @@ class Engine {
   bool send_ping(PeerId peer, TrafficClass traffic_class, std::optional<LinkId> link, std::uint64_t request_id,
                  TimePoint now);
 
+  // Sends up to kMaxMessageSize bytes to the peer's EngineOutput::handle_message, in order, in the default class. A
+  // lost message is resent for 6 s. Returns false if there is no session or the message is too large.
+  bool send_message(PeerId peer, ByteView message, TimePoint now);
+
+  // While the driver cannot keep up with its sockets, the engine refuses video streams and slows elastic traffic.
+  void handle_host_load(const HostLoad& load, TimePoint now);
+
   // Runs the timers that are due, and sends what the links can take.
-  void process_timeouts(TimePoint now);
+  void process_timeouts(TimePoint now, const TimeoutOptions& options = {});
   [[nodiscard]] TimePoint get_next_timeout() const;
 
   // Everything but EngineStatus::peers. A driver with many peers fetches them in slices between inputs.

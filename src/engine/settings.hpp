@@ -22,7 +22,7 @@ inline constexpr Duration kMaxDeadline = 20s;
 enum class LinkType : std::uint8_t { kUdp, kSerial, kRelay };  // kRelay is internal and never configured.
 inline constexpr std::array<std::string_view, 3> kLinkTypeNames = {"udp", "serial", "relay"};
 
-// The second port of a UDP link; see engine/port_selector.hpp. It lies above Linux's ephemeral range.
+// The second port of a UDP link; see engine/link/port_selector.hpp. It lies above Linux's ephemeral range.
 constexpr std::uint16_t get_alternate_port(std::uint16_t port) { return 61'000 + port % 4096; }
 
 struct LinkSettings {
@@ -33,6 +33,7 @@ struct LinkSettings {
   bool is_multipoint = false;  // Serial only: several nodes hear each frame. Set alike on all of them.
   // UDP only: a datagram to this endpoint reaches every node in range.
   std::optional<Endpoint> broadcast_endpoint;
+  TrafficClass lowest_class = TrafficClass::kBulk;  // The classes below it do not use the link.
 
   bool operator==(const LinkSettings&) const = default;
 };
@@ -85,13 +86,17 @@ struct EngineSettings {
       {Policy::kStripe},
       {Policy::kStripe},
   }};
-  // Each direction of a path is assumed to take at least this share of its minimum round trip, up to 25 ms.
-  double min_delay_fraction = 1.0 / 3;
+  int video_priority = 0;      // Added to the priority of each video stream of this node.
+  double video_weight = 1;     // Of this node's streams, when streams of equal priority share a link.
   bool relays_traffic = true;  // Forward frames between other peers.
   Duration rekey_interval = 600s;
   // For experiments only. False gives the naive policy of the load sweep: redundancy follows total loss, and no rate
   // is controlled. It gains nothing and collapses under load; see journal/congestion-control.md.
   bool controls_congestion = true;
+  // The most that the wall clock differs from true time. Between two nodes that set it, packets have their whole
+  // deadline instead of losing the return delay from it. Off because a wrong value delivers late packets; set it on
+  // hosts with GNSS time. See journal/deadline-rule.md.
+  std::optional<Duration> clock_error;
 };
 
 }  // namespace kestrel

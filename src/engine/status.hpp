@@ -10,21 +10,33 @@
 namespace kestrel {
 
 enum class DropReason : std::uint8_t {
-  kNoRoute,      // No peer serves the destination address.
-  kNoSession,    // The peer is not connected, or restarted.
-  kExpired,      // The sender had no acknowledgement by the deadline.
-  kShed,         // Video that was not sent for lack of capacity, or that depends on such video.
-  kPoliced,      // The flow exceeded its queue.
-  kSuperseded,   // A newer position replaced it.
-  kLate,         // It reached the receiver after its deadline.
-  kWrongSource,  // Its source address is not in the sending peer's allowed_ips.
+  kNoRoute,          // No peer serves the destination address.
+  kNoSession,        // The peer is not connected, or restarted.
+  kExpired,          // The sender had no acknowledgement by the deadline.
+  kShed,             // Video that was not sent for lack of capacity, or that depends on such video.
+  kPoliced,          // The flow exceeded its queue.
+  kSuperseded,       // A newer position replaced it.
+  kLate,             // It reached the receiver after its deadline.
+  kWrongSource,      // Its source address is not in the sending peer's allowed_ips.
+  kDiscardedByPeer,  // The peer received it and did not deliver it. It also counts as acknowledged.
 };
-inline constexpr std::array<std::string_view, 8> kDropReasonNames = {
-    "no_route", "no_session", "expired", "shed", "policed", "superseded", "late", "wrong_source"};
+inline constexpr std::array<std::string_view, 9> kDropReasonNames = {
+    "no_route", "no_session", "expired", "shed", "policed", "superseded", "late", "wrong_source", "discarded_by_peer"};
 
 enum class FrameError : std::uint8_t { kMalformed, kUnknownSession, kForged, kReplayed, kRateLimited };
 inline constexpr std::array<std::string_view, 5> kFrameErrorNames = {"malformed", "unknown_session", "forged",
                                                                      "replayed", "rate_limited"};
+
+// Why a frame did not leave on a hop of a relayed route.
+enum class RelayDrop : std::uint8_t {
+  kNoPath,      // The next hop is not a connected peer, or its path is gone or cannot take the frame.
+  kLinkQueue,   // The link's queue is far above the class's target.
+  kRadioShare,  // This node's own commands need the radio.
+  kQueueFull,
+  kExpired,
+};
+inline constexpr std::array<std::string_view, 5> kRelayDropNames = {"no_path", "link_queue", "radio_share",
+                                                                    "queue_full", "expired"};
 
 // What the bytes sent on a link were spent on.
 enum class ByteUse : std::uint8_t { kSource, kRedundancy, kHeader, kReport, kRelayed };
@@ -46,6 +58,8 @@ struct ClassCounters {
   std::uint64_t delivered_bytes = 0;
   std::array<std::uint64_t, kDropReasonNames.size()> dropped_packets{};
 };
+
+inline constexpr std::string_view kSpentAllowanceReason = "one end has spent its allowance";
 
 struct PathStatus {
   std::string link_name;               // For a relayed path, "via" and the relay's name.
@@ -76,20 +90,29 @@ struct StreamStatus {
   std::string shed_reason;         // Empty if nothing was shed in the last two seconds.
   Protection protection = Protection::kNone;
   bool meets_minimum_protection = true;
+  Duration keyframe_allowance{};  // Added to the deadline of its class.
 };
+
+// kUnused unless both nodes set clock_error.
+enum class WallClockUse : std::uint8_t { kUnused, kUsed, kContradicted };
+inline constexpr std::array<std::string_view, 3> kWallClockUseNames = {"unused", "used", "contradicted"};
 
 struct PeerStatus {
   std::string name;
-  bool is_connected = false;                  // A session exists and some path is alive.
-  std::optional<Duration> silence;            // Since the last authenticated frame.
-  std::optional<Duration> clock_uncertainty;  // By how much a packet's age may be overstated.
-  std::array<Duration, kRealTimeClassCount> deadlines{};
+  bool is_connected = false;                              // A session exists and some path is alive.
+  std::optional<Duration> silence;                        // Since the last authenticated frame.
+  std::optional<Duration> clock_uncertainty;              // By how much a packet's age may be overstated.
+  std::array<Duration, kRealTimeClassCount> deadlines{};  // Of packets to the peer.
+  // No packet from the peer is delivered older than this, however unequal the two directions are.
+  std::array<std::optional<Duration>, kRealTimeClassCount> guaranteed_ages{};
+  WallClockUse wall_clock = WallClockUse::kUnused;
   double predicted_command_miss_ratio = 1;
   std::string command_warning;  // Why the links cannot deliver 99.9% of commands in time; empty if they can.
   double usable_video_rate_kbit = 0;
   std::vector<PathStatus> paths;
   std::vector<StreamStatus> streams;
   std::array<ClassCounters, kClassCount> classes{};
+  std::optional<int> other_protocol_version;  // Of its recent handshakes, if that is not this node's.
 };
 
 struct LinkStatus {
@@ -99,6 +122,8 @@ struct LinkStatus {
   bool is_metered = false;
   std::array<std::uint64_t, kByteUseNames.size()> sent_bytes{};  // Outer IP and UDP headers included.
   std::uint64_t received_bytes = 0;
+  std::uint64_t sent_frame_count = 0;
+  std::uint64_t load_frame_count = 0;  // Those of them with video, default or bulk data.
 };
 
 struct EngineStatus {
@@ -107,6 +132,10 @@ struct EngineStatus {
   std::vector<PeerStatus> peers;
   std::array<ClassCounters, kClassCount> classes{};  // Of all peers, and of packets that have no peer.
   std::array<std::uint64_t, kFrameErrorNames.size()> rejected_frames{};
+  std::array<std::uint64_t, kRelayDropNames.size()> relay_drops{};
 };
+
+// Adds the counters of another shard of the same node, without its peers.
+void add_shard_status(EngineStatus& totals, const EngineStatus& shard);
 
 }  // namespace kestrel

@@ -1,74 +1,96 @@
 #include "files/api_transport.hpp"
 
-#include "files/protocol.hpp"
+#include <thread>
+
+#include "api/bulk_routes.hpp"
 
 namespace kestrel {
 namespace {
 
-// A commit on a slow memory card can take many seconds.
-constexpr Duration kResponseTimeout = 60s;
+// The daemon has a connection's transport, and at most one request that waits for its state.
+struct Session {
+  void send_state() {
+    const auto exchange = std::exchange(waiting_exchange, {}).lock();
+    has_changed = exchange == nullptr;
+    if (!exchange) return;
+    const BulkResult<TransportState> state = transport->take_state();
+    exchange->send_response(state ? HttpResponse{200, {}, encode_transport_state(*state)}
+                                  : make_bulk_error_response(state.error()));
+  }
+
+  std::string peer;
+  std::unique_ptr<FileTransport> transport;
+  std::weak_ptr<HttpExchange> waiting_exchange;
+  bool has_changed = true;
+};
+
+Session& open_session(FileChannel& channel, const std::shared_ptr<TaskQueue>& task_queue, const RouteRequest& request) {
+  std::any& state = request.exchange->get_connection_state();
+  const auto* current = std::any_cast<std::shared_ptr<Session>>(&state);
+  if (current != nullptr && (*current)->peer == request.get_text("peer")) return **current;
+  const auto session = std::make_shared<Session>(Session{request.get_text("peer")});
+  session->transport = channel.open_transport(session->peer, [task_queue, weak = std::weak_ptr(session)] {
+    task_queue->post_task([weak] {
+      if (const auto locked = weak.lock()) locked->send_state();
+    });
+  });
+  state = session;
+  return *session;
+}
+
+BulkError describe_absent_daemon(const Error& error) { return {BulkErrorCode::kUnavailable, error.message}; }
 
 BulkErrorCode get_error_code(int http_status) {
-  if (http_status == 404) return BulkErrorCode::kNotFound;
-  if (http_status == 429) return BulkErrorCode::kBacklogFull;
-  if (http_status == 507) return BulkErrorCode::kStorageFull;
+  if (http_status == 408 || http_status == 429) return BulkErrorCode::kBacklogFull;
   return http_status / 100 == 4 ? BulkErrorCode::kInvalidArgument : BulkErrorCode::kUnavailable;
 }
 
-BulkResult<MessageId> read_message_id(std::string_view text) {
-  if (const auto id = parse_message_id(text)) return *id;
-  return tl::unexpected(BulkError{BulkErrorCode::kInvalidArgument, fmt::format("{:?} is not a message id", text)});
-}
-
-Json parse_body(const HttpResponse& response) { return Json::parse(to_text(response.body)); }
-
 }  // namespace
 
-ApiTransport::ApiTransport(ApiClient& client, const std::string& peer, unsigned slot)
-    : client_(client),
-      outbox_target_(fmt::format("/v1/outbox/{}/{}", encode_url_component(peer), get_request_stream(slot))),
-      inbox_target_(fmt::format("/v1/inbox/{}/{}", encode_url_component(peer), get_reply_stream(slot))),
-      purge_target_(fmt::format("/v1/bulk/purge?peer={}&stream={}&state=any", encode_url_component(peer),
-                                get_request_stream(slot))) {}
-
-BulkResult<MessageId> ApiTransport::post_request(Bytes payload) {
-  return send_request({"POST", outbox_target_, {}, std::move(payload)}).and_then([](const HttpResponse& response) {
-    return read_message_id(parse_body(response).at("id").get<std::string>());
+void add_file_routes(FileChannel& channel, Router& router, const std::shared_ptr<TaskQueue>& task_queue) {
+  router.add_route("POST", "/v1/peers/{peer}/file-requests", [&channel, task_queue](const RouteRequest& request) {
+    const BulkResult<> result = open_session(channel, task_queue, request)
+                                    .transport->post_request(std::move(request.exchange->get_request().body));
+    request.exchange->send_response(result ? HttpResponse{204} : make_bulk_error_response(result.error()));
   });
+  router.add_route("GET", "/v1/peers/{peer}/file-requests?timeout_ms",
+                   [&channel, task_queue](const RouteRequest& request) {
+                     const Duration timeout = request.get_milliseconds("timeout_ms", 0s, 0s);
+                     Session& session = open_session(channel, task_queue, request);
+                     session.waiting_exchange = request.exchange;
+                     if (session.has_changed || timeout == 0s) return session.send_state();
+                     request.exchange->set_timeout(timeout, [&session] { session.send_state(); });
+                   });
 }
 
-BulkResult<RequestState> ApiTransport::get_request_state(MessageId id) {
-  const auto response = send_request({"GET", outbox_target_ + "/" + format_message_id(id)});
-  if (!response && response.error().code == BulkErrorCode::kNotFound) return RequestState::kLost;
-  return response.map(parse_body).map([](const Json& info) {
-    if (info.at("state") == "expired") return RequestState::kLost;
-    return info.at("acknowledged").get<bool>() ? RequestState::kAcknowledged : RequestState::kPending;
-  });
+ApiTransport::ApiTransport(ApiClient& client, const std::string& peer)
+    : client_(client), target_(fmt::format("/v1/peers/{}/file-requests", encode_url_component(peer))) {}
+
+BulkResult<> ApiTransport::post_request(Bytes payload) {
+  return client_.pipeline_post(target_, std::move(payload)).map_error(describe_absent_daemon);
 }
 
-BulkResult<> ApiTransport::purge_requests() {
-  return send_request({"POST", purge_target_}).map([](const HttpResponse&) {});
+BulkResult<TransportState> ApiTransport::take_state() {
+  return state_ ? *std::exchange(state_, std::nullopt) : fetch_state({});
 }
 
-BulkResult<std::optional<InboxMessage>> ApiTransport::read_reply(Duration timeout) {
+void ApiTransport::wait_for_change(Duration timeout) {
+  if (timeout <= Duration{}) return;
+  if (state_) return std::this_thread::sleep_for(timeout);
+  state_ = fetch_state(timeout);
+}
+
+BulkResult<TransportState> ApiTransport::fetch_state(Duration timeout) {
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
-  auto response = send_request({"GET", fmt::format("{}?timeout_ms={}", inbox_target_, timeout_ms)}, timeout);
-  if (!response) return tl::unexpected(response.error());
-  if (response->status == 204) return std::nullopt;
-  return read_message_id(find_header(response->headers, "Kestrel-Message-Id").value_or("")).map([&](MessageId id) {
-    return std::optional(InboxMessage{id, std::move(response->body)});
+  const Result<HttpResponse> response = client_.send_request(
+      {"GET", fmt::format("{}?timeout_ms={}", target_, timeout_ms)}, timeout + ApiClient::kDefaultTimeout);
+  if (!response) return tl::unexpected(describe_absent_daemon(response.error()));
+  if (response->status / 100 != 2) {
+    return tl::unexpected(BulkError{get_error_code(response->status), parse_json_response(*response).error().message});
+  }
+  return decode_transport_state(response->body).map_error([](const Error& error) {
+    return BulkError{BulkErrorCode::kInvalidArgument, error.message};
   });
-}
-
-BulkResult<> ApiTransport::acknowledge_reply(MessageId id) {
-  return send_request({"DELETE", inbox_target_ + "/" + format_message_id(id)}).map([](const HttpResponse&) {});
-}
-
-BulkResult<HttpResponse> ApiTransport::send_request(HttpRequest request, Duration wait_time) {
-  Result<HttpResponse> response = client_.send_request(std::move(request), wait_time + kResponseTimeout);
-  if (!response) return tl::unexpected(BulkError{BulkErrorCode::kUnavailable, response.error().message});
-  if (response->status / 100 == 2) return std::move(*response);
-  return tl::unexpected(BulkError{get_error_code(response->status), parse_json_response(*response).error().message});
 }
 
 }  // namespace kestrel

@@ -1,29 +1,30 @@
-// The transport of a sender outside the daemon.
+// The transport of a sender outside the daemon, and the routes that serve it.
 #pragma once
 
 #include "api/client.hpp"
-#include "files/transport.hpp"
+#include "api/router.hpp"
+#include "files/file_channel.hpp"
 
 namespace kestrel {
 
+// Each connection has a transport of its own, which ends with it. `channel` must outlive the server.
+void add_file_routes(FileChannel& channel, Router& router, const std::shared_ptr<TaskQueue>& task_queue);
+
 class ApiTransport final : public FileTransport {
  public:
-  ApiTransport(ApiClient& client, const std::string& peer, unsigned slot);
+  ApiTransport(ApiClient& client, const std::string& peer);
 
-  BulkResult<MessageId> post_request(Bytes payload) override;
-  BulkResult<RequestState> get_request_state(MessageId id) override;
-  BulkResult<> purge_requests() override;
-  BulkResult<std::optional<InboxMessage>> read_reply(Duration timeout) override;
-  BulkResult<> acknowledge_reply(MessageId id) override;
+  BulkResult<> post_request(Bytes payload) override;
+  BulkResult<TransportState> take_state() override;
+  // Returns early if the state has changed since the last take_state, which must follow before a post.
+  void wait_for_change(Duration timeout);
 
  private:
-  // Fails on a status other than 2xx.
-  BulkResult<HttpResponse> send_request(HttpRequest request, Duration wait_time = {});
+  BulkResult<TransportState> fetch_state(Duration timeout);
 
   ApiClient& client_;
-  std::string outbox_target_;
-  std::string inbox_target_;
-  std::string purge_target_;
+  std::string target_;
+  std::optional<BulkResult<TransportState>> state_;  // Fetched, and not yet taken.
 };
 
 }  // namespace kestrel

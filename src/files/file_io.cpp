@@ -11,6 +11,9 @@ namespace {
 
 // syncfs also waits for other programs' writes, so it pays only for many files.
 constexpr std::size_t kMaxFsyncCount = 8;
+constexpr std::size_t kPageBytes = 4096;
+// Starting a write costs about as much for this size as for a smaller one.
+constexpr std::uint64_t kWritebackBytes = std::uint64_t{1} << 20;
 // O_NONBLOCK keeps the open of a FIFO from blocking.
 constexpr int kOpenFlags = O_CLOEXEC | O_NOCTTY | O_NONBLOCK;
 
@@ -107,6 +110,33 @@ bool read_range(const FileDescriptor& file, std::uint64_t offset, MutableByteVie
     offset += size;
   }
   return true;
+}
+
+std::vector<ByteView> find_nonzero_ranges(std::uint64_t offset, ByteView bytes) {
+  static constexpr std::array<std::uint8_t, kPageBytes> kZeroBlock{};
+  std::vector<ByteView> ranges;
+  for (std::size_t start = 0; start < bytes.size();) {
+    const std::size_t size = std::min(kZeroBlock.size() - (offset + start) % kZeroBlock.size(), bytes.size() - start);
+    const ByteView block = bytes.subspan(start, size);
+    start += size;
+    if (std::memcmp(block.data(), kZeroBlock.data(), size) == 0) continue;
+    if (!ranges.empty() && ranges.back().end() == block.begin()) {
+      ranges.back() = ByteView(ranges.back().begin(), block.end());
+    } else {
+      ranges.push_back(block);
+    }
+  }
+  return ranges;
+}
+
+void start_writeback(const FileDescriptor& file, std::uint64_t offset, std::uint64_t size) {
+  const auto start = static_cast<off_t>(offset / kWritebackBytes * kWritebackBytes);
+  const auto end = static_cast<off_t>((offset + size) / kWritebackBytes * kWritebackBytes);
+  if (start < end) sync_file_range(file.get_number(), start, end - start, SYNC_FILE_RANGE_WRITE);
+}
+
+void resize_file(const FileDescriptor& file, std::uint64_t size) {
+  check_file_operation(ftruncate(file.get_number(), static_cast<off_t>(size)), "resize the file");
 }
 
 void write_range(const FileDescriptor& file, std::uint64_t offset, ByteView bytes) {

@@ -35,6 +35,9 @@ struct FileVersion {
 };
 
 FileVersion get_file_version(const struct stat& status);
+inline std::uint64_t get_allocated_bytes(const struct stat& status) {
+  return static_cast<std::uint64_t>(status.st_blocks) * S_BLKSIZE;
+}
 struct stat read_file_status(const FileDescriptor& file);
 // Does not follow a symbolic link. Returns nothing if the entry does not exist.
 std::optional<struct stat> find_entry(const FileDescriptor& directory, const std::string& name);
@@ -55,7 +58,12 @@ std::pair<std::string, std::string> split_last_component(std::string_view name);
 
 // Returns false if the file ends before `output` is full.
 [[nodiscard]] bool read_range(const FileDescriptor& file, std::uint64_t offset, MutableByteView output);
+// Returns `bytes`, which belong at `offset`, as ranges that omit the aligned blocks of zeros.
+std::vector<ByteView> find_nonzero_ranges(std::uint64_t offset, ByteView bytes);
 void write_range(const FileDescriptor& file, std::uint64_t offset, ByteView bytes);
+// Starts writing the aligned megabytes that the range completes. Does not wait, and leaves errors to the next sync.
+void start_writeback(const FileDescriptor& file, std::uint64_t offset, std::uint64_t size);
+void resize_file(const FileDescriptor& file, std::uint64_t size);
 
 // Makes files and directories of one file system durable: a few with fsync, and more with one syncfs.
 class SyncBatch {

@@ -3,17 +3,23 @@
 namespace kestrel {
 namespace {
 
-constexpr Duration kStoreRetryInterval = 1s;
+// A peer's waiting requests share their syncs, until they have this many bytes or records.
+constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20;
+constexpr std::size_t kMaxBatchRecordCount = 4 * kMaxRecordCount;
 constexpr Duration kMinProblemLogInterval = 10s;
 
 }  // namespace
 
-InboxWorker::InboxWorker(BulkService& bulk, FileSettings settings, FileLogger log_event)
-    : bulk_(bulk),
+InboxWorker::InboxWorker(FileChannel& channel, FileSettings settings, FileLogger log_event)
+    : channel_(channel),
       settings_(std::move(settings)),
       log_event_(std::move(log_event)),
-      cleaner_(bulk),
-      thread_(start_worker_thread("kestrel-inbox", loop_, std::bind_front(&InboxWorker::run_step, this))) {}
+      thread_(start_worker_thread("kestrel-inbox", loop_, std::bind_front(&InboxWorker::run_step, this))) {
+  channel_.set_request_listener([this] { loop_.post_task([] {}); });
+  loop_.post_task([] {});  // For a request that came before the listener.
+}
+
+InboxWorker::~InboxWorker() { channel_.set_request_listener({}); }
 
 void InboxWorker::update_settings(FileSettings settings) {
   loop_.post_task([this, settings = std::move(settings)] {
@@ -22,62 +28,51 @@ void InboxWorker::update_settings(FileSettings settings) {
   });
 }
 
-void InboxWorker::handle_readable_stream(const StreamAddress& address) {
-  loop_.post_task([this, address] {
-    cleaner_.schedule_cleaning(read_clock());
-    if (find_request_slot(address.stream)) readable_streams_.insert(address);
-  });
-}
-
-// Serves one request. The streams take turns.
 TimePoint InboxWorker::run_step(const std::stop_token& stop_token) {
-  if (!readable_streams_.empty() && read_clock() >= retry_time_) {
-    if (!receiver_) receiver_.emplace(settings_.inbox_directory, stop_token);
-    const auto next = readable_streams_.upper_bound(last_served_stream_);
-    last_served_stream_ = next == readable_streams_.end() ? *readable_streams_.begin() : *next;
-    const BulkResult<bool> has_served = serve_request(last_served_stream_);
-    if (!has_served && has_served.error().code != BulkErrorCode::kUnknownPeer) {
-      retry_time_ = read_clock() + kStoreRetryInterval;
-    } else if (!has_served.value_or(false)) {
-      readable_streams_.erase(last_served_stream_);
+  const std::optional<FileChannel::Requester> requester = channel_.select_requester();
+  if (!requester) return kNever;
+  if (!receiver_) receiver_.emplace(settings_.inbox_directory, stop_token);
+  serve_requests(*requester);
+  return kDistantPast;
+}
+
+void InboxWorker::serve_requests(const FileChannel::Requester& requester) {
+  std::deque<Result<Bytes>> bodies;  // The records refer to them.
+  std::vector<Result<FileRequest>> requests;
+  std::vector<FileRecord> records;
+  for (std::size_t size = 0; size < kMaxBatchBytes && records.size() < kMaxBatchRecordCount;) {
+    std::optional<Bytes> payload = channel_.take_request(requester);
+    if (!payload) break;
+    const Result<Bytes>& body = bodies.emplace_back(payload->empty() ? make_error("the inbox is slower than the links")
+                                                                     : unpack_body(std::move(*payload)));
+    size += body ? body->size() : 0;
+    if (const Result<FileRequest>& request = requests.emplace_back(body.and_then(decode_request))) {
+      records.insert(records.end(), request->records.begin(), request->records.end());
+    } else {
+      log_problem(fmt::format("discarded a request from {}: {}", requester.name, request.error().message));
     }
   }
-  return std::min(cleaner_.clean_streams(read_clock()), readable_streams_.empty() ? kNever : retry_time_);
-}
-
-BulkResult<bool> InboxWorker::serve_request(const StreamAddress& address) {
-  auto message = bulk_.read_inbox(address, {});
-  if (!message) return tl::unexpected(message.error());
-  if (!*message) return false;
-  if (const Result<FileReply> reply = apply_request(address.peer, std::move((*message)->payload))) {
-    const Bytes payload = pack_body(encode_reply(*reply));
-    // The request is acknowledged even if the store refuses the reply: that frees space, and the sender asks again.
-    if (bulk_.post_message({address.peer, get_reply_stream(*find_request_slot(address.stream))}, payload)) {
-      cleaner_.record_posted_reply(address.peer, payload.size(), read_clock());
+  const std::vector<RecordResult> results = receiver_->apply_records(requester.name, records);
+  log_results(requester.name, records, results);
+  for (auto result = results.begin(); const Result<FileRequest>& request : requests) {
+    Bytes payload;
+    if (request) {
+      const auto first = std::exchange(result, result + std::ssize(request->records));
+      payload = pack_body(encode_reply({request->id, channel_.get_receive_window(), {first, result}}));
     }
-  } else {
-    log_problem(fmt::format("discarded a request from {}: {}", address.peer, reply.error().message));
+    channel_.post_reply(requester, std::move(payload));
   }
-  return bulk_.acknowledge_message(address, (*message)->id).map([] { return true; });
 }
 
-Result<FileReply> InboxWorker::apply_request(const std::string& peer, Bytes payload) {
-  const Result<Bytes> body = unpack_body(std::exchange(payload, {}));
-  return body.and_then(decode_request).map([&](const FileRequest& request) {
-    FileReply reply{request.id, settings_.store_bytes, receiver_->apply_records(peer, request.records)};
-    log_results(peer, request, reply);
-    return reply;
-  });
-}
-
-void InboxWorker::log_results(const std::string& peer, const FileRequest& request, const FileReply& reply) {
+void InboxWorker::log_results(const std::string& peer, std::span<const FileRecord> records,
+                              std::span<const RecordResult> results) {
   std::size_t complete_count = 0;
   std::string_view last_name;
-  for (std::size_t index = 0; index < reply.results.size(); ++index) {
-    const RecordResult& result = reply.results[index];
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    const RecordResult& result = results[index];
     if (result.status == RecordStatus::kComplete) {
       ++complete_count;
-      last_name = request.records[index].name;
+      last_name = records[index].name;
     } else if (result.status >= RecordStatus::kHashMismatch) {
       log_problem(fmt::format("did not accept a file from {}: {}", peer,
                               result.status == RecordStatus::kHashMismatch ? "its hash differs" : result.text));

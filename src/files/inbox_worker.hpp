@@ -1,38 +1,31 @@
 // The thread that applies the peers' requests to the inbox directory and answers them.
 #pragma once
 
+#include "files/file_channel.hpp"
 #include "files/receiver.hpp"
-#include "files/stream_cleaner.hpp"
 #include "files/worker.hpp"
 
 namespace kestrel {
 
-// The public methods are thread-safe and do not block.
 class InboxWorker {
  public:
-  InboxWorker(BulkService& bulk, FileSettings settings, FileLogger log_event);
+  InboxWorker(FileChannel& channel, FileSettings settings, FileLogger log_event);
+  ~InboxWorker();
 
+  // Thread-safe, and does not block.
   void update_settings(FileSettings settings);
-  // For request streams and reply streams.
-  void handle_readable_stream(const StreamAddress& address);
 
  private:
   TimePoint run_step(const std::stop_token& stop_token);
-  // Returns whether the stream had a request.
-  BulkResult<bool> serve_request(const StreamAddress& address);
-  Result<FileReply> apply_request(const std::string& peer, Bytes payload);
-  void log_results(const std::string& peer, const FileRequest& request, const FileReply& reply);
+  void serve_requests(const FileChannel::Requester& requester);
+  void log_results(const std::string& peer, std::span<const FileRecord> records, std::span<const RecordResult> results);
   void log_problem(std::string_view message);
 
-  BulkService& bulk_;
+  FileChannel& channel_;
   FileSettings settings_;
   FileLogger log_event_;
   EventLoop loop_;
   std::optional<FileReceiver> receiver_;
-  StreamCleaner cleaner_;
-  std::set<StreamAddress> readable_streams_;
-  StreamAddress last_served_stream_;
-  TimePoint retry_time_ = kDistantPast;
   TimePoint problem_log_time_ = kDistantPast;
   std::jthread thread_;
 };

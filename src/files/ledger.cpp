@@ -5,26 +5,34 @@
 namespace kestrel {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 1;
-
-constexpr std::string_view kSchema = R"(
-CREATE TABLE files (peer TEXT, id BLOB, sequence INTEGER, hash BLOB, PRIMARY KEY (peer, id)) WITHOUT ROWID;
-CREATE INDEX files_by_age ON files (peer, sequence);
-)";
+// The statements at index N lead from format version N to the next.
+constexpr std::array<const char*, 2> kMigrations = {
+    "CREATE TABLE files (peer TEXT, id BLOB, sequence INTEGER, hash BLOB, PRIMARY KEY (peer, id)) WITHOUT ROWID;"
+    "CREATE INDEX files_by_age ON files (peer, sequence)",
+    "CREATE TABLE partial_files (peer TEXT, id BLOB, size INTEGER, PRIMARY KEY (peer, id)) WITHOUT ROWID"};
+constexpr std::uint64_t kFormatVersion = kMigrations.size();
 
 }  // namespace
 
-FileLedger::FileLedger(const std::string& path, std::uint64_t max_entries_per_peer)
+FileLedger::FileLedger(const std::string& path, const std::function<PartialSizes()>& list_partial_files,
+                       std::uint64_t max_entries_per_peer)
     : database_(path, nullptr), max_entries_per_peer_(max_entries_per_peer) {
   database_.execute_script(
       "PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL;"
       "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 4194304");
-  if (const std::uint64_t version = database_.query_integer("PRAGMA user_version"); version == 0) {
-    database_.execute_script(fmt::format("BEGIN; {} PRAGMA user_version = {}; COMMIT", kSchema, kFormatVersion));
-  } else if (version != kFormatVersion) {
+  const std::uint64_t version = database_.query_integer("PRAGMA user_version");
+  if (version > kFormatVersion) {
     throw StoreError(StoreFailure::kOther,
-                     fmt::format("the ledger has format version {}, and this program reads only version {}", version,
-                                 kFormatVersion));
+                     fmt::format("the ledger has format version {}, and this program reads only versions up to {}",
+                                 version, kFormatVersion));
+  }
+  if (version < kFormatVersion) {
+    database_.execute_statement("BEGIN");
+    for (const char* statements : std::span(kMigrations).subspan(version)) database_.execute_script(statements);
+    if (version == 1) {
+      for (const auto& [key, size] : list_partial_files()) save_partial_size(key.first, key.second, size);
+    }
+    database_.execute_script(fmt::format("PRAGMA user_version = {}; COMMIT", kFormatVersion));
   }
   database_.flush_log();
 }
@@ -38,14 +46,22 @@ std::optional<FileHash> FileLedger::find_hash(std::string_view peer, const FileI
   return hash;
 }
 
-void FileLedger::add_entries(std::string_view peer, std::span<const LedgerEntry> entries) {
-  if (entries.empty()) return;
+std::uint64_t FileLedger::find_partial_size(std::string_view peer, const FileId& id) {
+  Query query = database_.start_query("SELECT size FROM partial_files WHERE peer = ? AND id = ?", peer, ByteView(id));
+  return query.fetch_row() ? query.get_integer(0) : 0;
+}
+
+void FileLedger::record_progress(std::string_view peer, std::span<const LedgerEntry> entries,
+                                 const PartialSizes& sizes) {
+  if (entries.empty() && sizes.empty()) return;
   std::uint64_t sequence = 0;
   if (Query query = database_.start_query("SELECT max(sequence) FROM files WHERE peer = ?", peer); query.fetch_row()) {
     sequence = query.get_integer(0);
   }
   database_.execute_statement("BEGIN");
+  for (const auto& [key, size] : sizes) save_partial_size(key.first, key.second, size);
   for (const LedgerEntry& entry : entries) {
+    save_partial_size(peer, entry.id, 0);
     database_.execute_statement("REPLACE INTO files VALUES (?, ?, ?, ?)", peer, ByteView(entry.id), ++sequence,
                                 ByteView(entry.hash));
   }
@@ -54,8 +70,19 @@ void FileLedger::add_entries(std::string_view peer, std::span<const LedgerEntry>
   database_.execute_statement("COMMIT");
 }
 
-void FileLedger::delete_entry(std::string_view peer, const FileId& id) {
+void FileLedger::reset_file(std::string_view peer, const FileId& id, std::uint64_t partial_size) {
+  database_.execute_statement("BEGIN");
   database_.execute_statement("DELETE FROM files WHERE peer = ? AND id = ?", peer, ByteView(id));
+  save_partial_size(peer, id, partial_size);
+  database_.execute_statement("COMMIT");
+}
+
+void FileLedger::save_partial_size(std::string_view peer, const FileId& id, std::uint64_t size) {
+  if (size == 0) {
+    database_.execute_statement("DELETE FROM partial_files WHERE peer = ? AND id = ?", peer, ByteView(id));
+  } else {
+    database_.execute_statement("REPLACE INTO partial_files VALUES (?, ?, ?)", peer, ByteView(id), size);
+  }
 }
 
 }  // namespace kestrel

@@ -1,6 +1,8 @@
-// The durable record of the files that a receiver has verified.
+// The durable record of the files that a receiver has verified, and of the synced part of unfinished ones.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <span>
 
 #include "bulk/database.hpp"
@@ -13,19 +15,29 @@ struct LedgerEntry {
   FileHash hash{};
 };
 
+// By peer and file.
+using PartialSizes = std::map<std::pair<std::string, FileId>, std::uint64_t>;
+
 // Every method throws StoreError. Changes are on stable storage when they return.
 class FileLedger {
  public:
   static constexpr std::uint64_t kMaxEntriesPerPeer = 1'000'000;
 
-  explicit FileLedger(const std::string& path, std::uint64_t max_entries_per_peer = kMaxEntriesPerPeer);
+  // Format version 1 has no sizes of partial files, so its migration takes them from `list_partial_files`.
+  FileLedger(const std::string& path, const std::function<PartialSizes()>& list_partial_files,
+             std::uint64_t max_entries_per_peer = kMaxEntriesPerPeer);
 
   std::optional<FileHash> find_hash(std::string_view peer, const FileId& id);
-  // Deletes the peer's oldest entries beyond the limit.
-  void add_entries(std::string_view peer, std::span<const LedgerEntry> entries);
-  void delete_entry(std::string_view peer, const FileId& id);
+  // Returns 0 for an unknown file.
+  std::uint64_t find_partial_size(std::string_view peer, const FileId& id);
+  // Replaces the partial sizes of `entries` by them, and deletes the peer's oldest entries beyond the limit.
+  void record_progress(std::string_view peer, std::span<const LedgerEntry> entries, const PartialSizes& sizes = {});
+  // Deletes the file's entry, and sets its partial size.
+  void reset_file(std::string_view peer, const FileId& id, std::uint64_t partial_size);
 
  private:
+  void save_partial_size(std::string_view peer, const FileId& id, std::uint64_t size);
+
   Database database_;
   std::uint64_t max_entries_per_peer_;
 };

@@ -13,6 +13,9 @@ namespace {
 
 // How long a file must have been unchanged.
 constexpr Duration kSettleTime = 500ms;
+// Added where timestamps are whole seconds. FAT rounds them to this, and a file that follows another of its name and
+// size within that time would have the same version, so the receiver would take it for the earlier one.
+constexpr Duration kCoarseTimeResolution = 2s;
 constexpr std::size_t kStagingHashBytes = 8;
 
 // Returns false while the file is open for writing. The lease blocks later writers' opens until `file` is closed.
@@ -63,8 +66,9 @@ std::optional<Duration> get_settle_time(const FileDescriptor& file) {
   const std::chrono::nanoseconds change_time(get_file_version(read_file_status(file)).change_time_ns);
   const auto age = std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()) -
                    std::chrono::duration_cast<Duration>(change_time);
+  const Duration settle_time = kSettleTime + (change_time % 1s == 0s ? kCoarseTimeResolution : 0s);
   // The age is negative after the clock has been set back.
-  return std::max(kSettleTime - std::chrono::abs(age), Duration{});
+  return std::max(settle_time - std::chrono::abs(age), Duration{});
 }
 
 bool remove_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version) {

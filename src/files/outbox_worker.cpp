@@ -15,9 +15,11 @@ constexpr std::uint32_t kWatchedEvents = IN_CREATE | IN_MOVED_TO | IN_CLOSE_WRIT
 
 }  // namespace
 
-OutboxWorker::OutboxWorker(BulkService& bulk, FileSettings settings, FileLogger log_event)
-    : settings_(std::move(settings)),
-      context_{bulk, settings_, root_, std::move(log_event), std::bind_front(&OutboxWorker::watch_directory, this)},
+OutboxWorker::OutboxWorker(FileChannel& channel, FileSettings settings, FileLogger log_event)
+    : channel_(channel),
+      settings_(std::move(settings)),
+      context_{std::bind_front(&OutboxWorker::open_transport, this), root_, std::move(log_event),
+               std::bind_front(&OutboxWorker::watch_directory, this)},
       thread_(start_worker_thread("kestrel-outbox", loop_, std::bind_front(&OutboxWorker::run_step, this))) {}
 
 void OutboxWorker::update_settings(FileSettings settings) {
@@ -29,9 +31,11 @@ void OutboxWorker::update_settings(FileSettings settings) {
   });
 }
 
-void OutboxWorker::handle_reply(const std::string& peer) {
-  loop_.post_task([this, peer] {
-    if (const auto entry = outboxes_.find(peer); entry != outboxes_.end()) entry->second.handle_reply();
+std::unique_ptr<FileTransport> OutboxWorker::open_transport(const std::string& peer) {
+  return channel_.open_transport(peer, [this, peer] {
+    loop_.post_task([this, peer] {
+      if (const auto entry = outboxes_.find(peer); entry != outboxes_.end()) entry->second.handle_transport_change();
+    });
   });
 }
 

@@ -1,26 +1,28 @@
 // The thread that watches the outbox directory.
 #pragma once
 
+#include "files/file_channel.hpp"
 #include "files/peer_outbox.hpp"
 
 namespace kestrel {
 
 class OutboxWorker {
  public:
-  OutboxWorker(BulkService& bulk, FileSettings settings, FileLogger log_event);
+  OutboxWorker(FileChannel& channel, FileSettings settings, FileLogger log_event);
 
-  // Both are thread-safe and do not block.
+  // Thread-safe, and does not block.
   void update_settings(FileSettings settings);
-  void handle_reply(const std::string& peer);
 
  private:
   TimePoint run_step(const std::stop_token& stop_token);
+  std::unique_ptr<FileTransport> open_transport(const std::string& peer);
   void open_outbox();
   void close_outbox();
   void scan_peers();
   void watch_directory(const std::string& peer, const FileDescriptor& directory);
   void read_events();
 
+  FileChannel& channel_;
   FileSettings settings_;
   EventLoop loop_;
   FileDescriptor root_;

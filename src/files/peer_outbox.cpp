@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include "crypto/keys.hpp"
 #include "files/outbox_file.hpp"
 
 namespace kestrel {
@@ -17,15 +16,14 @@ constexpr int kScanPauseFactor = 4;
 PeerOutbox::PeerOutbox(const OutboxContext& context, std::string peer)
     : context_(context),
       peer_(std::move(peer)),
-      transport_(context.bulk, peer_, kOutboxSlot),
-      sender_(transport_, {.open_file =
-                               [this](const OutgoingFile& file) {
-                                 return open_outbox_file(open_parent_directory(file),
-                                                         split_last_component(file.name).second);
-                               },
-                           .report_outcome = std::bind_front(&PeerOutbox::handle_outcome, this),
-                           .first_request_id = SystemRandom().draw_integer(),
-                           .stop_token = context.stop_token}) {}
+      transport_(context.open_transport(peer_)),
+      sender_(*transport_, {.open_file =
+                                [this](const OutgoingFile& file) {
+                                  return open_outbox_file(open_parent_directory(file),
+                                                          split_last_component(file.name).second);
+                                },
+                            .report_outcome = std::bind_front(&PeerOutbox::handle_outcome, this),
+                            .stop_token = context.stop_token}) {}
 
 TimePoint PeerOutbox::run_step() {
   if (read_clock() >= retry_time_) {
@@ -35,7 +33,6 @@ TimePoint PeerOutbox::run_step() {
   }
   if (read_clock() >= scan_time_) scan_files();
   if (read_clock() >= send_time_) {
-    sender_.set_store_bytes(context_.settings.store_bytes);
     const Result<TimePoint> next_time = sender_.advance_transfers(read_clock());
     send_time_ = next_time.value_or(read_clock() + kRetryInterval);
     const std::string& reason = next_time ? sender_.get_progress().wait_reason : next_time.error().message;
@@ -93,7 +90,9 @@ void PeerOutbox::scan_entry(const FileDescriptor& directory, const std::string& 
   // A writer's close causes a scan, unless it opened the file by another hard link.
   if (settle_time != Duration{}) return request_scan(read_clock() + settle_time.value_or(kRetryInterval));
   names_.insert(name);
-  sender_.add_file({.name = name, .version = get_file_version(read_file_status(file))});
+  OutgoingFile outgoing{.name = name, .is_moved = true};
+  outgoing.set_status(read_file_status(file));
+  sender_.add_file(std::move(outgoing));
   send_time_ = kDistantPast;
 } catch (const FileError& error) {
   if (error.error_number == ENOENT || !scan_problem_.empty()) return;

@@ -2,14 +2,13 @@
 #pragma once
 
 #include "files/sender.hpp"
-#include "files/store_transport.hpp"
 #include "files/worker.hpp"
 
 namespace kestrel {
 
 struct OutboxContext {
-  BulkService& bulk;
-  const FileSettings& settings;
+  // Arranges a call of handle_transport_change when the transport's state changes.
+  std::function<std::unique_ptr<FileTransport>(const std::string& peer)> open_transport;
   const FileDescriptor& root;
   FileLogger log_event;
   // Arranges a call of request_scan when `directory` changes. Throws FileError.
@@ -23,7 +22,7 @@ class PeerOutbox {
   PeerOutbox(const OutboxContext& context, std::string peer);
 
   void request_scan(TimePoint time) { scan_time_ = std::min(scan_time_, std::max(time, min_scan_time_)); }
-  void handle_reply() { send_time_ = kDistantPast; }
+  void handle_transport_change() { send_time_ = kDistantPast; }
 
   // Returns when to call it again.
   TimePoint run_step();
@@ -39,7 +38,7 @@ class PeerOutbox {
 
   const OutboxContext& context_;
   std::string peer_;
-  StoreTransport transport_;
+  std::unique_ptr<FileTransport> transport_;
   FileSender sender_;
   std::set<std::string> names_;  // Of the sender's files and of failed_names_.
   std::vector<std::string> failed_names_;

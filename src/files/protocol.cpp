@@ -10,23 +10,12 @@
 namespace kestrel {
 namespace {
 
-constexpr std::string_view kRequestPrefix = "kestrel.files.";
-constexpr std::string_view kReplyPrefix = "kestrel.file-replies.";
-
-constexpr std::uint8_t kFormatVersion = 1;
-constexpr std::size_t kEnvelopeBytes = 2;
+constexpr std::uint8_t kFormatVersion = 2;
+constexpr std::size_t kTrailerBytes = 2;
 enum class Compression : std::uint8_t { kNone, kZstd };
 
-constexpr std::size_t kMaxBodyBytes = kMaxRequestBytes + 4096;
+constexpr std::size_t kMaxBodyBytes = kMaxPayloadBytes - kTrailerBytes;
 constexpr std::size_t kMaxTextBytes = kMaxNameComponentBytes;
-
-std::optional<unsigned> find_slot(std::string_view stream, std::string_view prefix) {
-  if (!stream.starts_with(prefix)) return std::nullopt;
-  for (unsigned slot = 0; slot <= kMaxFileSlot; ++slot) {
-    if (stream.substr(prefix.size()) == std::to_string(slot)) return slot;
-  }
-  return std::nullopt;
-}
 
 void append_bytes(Bytes& output, ByteView bytes) { output.insert(output.end(), bytes.begin(), bytes.end()); }
 
@@ -55,12 +44,14 @@ FileRecord read_record(ByteReader& reader) {
   if (record.type != RecordType::kDirectory) read_array(reader, record.id);
   if (record.type == RecordType::kQuery || record.type == RecordType::kData) {
     record.size = reader.read_varint(INT64_MAX);
+    record.hole_size = reader.read_varint(record.size);
   }
   if (record.type == RecordType::kData || record.type == RecordType::kDirectory) {
     record.name = read_text(reader, kMaxFileNameBytes);
   }
   if (record.type != RecordType::kData) return record;
   record.modification_time_ns = static_cast<std::int64_t>(reader.read_varint());
+  record.is_moved = reader.read_varint(1) == 1;
   record.offset = reader.read_varint(record.size);
   record.data = reader.read_bytes(reader.read_varint(record.size - record.offset));
   if (record.is_last()) read_array(reader, record.hash);
@@ -70,11 +61,6 @@ FileRecord read_record(ByteReader& reader) {
 bool has_hash(RecordStatus status) { return status == RecordStatus::kComplete || status == RecordStatus::kDuplicate; }
 
 }  // namespace
-
-std::string get_request_stream(unsigned slot) { return fmt::format("{}{}", kRequestPrefix, slot); }
-std::string get_reply_stream(unsigned slot) { return fmt::format("{}{}", kReplyPrefix, slot); }
-std::optional<unsigned> find_request_slot(std::string_view stream) { return find_slot(stream, kRequestPrefix); }
-std::optional<unsigned> find_reply_slot(std::string_view stream) { return find_slot(stream, kReplyPrefix); }
 
 Result<> check_file_name(std::string_view name) {
   if (name.size() > kMaxFileNameBytes) {
@@ -104,10 +90,14 @@ Bytes begin_request_body(std::uint64_t request_id) {
 void append_record(Bytes& body, const FileRecord& record) {
   append_varint(body, to_index(record.type));
   if (record.type != RecordType::kDirectory) append_bytes(body, record.id);
-  if (record.type == RecordType::kQuery || record.type == RecordType::kData) append_varint(body, record.size);
+  if (record.type == RecordType::kQuery || record.type == RecordType::kData) {
+    append_varint(body, record.size);
+    append_varint(body, record.hole_size);
+  }
   if (record.type == RecordType::kData || record.type == RecordType::kDirectory) append_text(body, record.name);
   if (record.type != RecordType::kData) return;
   append_varint(body, static_cast<std::uint64_t>(record.modification_time_ns));
+  append_varint(body, record.is_moved ? 1 : 0);
   append_varint(body, record.offset);
   append_varint(body, record.data.size());
   append_bytes(body, record.data);
@@ -128,7 +118,7 @@ Result<FileRequest> decode_request(ByteView body) {
 Bytes encode_reply(const FileReply& reply) {
   Bytes body;
   append_varint(body, reply.request_id);
-  append_varint(body, reply.store_bytes);
+  append_varint(body, reply.window_bytes);
   for (const RecordResult& result : reply.results) {
     append_varint(body, to_index(result.status));
     if (result.status == RecordStatus::kPartial) {
@@ -143,7 +133,7 @@ Bytes encode_reply(const FileReply& reply) {
 
 Result<FileReply> decode_reply(ByteView body) {
   ByteReader reader(body);
-  FileReply reply{.request_id = reader.read_varint(), .store_bytes = reader.read_varint()};
+  FileReply reply{.request_id = reader.read_varint(), .window_bytes = reader.read_varint()};
   while (reader.get_remaining_size() > 0) {
     if (reply.results.size() == kMaxRecordCount) return make_error("more than {} results", kMaxRecordCount);
     RecordResult& result = reply.results.emplace_back();
@@ -159,33 +149,53 @@ Result<FileReply> decode_reply(ByteView body) {
   return reply;
 }
 
-Bytes pack_body(ByteView body) {
-  Bytes payload(kEnvelopeBytes + body.size());
-  payload[0] = kFormatVersion;
-  // The capacity makes the call fail unless compression saves at least 1/32.
-  const std::size_t size = ZSTD_compress(payload.data() + kEnvelopeBytes, body.size() - body.size() / 32, body.data(),
-                                         body.size(), ZSTD_CLEVEL_DEFAULT);
-  if (ZSTD_isError(size)) {
-    copy_bytes(body, MutableByteView(payload).subspan(kEnvelopeBytes));
-  } else {
-    payload[1] = to_index(Compression::kZstd);
-    payload.resize(kEnvelopeBytes + size);
-  }
-  return payload;
+Bytes encode_transport_state(const TransportState& state) {
+  Bytes bytes;
+  append_varint(bytes, state.pending_count);
+  append_varint(bytes, state.queued_bytes);
+  append_varint(bytes, state.is_reachable ? 1 : 0);
+  append_varint(bytes, state.sent_bytes);
+  for (const Bytes& reply : state.replies) append_text(bytes, to_text(reply));
+  return bytes;
 }
 
-Result<Bytes> unpack_body(ByteView payload) {
-  if (payload.size() < kEnvelopeBytes || payload[0] != kFormatVersion || payload[1] > to_index(Compression::kZstd)) {
+Result<TransportState> decode_transport_state(ByteView bytes) {
+  ByteReader reader(bytes);
+  TransportState state{
+      {}, reader.read_varint(), reader.read_varint(), reader.read_varint(1) == 1, reader.read_varint()};
+  while (reader.get_remaining_size() > 0) {
+    const ByteView reply = reader.read_bytes(reader.read_varint());
+    state.replies.emplace_back(reply.begin(), reply.end());
+  }
+  if (!reader.is_valid()) return make_error("the transport's state is truncated");
+  return state;
+}
+
+Bytes pack_body(Bytes body) {
+  // The capacity makes the call fail unless compression saves at least 1/32.
+  Bytes compressed(body.size() - body.size() / 32);
+  const std::size_t size =
+      ZSTD_compress(compressed.data(), compressed.size(), body.data(), body.size(), ZSTD_CLEVEL_DEFAULT);
+  const Compression compression = ZSTD_isError(size) ? Compression::kNone : Compression::kZstd;
+  if (compression == Compression::kZstd) body = Bytes(compressed.data(), compressed.data() + size);
+  body.insert(body.end(), {static_cast<std::uint8_t>(compression), kFormatVersion});
+  return body;
+}
+
+Result<Bytes> unpack_body(Bytes payload) {
+  if (payload.size() < kTrailerBytes || payload.back() != kFormatVersion) {
     return make_error("the message is not in format version {}", kFormatVersion);
   }
-  const ByteView content = payload.subspan(kEnvelopeBytes);
-  const bool is_compressed = payload[1] == to_index(Compression::kZstd);
+  const auto compression = static_cast<Compression>(payload[payload.size() - kTrailerBytes]);
+  payload.resize(payload.size() - kTrailerBytes);
+  if (compression == Compression::kNone) return payload;
   // The library's two error values also exceed the limit.
-  const std::uint64_t size = is_compressed ? ZSTD_getFrameContentSize(content.data(), content.size()) : content.size();
-  if (size > kMaxBodyBytes) return make_error("the body's size is unknown or exceeds {} bytes", kMaxBodyBytes);
-  if (!is_compressed) return Bytes(content.begin(), content.end());
+  const std::uint64_t size = ZSTD_getFrameContentSize(payload.data(), payload.size());
+  if (compression != Compression::kZstd || size > kMaxBodyBytes) {
+    return make_error("the body's size is unknown or exceeds {} bytes", kMaxBodyBytes);
+  }
   Bytes body(size);
-  if (ZSTD_decompress(body.data(), body.size(), content.data(), content.size()) != size) {
+  if (ZSTD_decompress(body.data(), body.size(), payload.data(), payload.size()) != size) {
     return make_error("the body is not a valid zstd frame");
   }
   return body;

@@ -1,4 +1,4 @@
-// The requests and replies of file transfer, which are bulk messages. docs/files.md describes the encoding.
+// The requests and replies of file transfer. docs/files.md describes the encoding.
 #pragma once
 
 #include <optional>
@@ -10,20 +10,20 @@
 
 namespace kestrel {
 
-// Each sender on a node uses one slot for each peer. A slot is a request stream and a reply stream.
-inline constexpr unsigned kOutboxSlot = 0;
-inline constexpr unsigned kMaxFileSlot = 16;
-
-std::string get_request_stream(unsigned slot);
-std::string get_reply_stream(unsigned slot);
-std::optional<unsigned> find_request_slot(std::string_view stream);
-std::optional<unsigned> find_reply_slot(std::string_view stream);
-
 inline constexpr std::size_t kMaxFileNameBytes = 1024;
 inline constexpr std::size_t kMaxNameComponentBytes = 255;
 inline constexpr std::size_t kMaxRecordCount = 1024;
 // Of the records of one request, before compression. The last record's header may exceed it.
-inline constexpr std::size_t kMaxRequestBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kMaxRequestBytes = std::size_t{256} << 10;
+// Of a request or a reply. A reply can have a hash and a name for each record.
+inline constexpr std::size_t kMaxPayloadBytes = std::size_t{320} << 10;
+// Of one sender: the requests that are unanswered, and the bytes that the engine has not begun to send.
+inline constexpr std::size_t kMaxRequestCount = 256;
+inline constexpr std::size_t kMaxQueuedBytes = std::size_t{2} << 20;
+// Of one node to one peer. Each has up to two unfinished files at the receiver.
+inline constexpr std::size_t kMaxSenderCount = 128;
+// A receiver always has memory for this many unanswered bytes of a sender.
+inline constexpr std::size_t kMinPeerWindowBytes = std::size_t{128} << 10;
 
 using FileId = std::array<std::uint8_t, 16>;
 using FileHash = std::array<std::uint8_t, 32>;  // SHA-256
@@ -36,11 +36,14 @@ enum class RecordType : std::uint8_t { kQuery, kData, kDirectory, kDiscard };
 // Views refer to the encoded body.
 struct FileRecord {
   RecordType type{};
-  FileId id{};             // Not kDirectory.
-  std::string_view name;   // kData and kDirectory. Not validated.
-  std::uint64_t size = 0;  // Of the file. kQuery and kData.
+  FileId id{};            // Not kDirectory.
+  std::string_view name;  // kData and kDirectory. Not validated.
+  // kQuery and kData.
+  std::uint64_t size = 0;       // Of the file.
+  std::uint64_t hole_size = 0;  // The part of `size` that the source has not allocated.
   // kData only.
   std::int64_t modification_time_ns = 0;
+  bool is_moved = false;  // The sender deletes the file once it has arrived.
   std::uint64_t offset = 0;
   ByteView data;
   FileHash hash{};  // Only if is_last().
@@ -74,10 +77,21 @@ struct RecordResult {
 
 struct FileReply {
   std::uint64_t request_id = 0;
-  std::uint64_t store_bytes = 0;      // The receiver's bulk.max_bytes.
+  std::uint64_t window_bytes = 0;     // How much the sender may have unanswered.
   std::vector<RecordResult> results;  // One for each record.
 
   bool operator==(const FileReply&) const = default;
+};
+
+// A sender's requests in its daemon. They are answered or lost in order.
+struct TransportState {
+  std::vector<Bytes> replies;       // The payloads that have arrived since the last state.
+  std::uint64_t pending_count = 0;  // The newest requests, which may still be answered.
+  std::uint64_t queued_bytes = 0;   // Of those that the engine has not begun to send.
+  bool is_reachable = false;
+  std::uint64_t sent_bytes = 0;  // Of all requests to the peer. It changes while a slow link carries one.
+
+  bool operator==(const TransportState&) const = default;
 };
 
 Bytes begin_request_body(std::uint64_t request_id);
@@ -87,8 +101,11 @@ Result<FileRequest> decode_request(ByteView body);
 Bytes encode_reply(const FileReply& reply);
 Result<FileReply> decode_reply(ByteView body);
 
-// Convert between a body and the payload of a bulk message.
-Bytes pack_body(ByteView body);
-Result<Bytes> unpack_body(ByteView payload);
+Bytes encode_transport_state(const TransportState& state);
+Result<TransportState> decode_transport_state(ByteView bytes);
+
+// Convert between a body and its payload, which may be compressed.
+Bytes pack_body(Bytes body);
+Result<Bytes> unpack_body(Bytes payload);
 
 }  // namespace kestrel

@@ -4,24 +4,27 @@
 
 #include <cstdio>
 
+#include "crypto/keys.hpp"
+
 namespace kestrel {
 namespace {
 
 constexpr std::size_t kMaxExtensionBytes = 16;
 constexpr std::size_t kShortHashBytes = 4;
 
-std::string insert_hash(std::string_view name, ByteView hash) {
+std::string insert_tag(std::string_view name, std::string_view tag) {
   std::size_t dot = name.rfind('.');
   if (dot == 0 || dot == std::string_view::npos || name.size() - dot > kMaxExtensionBytes) dot = name.size();
-  const std::string suffix = fmt::format(".{}{}", format_hexadecimal(hash), name.substr(dot));
+  const std::string suffix = fmt::format(".{}{}", tag, name.substr(dot));
   return std::string(name.substr(0, std::min(dot, kMaxNameComponentBytes - suffix.size()))) + suffix;
 }
 
-bool has_same_content(const VerifiedFile& file, const FileDescriptor& directory, const std::string& name,
-                      const std::stop_token& stop_token) try {
+bool is_same_file(const VerifiedFile& file, const FileDescriptor& directory, const std::string& name,
+                  const std::stop_token& stop_token) try {
   const auto source = find_entry(file.directory, file.name);
   const auto target = find_entry(directory, name);
   if (!source || !target || !S_ISREG(target->st_mode) || source->st_size != target->st_size) return false;
+  if (get_file_version(*source).modification_time_ns != get_file_version(*target).modification_time_ns) return false;
   const FileDescriptor existing = open_entry(directory, name, O_RDONLY);
   FileHasher hasher;
   hasher.read_prefix(existing, source->st_size, stop_token);
@@ -35,19 +38,24 @@ bool has_same_content(const VerifiedFile& file, const FileDescriptor& directory,
 
 std::string publish_file(const VerifiedFile& file, const FileDescriptor& directory, const std::string& name,
                          const std::stop_token& stop_token) {
-  const ByteView hash = file.hash;
-  for (const ByteView part : {hash.first(0), hash.first(kShortHashBytes), hash}) {
-    const std::string candidate = part.empty() ? name : insert_hash(name, part);
+  const auto try_name = [&](const std::string& candidate) {
     const int result = renameat2(file.directory.get_number(), file.name.c_str(), directory.get_number(),
                                  candidate.c_str(), RENAME_NOREPLACE);
-    if (result == 0) return candidate;
+    if (result == 0) return true;
     if (errno != EEXIST) check_file_operation(result, "move the file into the inbox");
-    if (has_same_content(file, directory, candidate, stop_token)) {
-      remove_entry(file.directory, file.name);
-      return candidate;
-    }
+    if (file.is_moved || !is_same_file(file, directory, candidate, stop_token)) return false;
+    remove_entry(file.directory, file.name);
+    return true;
+  };
+  if (try_name(name)) return name;
+  const std::string hash_text = format_hexadecimal(ByteView(file.hash).first(kShortHashBytes));
+  std::string candidate = insert_tag(name, hash_text);
+  // A counter would need one attempt for each earlier file with this name and hash.
+  while (!try_name(candidate)) {
+    const auto number = static_cast<std::uint32_t>(SystemRandom().draw_integer());
+    candidate = insert_tag(name, fmt::format("{}-{:08x}", hash_text, number));
   }
-  throw FileError("other files have the name and both of its alternatives", EEXIST);
+  return candidate;
 }
 
 }  // namespace kestrel

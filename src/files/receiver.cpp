@@ -1,5 +1,6 @@
 // A file grows in INBOX/.kestrel/PEER/ID. When its hash is right it is synced, entered in the ledger, and renamed, in
 // that order. So a ledger entry with a partial file means "verified", and one without means "published".
+// After a power loss a partial file can end with bytes that were never synced, so the ledger also has its synced size.
 #include "files/receiver.hpp"
 
 #include <fcntl.h>
@@ -9,10 +10,12 @@
 #include <map>
 #include <set>
 
+#include "base/arithmetic.hpp"
 #include "base/time.hpp"
 #include "files/ledger.hpp"
 #include "files/publication.hpp"
 #include "files/space_budget.hpp"
+#include "platform/clock.hpp"
 
 namespace kestrel {
 namespace {
@@ -30,11 +33,10 @@ FileDescriptor create_work_directory(const FileDescriptor& root) {
   return open_entry(root, kWorkDirectoryName, O_RDONLY | O_DIRECTORY);
 }
 
-SpaceBudget read_space_budget(const FileDescriptor& directory, const std::filesystem::path& work_path,
-                              const std::string& peer) {
+SpaceBudget read_space_budget(const FileDescriptor& directory, PeerUsage& usage) {
   struct statvfs status{};
   check_file_operation(fstatvfs(directory.get_number(), &status), "read the inbox's free space");
-  return SpaceBudget(status, std::array{work_path / peer, work_path.parent_path() / peer});
+  return {status, usage, read_clock()};
 }
 
 RecordResult describe_failure(const FileError& error) {
@@ -51,6 +53,16 @@ FileId parse_file_id(std::string_view text) {
   return id;
 }
 
+PartialSizes list_partial_files(const std::filesystem::path& work_path) {
+  PartialSizes sizes;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(work_path)) {
+    const std::filesystem::path directory = entry.path().parent_path();
+    if (directory == work_path || !entry.is_regular_file()) continue;
+    sizes[{directory.filename(), parse_file_id(entry.path().filename().native())}] = entry.file_size();
+  }
+  return sizes;
+}
+
 std::uint64_t count_components(std::string_view name) { return std::ranges::count(name, '/') + 1; }
 
 void set_modification_time(const FileDescriptor& file, std::int64_t time_ns) {
@@ -61,6 +73,13 @@ void set_modification_time(const FileDescriptor& file, std::int64_t time_ns) {
   futimens(file.get_number(), times);  // A file system that refuses the time still takes the file.
 }
 
+// `file` has `size` bytes. Blocks of zeros become holes.
+void append_sparse_bytes(const FileDescriptor& file, std::uint64_t size, ByteView bytes) {
+  const std::vector<ByteView> ranges = find_nonzero_ranges(size, bytes);
+  for (const ByteView range : ranges) write_range(file, size + (range.data() - bytes.data()), range);
+  if (!bytes.empty() && (ranges.empty() || ranges.back().end() != bytes.end())) resize_file(file, size + bytes.size());
+}
+
 }  // namespace
 
 struct FileReceiver::OpenInbox {
@@ -68,7 +87,7 @@ struct FileReceiver::OpenInbox {
       : work_path(path / kWorkDirectoryName),
         root(create_root_directory(path)),
         work_directory(create_work_directory(root)),
-        ledger(work_path / kLedgerName) {
+        ledger(work_path / kLedgerName, std::bind_front(list_partial_files, work_path)) {
     // A process that was killed may have left renames that are visible and not yet durable.
     check_file_operation(syncfs(root.get_number()), "sync the inbox");
   }
@@ -81,14 +100,19 @@ struct FileReceiver::OpenInbox {
            status.st_ino == open_status.st_ino;
   }
 
+  PeerUsage& get_usage(const std::string& peer) {
+    return usages.try_emplace(peer, std::vector{work_path / peer, work_path.parent_path() / peer}).first->second;
+  }
+
   std::filesystem::path work_path;
   FileDescriptor root;
   FileDescriptor work_directory;
   FileLedger ledger;
   std::map<std::pair<std::string, FileId>, FileHasher> hashers;
+  std::map<std::string, PeerUsage> usages;
 };
 
-// One request. Its records share each sync.
+// Records that share each sync.
 class FileReceiver::Batch {
  public:
   Batch(OpenInbox& inbox, const std::string& peer, const std::stop_token& stop_token)
@@ -96,7 +120,7 @@ class FileReceiver::Batch {
         peer_(peer),
         stop_token_(stop_token),
         partial_directory_(open_directory_beneath(inbox.work_directory, peer, &sync_batch_)),
-        space_(read_space_budget(inbox.root, inbox.work_path, peer)),
+        space_(read_space_budget(inbox.root, inbox.get_usage(peer))),
         file_mode_(read_file_status(inbox.root).st_mode & 0666) {}
 
   std::vector<RecordResult> apply_records(std::span<const FileRecord> records) {
@@ -109,7 +133,7 @@ class FileReceiver::Batch {
       }
     }
     sync_partial_files();
-    inbox_.ledger.add_entries(peer_, verified_entries_);
+    inbox_.ledger.record_progress(peer_, verified_entries_, written_sizes_);
     for (std::size_t index = 0; index < records.size(); ++index) {
       if (records[index].type == RecordType::kData && results[index].status == RecordStatus::kComplete) {
         publish_record(records[index], results[index]);
@@ -132,8 +156,8 @@ class FileReceiver::Batch {
       open_destination(std::string(record.name));
       return {RecordStatus::kComplete};
     }
-    // A second record could change a file between its verification and its publication.
-    if (!seen_ids_.insert(record.id).second) throw FileError("the request has two records for the file", EAGAIN);
+    // A further record could change a file between its verification and its publication.
+    if (completed_ids_.contains(record.id)) throw FileError("the file is being published", EAGAIN);
     if (record.type == RecordType::kDiscard) {
       discard_partial_file(record.id);
       return {RecordStatus::kPartial};
@@ -143,26 +167,34 @@ class FileReceiver::Batch {
     if (const std::optional<FileHash> hash = inbox_.ledger.find_hash(peer_, record.id)) {
       if (!partial) return {.status = RecordStatus::kDuplicate, .hash = *hash};
       if (record.type == RecordType::kQuery) return {RecordStatus::kPartial, record.size};
+      completed_ids_.insert(record.id);
       return {.status = RecordStatus::kComplete, .hash = *hash};
     }
-    std::uint64_t partial_size = partial ? partial->st_size : 0;
+    std::uint64_t partial_size = partial ? std::min<std::uint64_t>(partial->st_size, get_valid_size(record.id)) : 0;
     if (partial_size > record.size) {
       discard_partial_file(record.id);
       partial_size = 0;
     }
-    space_.check_space(record.size - partial_size, 1);
+    const std::uint64_t allocated_size = partial_size > 0 ? get_allocated_bytes(*partial) : 0;
+    space_.check_space(
+        std::min(record.size - partial_size, subtract_saturating(record.size - record.hole_size, allocated_size)), 1);
     if (record.type == RecordType::kQuery || record.offset > partial_size) {
       return {RecordStatus::kPartial, partial_size};
     }
     return write_record(record, partial_size);
   }
 
-  // After a power loss the partial file can end with bytes that were never synced. The request that wrote them was not
-  // acknowledged, so the store delivers it again, and everything past the hasher's prefix is overwritten.
+  std::uint64_t get_valid_size(const FileId& id) {
+    const auto entry = written_sizes_.find({peer_, id});
+    return entry != written_sizes_.end() ? entry->second : inbox_.ledger.find_partial_size(peer_, id);
+  }
+
   RecordResult write_record(const FileRecord& record, std::uint64_t partial_size) {
-    space_.consume_space(record.data.size(), record.is_last() ? count_components(record.name) : 1);
+    std::uint64_t nonzero_size = 0;
+    for (const ByteView range : find_nonzero_ranges(record.offset, record.data)) nonzero_size += range.size();
+    space_.consume_space(nonzero_size, record.is_last() ? count_components(record.name) : (partial_size == 0 ? 1 : 0));
     const FileDescriptor file = open_entry(partial_directory_, format_hexadecimal(record.id), O_RDWR | O_CREAT);
-    written_ids_.push_back(record.id);
+    written_sizes_[{peer_, record.id}] = partial_size;
     if (partial_size == 0) {
       new_partial_ids_.insert(record.id);
       sync_batch_.add_file(partial_directory_);
@@ -172,13 +204,16 @@ class FileReceiver::Batch {
     auto cached = inbox_.hashers.extract({peer_, record.id});
     FileHasher hasher =
         cached && cached.mapped().get_size() <= partial_size ? std::move(cached.mapped()) : FileHasher();
-    hasher.read_prefix(file, record.offset, stop_token_);
+    hasher.read_prefix(file, partial_size, stop_token_);
     const ByteView new_bytes = hasher.get_new_bytes(record.offset, record.data);
-    write_range(file, hasher.get_size(), new_bytes);
+    if (get_file_version(read_file_status(file)).size > partial_size) resize_file(file, partial_size);
+    append_sparse_bytes(file, partial_size, new_bytes);
+    // The disk works while this and the next records are hashed, so the batch's sync has little left to wait for.
+    if (!record.is_last()) start_writeback(file, partial_size, new_bytes.size());
     hasher.append_bytes(new_bytes);
 
     if (!record.is_last()) {
-      const std::uint64_t offset = hasher.get_size();
+      const std::uint64_t offset = written_sizes_[{peer_, record.id}] = hasher.get_size();
       if (inbox_.hashers.size() == kMaxHasherCount) inbox_.hashers.erase(inbox_.hashers.begin());
       inbox_.hashers.emplace(std::pair(peer_, record.id), std::move(hasher));
       return {RecordStatus::kPartial, offset};
@@ -189,13 +224,14 @@ class FileReceiver::Batch {
     }
     fchmod(file.get_number(), file_mode_);  // Fails where there are no modes.
     set_modification_time(file, record.modification_time_ns);
+    completed_ids_.insert(record.id);
     verified_entries_.push_back({record.id, record.hash});
     return {.status = RecordStatus::kComplete, .hash = record.hash};
   }
 
   // After a failed sync, the page cache can hold bytes that will never reach the disk.
   void sync_partial_files() try { sync_batch_.sync_files(); } catch (const FileError&) {
-    for (const FileId& id : written_ids_) discard_partial_file(id);
+    for (const auto& [key, size] : std::exchange(written_sizes_, {})) discard_partial_file(key.second);
     throw;
   }
 
@@ -213,20 +249,22 @@ class FileReceiver::Batch {
     sync_batch_.add_file(directory);
     sync_batch_.add_file(partial_directory_);
     const std::string used_name =
-        publish_file({partial_directory_, format_hexadecimal(record.id), result.hash}, directory, name, stop_token_);
+        publish_file({partial_directory_, format_hexadecimal(record.id), result.hash, record.is_moved}, directory, name,
+                     stop_token_);
     if (used_name != name) result.text = used_name;
     new_partial_ids_.erase(record.id);
   } catch (const FileError& error) {
     result = describe_failure(error);
     // Otherwise a partial file that a user has deleted would count as published.
-    inbox_.ledger.delete_entry(peer_, record.id);
+    inbox_.ledger.reset_file(peer_, record.id, record.size);
   }
 
   void discard_partial_file(const FileId& id) {
     const std::string name = format_hexadecimal(id);
     inbox_.hashers.erase({peer_, id});
+    written_sizes_.erase({peer_, id});
     if (!find_entry(partial_directory_, name)) return;
-    inbox_.ledger.delete_entry(peer_, id);
+    inbox_.ledger.reset_file(peer_, id, 0);
     remove_entry(partial_directory_, name);
   }
 
@@ -253,9 +291,9 @@ class FileReceiver::Batch {
   mode_t file_mode_;
   std::string destination_path_;
   FileDescriptor destination_;
-  std::set<FileId> seen_ids_;
+  std::set<FileId> completed_ids_;
   std::set<FileId> new_partial_ids_;
-  std::vector<FileId> written_ids_;
+  PartialSizes written_sizes_;
   std::vector<LedgerEntry> verified_entries_;
 };
 

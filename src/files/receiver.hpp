@@ -13,13 +13,13 @@ namespace kestrel {
 class FileReceiver {
  public:
   // Of unfinished files. The least recently written one beyond the limit is deleted.
-  static constexpr std::size_t kMaxPartialsPerPeer = 64;
+  static constexpr std::size_t kMaxPartialsPerPeer = 4 * kMaxSenderCount;
 
   // Touches the directory only when a request arrives.
   explicit FileReceiver(std::filesystem::path inbox_directory, std::stop_token stop_token = {});
   ~FileReceiver();
 
-  // Returns one result for each record, after their effects are on stable storage. A request may be repeated, also
+  // Returns one result for each record, after their effects are on stable storage. Records may be repeated, also
   // after a crash inside this call. Throws only OperationStopped.
   std::vector<RecordResult> apply_records(const std::string& peer, std::span<const FileRecord> records);
 

@@ -6,14 +6,16 @@ namespace {
 
 // A smaller file is sent without a query, which would cost a round trip.
 constexpr std::uint64_t kMaxUnqueriedBytes = 4096;
-constexpr std::size_t kMaxRequestCount = 256;
-// One call of advance_transfers ends after this many posts and replies, so that its caller can do other work.
-constexpr std::size_t kMaxStepCount = 4;
+// One call of advance_transfers ends after this many posts, so that its caller can do other work.
+constexpr std::size_t kMaxStepCount = 8;
+// With the hash and the payload's trailer.
+constexpr std::size_t kMaxRecordHeaderBytes = kMaxFileNameBytes + 128;
 constexpr unsigned kMaxMismatchCount = 3;
 
-constexpr Duration kCheckInterval = 2s;
-// Both double while they keep ending without progress.
-constexpr Duration kMinReplyTimeout = 10s;
+// After this long without a reply or a sent byte, the sender says that it waits.
+constexpr Duration kSilenceReportDelay = 10s;
+constexpr Duration kTransportRetryInterval = 1s;
+// Doubles while it keeps ending without progress.
 constexpr Duration kMinDeferralInterval = 2s;
 constexpr Duration kMaxBackoff = 5min;
 
@@ -37,12 +39,7 @@ bool is_transient(BulkErrorCode code) {
 }  // namespace
 
 FileSender::FileSender(FileTransport& transport, FileSenderOptions options)
-    : transport_(transport),
-      options_(std::move(options)),
-      window_(options_.store_bytes),
-      next_request_id_(options_.first_request_id),
-      reply_timeout_(kMinReplyTimeout),
-      deferral_interval_(kMinDeferralInterval) {}
+    : transport_(transport), options_(std::move(options)), deferral_interval_(kMinDeferralInterval) {}
 
 void FileSender::add_file(OutgoingFile file) {
   const TransferKey key = ++last_key_;
@@ -65,54 +62,56 @@ Result<TimePoint> FileSender::advance_transfers(TimePoint now) {
     deferral_end_time_ = kNever;
     while (!deferred_keys_.empty()) queue_query(*deferred_keys_.begin());
   }
-  BulkResult<> result = receive_replies(now).and_then([&] { return check_oldest_request(now); });
-  const bool is_store_readable = result.has_value();
-  for (std::size_t count = 0; result && count < kMaxStepCount && now >= post_time_ && can_post_request(); ++count) {
+  if (now < retry_time_) return retry_time_;
+  BulkResult<> result = receive_replies(now);
+  for (std::size_t count = 0; result && count < kMaxStepCount && can_post_request(); ++count) {
     result = post_request(now);
   }
   if (!result) {
     if (!is_transient(result.error().code)) return make_error("{}", result.error().message);
-    // A full store that is draining is ordinary back pressure.
-    if (!is_store_readable || result.error().code == BulkErrorCode::kUnavailable || requests_.empty()) {
-      progress_.wait_reason = result.error().message;
-    }
-    post_time_ = now + kBacklogRetryInterval;
-    return post_time_;
+    progress_.wait_reason = result.error().message;
+    return retry_time_ = now + kTransportRetryInterval;
   }
-  return std::min({can_post_request() ? post_time_ : kNever, requests_.empty() ? kNever : check_time_,
+  progress_.wait_reason = get_wait_reason(now);
+  const bool may_report_silence = !requests_.empty() && progress_.wait_reason.empty();
+  return std::min({can_post_request() ? now : kNever,
+                   may_report_silence ? silence_start_time_ + kSilenceReportDelay : kNever,
                    deferred_keys_.empty() ? kNever : deferral_end_time_});
 }
 
 BulkResult<> FileSender::receive_replies(TimePoint now) {
-  for (std::size_t count = 0; count < kMaxStepCount; ++count) {
-    const auto message = transport_.read_reply({});
-    if (!message) return tl::unexpected(message.error());
-    if (!*message) return {};
+  return transport_.take_state().map([&](TransportState&& state) {
     // A reply that cannot be decoded has the same effect as a lost one.
-    if (const auto reply = unpack_body((*message)->payload).and_then(decode_reply)) handle_reply(*reply, now);
-    if (auto result = transport_.acknowledge_reply((*message)->id); !result) return result;
-  }
-  check_time_ = now;  // More replies may be waiting.
-  return {};
+    for (Bytes& payload : state.replies) {
+      if (const auto reply = unpack_body(std::move(payload)).and_then(decode_reply)) handle_reply(*reply, now);
+    }
+    while (requests_.size() > state.pending_count) abandon_oldest_request();
+    queued_bytes_ = state.queued_bytes;
+    is_reachable_ = state.is_reachable;
+    if (std::exchange(sent_bytes_, state.sent_bytes) != state.sent_bytes) silence_start_time_ = now;
+  });
+}
+
+std::string FileSender::get_wait_reason(TimePoint now) const {
+  if (!is_idle() && !is_reachable_) return "the peer is unreachable";
+  if (!requests_.empty() && now >= silence_start_time_ + kSilenceReportDelay) return "the peer has not answered";
+  return deferral_reason_;
 }
 
 void FileSender::handle_reply(const FileReply& reply, TimePoint now) {
   const auto match = std::ranges::find(requests_, reply.request_id, &SentRequest::id);
   if (match == requests_.end() || match->records.size() != reply.results.size()) return;
-  // Both streams are ordered, so the earlier requests or their replies are lost.
+  // Replies are in order, so the earlier requests or their replies are lost.
   while (requests_.front().id != reply.request_id) abandon_oldest_request();
   const SentRequest request = std::move(requests_.front());
   requests_.pop_front();
   request_bytes_ -= request.size;
-  window_.record_reply(request.size, reply.store_bytes, now);
-  post_time_ = kDistantPast;
-  check_time_ = now + kCheckInterval;
-  reply_deadline_ = kNever;
-  reply_timeout_ = kMinReplyTimeout;
+  window_.record_reply(request.size, reply.window_bytes, now);
+  silence_start_time_ = now;
   for (std::size_t index = 0; index < reply.results.size(); ++index) {
     handle_result(request.records[index], reply.results[index], now);
   }
-  if (deferred_keys_.empty()) progress_.wait_reason.clear();
+  if (deferred_keys_.empty()) deferral_reason_.clear();
 }
 
 void FileSender::handle_result(const SentRecord& record, const RecordResult& result, TimePoint now) {
@@ -145,7 +144,7 @@ void FileSender::handle_result(const SentRecord& record, const RecordResult& res
         deferral_interval_ = std::min(2 * deferral_interval_, kMaxBackoff);
       }
       deferred_keys_.insert(record.key);
-      progress_.wait_reason = "at the receiver, " + result.text;
+      deferral_reason_ = "at the receiver, " + result.text;
       return;
     case RecordStatus::kRefused:
       return finish_transfer(record.key, {.state = FileState::kFailed, .error = "at the receiver, " + result.text});
@@ -179,37 +178,19 @@ void FileSender::handle_mismatch(TransferKey key) {
   queue_query(key);
 }
 
-BulkResult<> FileSender::check_oldest_request(TimePoint now) {
-  if (requests_.empty() || now < check_time_) return {};
-  const BulkResult<RequestState> state = transport_.get_request_state(requests_.front().message_id);
-  if (!state) return tl::unexpected(state.error());
-  check_time_ = now + kCheckInterval;
-  if (*state == RequestState::kPending) return {};
-  if (*state == RequestState::kAcknowledged) {
-    reply_deadline_ = std::min(reply_deadline_, now + reply_timeout_);
-    if (now < reply_deadline_) return {};
-    reply_timeout_ = std::min(2 * reply_timeout_, kMaxBackoff);
-  } else {
-    window_.reduce_request_size(requests_.front().size);
-  }
-  return transport_.purge_requests().map([&] {
-    while (!requests_.empty()) abandon_oldest_request();
-    reply_deadline_ = kNever;
-    progress_.wait_reason = "the peer has not answered";
-  });
-}
-
 void FileSender::abandon_oldest_request() {
   for (const SentRecord& record : requests_.front().records) {
     if (find_transfer(record) != nullptr) queue_query(record.key);
   }
+  window_.record_loss();
   request_bytes_ -= requests_.front().size;
   requests_.pop_front();
 }
 
 bool FileSender::can_post_request() const {
   if (discarded_ids_.empty() && query_keys_.empty() && data_keys_[0].empty() && data_keys_[1].empty()) return false;
-  return requests_.empty() || (requests_.size() < kMaxRequestCount && request_bytes_ < window_.get_window_bytes());
+  return requests_.size() < kMaxRequestCount && request_bytes_ < window_.get_window_bytes() &&
+         queued_bytes_ < window_.get_queue_bytes();
 }
 
 BulkResult<> FileSender::post_request(TimePoint now) {
@@ -217,22 +198,18 @@ BulkResult<> FileSender::post_request(TimePoint now) {
   Bytes payload = pack_body(build_request(request));
   if (request.records.empty()) return {};
   const std::size_t payload_size = payload.size();
-  const BulkResult<MessageId> message_id = transport_.post_request(std::move(payload));
-  if (!message_id) {
-    // If the request was stored after all, the receiver ignores the repeated bytes.
+  if (BulkResult<> result = transport_.post_request(std::move(payload)); !result) {
+    // If the request was sent after all, the receiver ignores the repeated bytes.
     for (const SentRecord& record : request.records) {
       Transfer* transfer = find_transfer(record);
       if (transfer == nullptr) continue;
       transfer->next_offset = record.offset;
       (record.type == RecordType::kQuery ? query_keys_ : get_data_queue(record.key)).insert(record.key);
     }
-    if (requests_.empty() && message_id.error().code != BulkErrorCode::kUnavailable) {
-      window_.reduce_request_size(request.size);
-    }
-    return tl::unexpected(message_id.error());
+    return result;
   }
-  if (requests_.empty()) check_time_ = now + kCheckInterval;
-  request.message_id = *message_id;
+  if (requests_.empty()) silence_start_time_ = now;
+  queued_bytes_ += payload_size;
   request_bytes_ += request.size;
   progress_.posted_bytes += payload_size;
   requests_.push_back(std::move(request));
@@ -242,6 +219,7 @@ BulkResult<> FileSender::post_request(TimePoint now) {
 Bytes FileSender::build_request(SentRequest& request) {
   const std::uint64_t max_size = window_.get_request_bytes();
   Bytes body = begin_request_body(request.id);
+  body.reserve(max_size + kMaxRecordHeaderBytes);
   const auto has_space = [&] { return body.size() < max_size && request.records.size() < kMaxRecordCount; };
   for (; has_space() && !discarded_ids_.empty(); discarded_ids_.pop_back()) {
     append_record(body, {.type = RecordType::kDiscard, .id = discarded_ids_.back()});
@@ -250,7 +228,8 @@ Bytes FileSender::build_request(SentRequest& request) {
   while (has_space() && !query_keys_.empty()) {
     const TransferKey key = query_keys_.extract(query_keys_.begin()).value();
     const Transfer& transfer = transfers_.at(key);
-    append_record(body, {.id = transfer.id, .size = transfer.reader.get_file().version.size});
+    const OutgoingFile& file = transfer.reader.get_file();
+    append_record(body, {.id = transfer.id, .size = file.version.size, .hole_size = file.hole_size});
     request.records.push_back({RecordType::kQuery, key, transfer.generation});
   }
   for (const std::uint64_t turn : {request.id, request.id + 1}) {
@@ -264,12 +243,17 @@ Bytes FileSender::build_request(SentRequest& request) {
 void FileSender::append_data_record(TransferKey key, std::uint64_t max_size, Bytes& body, SentRequest& request) try {
   Transfer& transfer = transfers_.at(key);
   const OutgoingFile& file = transfer.reader.get_file();
-  Bytes data(std::min(file.version.size - transfer.next_offset, max_size));
+  const std::size_t size = std::min(file.version.size - transfer.next_offset, max_size);
+  thread_local Bytes buffer;
+  buffer.resize(std::max(buffer.size(), size));
+  const MutableByteView data(buffer.data(), size);
   FileRecord record{file.is_directory ? RecordType::kDirectory : RecordType::kData,
                     transfer.id,
                     file.name,
                     file.version.size,
+                    file.hole_size,
                     file.version.modification_time_ns,
+                    file.is_moved,
                     transfer.next_offset,
                     data};
   if (!file.is_directory) transfer.reader.read_bytes(record.offset, data);

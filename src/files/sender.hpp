@@ -34,8 +34,6 @@ struct SendProgress {
 struct FileSenderOptions {
   FileOpener open_file;
   std::function<void(const FileOutcome&)> report_outcome;  // Must not call the sender.
-  std::uint64_t store_bytes = 0;                           // This node's bulk.max_bytes.
-  std::uint64_t first_request_id = 0;                      // Random, so that replies to an earlier run match nothing.
   std::uint64_t id_salt = 0;  // Files with different salts are different files to the receiver.
   std::stop_token stop_token;
 };
@@ -51,11 +49,9 @@ class FileSender {
   // No two unfinished files may have the same name and version. May report the outcome at once.
   void add_file(OutgoingFile file);
 
-  // Handles replies and posts requests. Call it again at the returned time, when a reply arrives, and after add_file.
-  // Fails only if the store will never accept requests. Throws OperationStopped.
+  // Handles replies and posts requests. Call it again at the returned time, when the transport's state changes, and
+  // after add_file. Fails only if the transport will never accept requests. Throws OperationStopped.
   Result<TimePoint> advance_transfers(TimePoint now);
-
-  void set_store_bytes(std::uint64_t size) { window_.set_local_store_bytes(size); }
 
   [[nodiscard]] std::size_t get_file_count() const { return transfers_.size(); }
   [[nodiscard]] bool is_idle() const { return transfers_.empty() && discarded_ids_.empty() && requests_.empty(); }
@@ -83,17 +79,16 @@ class FileSender {
 
   struct SentRequest {
     std::uint64_t id = 0;
-    MessageId message_id;
     std::uint64_t size = 0;
     std::vector<SentRecord> records;
   };
 
   BulkResult<> receive_replies(TimePoint now);
+  [[nodiscard]] std::string get_wait_reason(TimePoint now) const;
   void handle_reply(const FileReply& reply, TimePoint now);
   void handle_result(const SentRecord& record, const RecordResult& result, TimePoint now);
   void handle_completion(TransferKey key, const RecordResult& result);
   void handle_mismatch(TransferKey key);
-  BulkResult<> check_oldest_request(TimePoint now);
   void abandon_oldest_request();
 
   [[nodiscard]] bool can_post_request() const;
@@ -127,13 +122,15 @@ class FileSender {
 
   std::deque<SentRequest> requests_;  // Unanswered.
   std::uint64_t request_bytes_ = 0;
-  std::uint64_t next_request_id_;
+  std::uint64_t queued_bytes_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t next_request_id_ = 0;
+  bool is_reachable_ = false;
 
-  TimePoint post_time_ = kDistantPast;
-  TimePoint check_time_ = kNever;
-  TimePoint reply_deadline_ = kNever;
+  TimePoint silence_start_time_ = kNever;  // Of the last reply or sent byte.
+  TimePoint retry_time_ = kDistantPast;
   TimePoint deferral_end_time_ = kNever;
-  Duration reply_timeout_;
+  std::string deferral_reason_;
   Duration deferral_interval_;
 };
 

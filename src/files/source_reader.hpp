@@ -9,7 +9,12 @@ struct OutgoingFile {
   std::string path;  // Only the FileOpener interprets it.
   std::string name;  // At the receiver.
   FileVersion version;
-  bool is_directory = false;  // An empty one, with size 0.
+  std::uint64_t hole_size = 0;
+  bool is_directory = false;      // An empty one, with size 0.
+  bool is_moved = false;          // It is deleted once it has arrived.
+  std::optional<Bytes> snapshot;  // If set, the contents, and the file is not opened.
+
+  void set_status(const struct stat& status);
 };
 
 // Opens the file for reading, or throws FileError.
@@ -18,6 +23,12 @@ using FileOpener = std::function<FileDescriptor(const OutgoingFile&)>;
 struct FileChangedError : FileError {
   FileChangedError() : FileError("the file changed while it was being sent") {}
 };
+
+inline constexpr std::size_t kMaxSnapshotBytes = std::size_t{16} << 20;
+
+// A file that is generated when it is read, as in /proc and /sys, reports a size that is not its length. Sets
+// `file.snapshot` for such a file, and gives it a version with the current time. Throws FileError.
+void take_snapshot_if_generated(OutgoingFile& file, const FileOpener& open_file);
 
 // Holds no file descriptor between calls, so any number of readers can exist.
 class SourceReader {
@@ -28,32 +39,13 @@ class SourceReader {
   [[nodiscard]] const OutgoingFile& get_file() const { return file_; }
 
   // Throws FileError, FileChangedError or OperationStopped. Reads the bytes before `offset` too, unless it has already.
-  void read_bytes(std::uint64_t offset, MutableByteView output) {
-    const FileDescriptor file = open_file_(file_);
-    check_version(file);
-    try {
-      hasher_.read_prefix(file, offset, stop_token_);
-      if (!read_range(file, offset, output)) throw FileError("the file is shorter than its reported size");
-    } catch (const FileError&) {
-      check_version(file);
-      throw;
-    }
-    check_version(file);
-    hasher_.append_bytes(hasher_.get_new_bytes(offset, output));
-  }
-
+  void read_bytes(std::uint64_t offset, MutableByteView output);
   // Reads whatever has not been read.
-  const FileHash& read_hash() {
-    if (hasher_.get_size() < file_.version.size) read_bytes(file_.version.size, {});
-    return hasher_.finish_hash();
-  }
-
+  const FileHash& read_hash();
   void reset_hash() { hasher_ = {}; }
 
  private:
-  void check_version(const FileDescriptor& file) const {
-    if (get_file_version(read_file_status(file)) != file_.version) throw FileChangedError();
-  }
+  void check_version(const FileDescriptor& file) const;
 
   OutgoingFile file_;
   const FileOpener& open_file_;

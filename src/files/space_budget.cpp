@@ -2,51 +2,67 @@
 
 #include <algorithm>
 
-#include "bulk/records.hpp"
+#include "base/arithmetic.hpp"
 #include "files/file_io.hpp"
 
 namespace kestrel {
 namespace {
+
+// A count is valid for this long for each entry that it visited. A visit takes a few microseconds.
+constexpr Duration kCountLifetimePerEntry = 1ms;
 
 // Bytes or inodes.
 struct Resource {
   Resource(std::uint64_t available, std::uint64_t total, std::uint64_t max_reserve)
       : reserve(std::min(total / 20, max_reserve)), free(subtract_saturating(available, reserve)) {}
 
-  [[nodiscard]] std::uint64_t get_min_allowance() const { return subtract_saturating(free, reserve); }
-  [[nodiscard]] std::uint64_t get_allowance() const {
-    return std::max(get_min_allowance(), subtract_saturating(free, used) / 2);
+  [[nodiscard]] std::uint64_t get_allowance(std::uint64_t used) const {
+    return std::max(subtract_saturating(free, reserve), subtract_saturating(free, used) / 2);
   }
-  [[nodiscard]] bool depends_on_usage() const { return get_allowance() > get_min_allowance(); }
+  // A usage above this gives the same allowance.
+  [[nodiscard]] std::uint64_t get_usage_limit() const { return free / 2 < reserve ? reserve : 0; }
 
   std::uint64_t reserve;
   std::uint64_t free;
-  std::uint64_t used = 0;  // By the peer. Counting stops when more would not change the allowance.
 };
 
 }  // namespace
 
-SpaceBudget::SpaceBudget(const struct statvfs& status, std::span<const std::filesystem::path> peer_directories)
-    : block_bytes_(status.f_frsize) {
-  Resource bytes(status.f_bavail * block_bytes_, status.f_blocks * block_bytes_, 1U << 30);
-  // A file system that allocates inodes on demand reports none.
-  Resource inodes(status.f_files == 0 ? UINT64_MAX : status.f_favail, status.f_files, 1U << 16);
-  const auto needs_usage = [&] { return bytes.depends_on_usage() || inodes.depends_on_usage(); };
-  for (const std::filesystem::path& directory : peer_directories) {
-    if (!needs_usage()) break;
+DiskUsage PeerUsage::estimate_usage(const DiskUsage& limit, TimePoint now) {
+  const auto is_below_limit = [&](const DiskUsage& usage) {
+    return usage.size < limit.size || usage.inode_count < limit.inode_count;
+  };
+  if (now < next_count_time_ || !is_below_limit({})) return usage_;
+  usage_ = {};
+  for (const std::filesystem::path& directory : directories_) {
     // Users move and delete these files at any time, so an error only ends the count.
     std::error_code error;
     for (std::filesystem::recursive_directory_iterator entry(
              directory, std::filesystem::directory_options::skip_permission_denied, error);
-         !error && entry != end(entry) && needs_usage(); entry.increment(error)) {
-      struct stat entry_status{};
-      if (lstat(entry->path().c_str(), &entry_status) < 0) continue;
-      bytes.used += entry_status.st_size + block_bytes_;
-      ++inodes.used;
+         !error && entry != end(entry) && is_below_limit(usage_); entry.increment(error)) {
+      struct stat status{};
+      if (lstat(entry->path().c_str(), &status) < 0) continue;
+      // An empty file counts as a block, which bounds the number of entries below `limit`.
+      add_usage({std::max<std::uint64_t>(get_allocated_bytes(status), status.st_blksize), 1});
     }
   }
-  free_bytes_ = bytes.get_allowance();
-  free_inode_count_ = inodes.get_allowance();
+  next_count_time_ = now + kCountLifetimePerEntry * static_cast<std::int64_t>(usage_.inode_count);
+  return usage_;
+}
+
+void PeerUsage::add_usage(const DiskUsage& usage) {
+  usage_.size += usage.size;
+  usage_.inode_count += usage.inode_count;
+}
+
+SpaceBudget::SpaceBudget(const struct statvfs& status, PeerUsage& usage, TimePoint now)
+    : usage_(usage), block_bytes_(status.f_frsize) {
+  const Resource bytes(status.f_bavail * block_bytes_, status.f_blocks * block_bytes_, 1U << 30);
+  // A file system that allocates inodes on demand reports none.
+  const Resource inodes(status.f_files == 0 ? UINT64_MAX : status.f_favail, status.f_files, 1U << 16);
+  const DiskUsage used = usage.estimate_usage({bytes.get_usage_limit(), inodes.get_usage_limit()}, now);
+  free_bytes_ = bytes.get_allowance(used.size);
+  free_inode_count_ = inodes.get_allowance(used.inode_count);
 }
 
 void SpaceBudget::check_space(std::uint64_t size, std::uint64_t inode_count) const {
@@ -59,6 +75,7 @@ void SpaceBudget::consume_space(std::uint64_t size, std::uint64_t inode_count) {
   check_space(size, inode_count);
   free_bytes_ -= size + inode_count * block_bytes_;
   free_inode_count_ -= inode_count;
+  usage_.add_usage({size + inode_count * block_bytes_, inode_count});
 }
 
 }  // namespace kestrel

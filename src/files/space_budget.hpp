@@ -5,22 +5,46 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <span>
+#include <vector>
+
+#include "base/time.hpp"
 
 namespace kestrel {
+
+struct DiskUsage {
+  std::uint64_t size = 0;
+  std::uint64_t inode_count = 0;
+};
+
+// What one peer's files use: the last count of its directories, plus what it has written since. Users remove files at
+// any time, so the count is repeated, but takes only a fixed share of the time however many files there are.
+class PeerUsage {
+ public:
+  explicit PeerUsage(std::vector<std::filesystem::path> directories) : directories_(std::move(directories)) {}
+
+  // A count stops when both fields have reached `limit`.
+  DiskUsage estimate_usage(const DiskUsage& limit, TimePoint now);
+  void add_usage(const DiskUsage& usage);
+
+ private:
+  std::vector<std::filesystem::path> directories_;
+  DiskUsage usage_;
+  TimePoint next_count_time_ = kDistantPast;
+};
 
 // The space and the inodes that are free beyond a reserve of 5%, or of 1 GiB and 65,536 inodes if that is less.
 class SpaceBudget {
  public:
-  // The files below `peer_directories` are the peer's usage. The peer must leave as much free as it uses, up to the
-  // size of a second reserve. The directories are read only if the budget is less than twice the reserve.
-  explicit SpaceBudget(const struct statvfs& status, std::span<const std::filesystem::path> peer_directories = {});
+  // The peer must leave as much free as it uses, up to the size of a second reserve. `usage` is estimated only if the
+  // budget is less than twice the reserve. It must outlive the budget.
+  SpaceBudget(const struct statvfs& status, PeerUsage& usage, TimePoint now);
 
   // Throws FileError unless `size` bytes and `inode_count` inodes fit.
   void check_space(std::uint64_t size, std::uint64_t inode_count) const;
   void consume_space(std::uint64_t size, std::uint64_t inode_count);
 
  private:
+  PeerUsage& usage_;
   std::uint64_t block_bytes_;
   std::uint64_t free_bytes_ = 0;
   std::uint64_t free_inode_count_ = 0;

@@ -56,7 +56,7 @@ std::optional<TreeEntry> TreeWalker::visit_path(OutgoingFile file) {
     return TreeEntry{file, make_system_error("cannot read its status").value().message};
   }
   if (S_ISREG(status.st_mode)) {
-    file.version = get_file_version(status);
+    file.set_status(status);
     return TreeEntry{std::move(file)};
   }
   if (!S_ISDIR(status.st_mode)) return TreeEntry{file, "it is neither a regular file nor a directory"};

@@ -1,4 +1,4 @@
-// What the two threads of the FileService have in common.
+// What the threads of the FileService have in common.
 #pragma once
 
 #include <pthread.h>
@@ -7,7 +7,6 @@
 #include <set>
 #include <thread>
 
-#include "bulk/service.hpp"
 #include "files/file_hasher.hpp"
 #include "platform/clock.hpp"
 #include "platform/event_loop.hpp"
@@ -17,7 +16,6 @@ namespace kestrel {
 struct FileSettings {
   std::filesystem::path inbox_directory;
   std::filesystem::path outbox_directory;  // Empty: there is no outbox.
-  std::uint64_t store_bytes = 0;           // bulk.max_bytes
   std::set<std::string> peers;
 };
 

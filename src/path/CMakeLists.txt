@@ -1,1 +1,1 @@
-add_kestrel_module(path kestrel_base kestrel_wire)
+add_kestrel_module(path kestrel_base kestrel_wire kestrel_deadline kestrel_congestion)

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/averages.hpp"
-#include "path/drain_schedule.hpp"
 
 namespace kestrel {
 namespace {
@@ -12,74 +11,50 @@ namespace {
 constexpr int kInitialSampleCount = 10;
 // A minimum of fewer samples may include a queue, and so overstate the round trip.
 constexpr int kMinTrustedSampleCount = 4;
-constexpr double kMaxJitter = 0.015;
+constexpr int kIdleDifferenceCount = 16;
+constexpr Duration kPeriod = 2s;
+// So many samples end a period in half the time.
+constexpr int kBusySampleCount = 40;
+constexpr Duration kMinRise = 3ms;
+constexpr double kMinRefinedJitter = 0.003;
+// Few samples may all have met a queue, so they may show only half as much.
+constexpr double kMaxJitter = 0.03;
+// Less is a steady link, on which a lasting spread is a queue.
+constexpr double kMinRaisedJitter = 0.003;
 constexpr double kQueueTimeConstant = 0.15;
 
-// Longer than a burst, whose frames all meet the same queue.
-constexpr Duration kMinWindowDuration = 100ms;
-// Jitter alone can keep the mean round trip this far above the minimum.
-constexpr Duration kMaxIdleExcess = 15ms;
-
 constexpr Duration kReverseSampleLifetime = 5s;
-
-// Two full periods, which end at the first sample after their time.
-constexpr Duration kMinProvisionalDuration = 2 * DrainSchedule::kPeriod + 200ms;
-// A minimum that four drains of all traffic have not lowered is the best measure that the path will give.
-constexpr Duration kMaxProvisionalDuration = 4 * DrainSchedule::kPeriodsPerCycle * DrainSchedule::kPeriod;
-// More would discard the commands of a new LTE path that also carries video.
-constexpr Duration kMaxRememberedQueue = 8ms;
-constexpr Duration kMinimumTolerance = 4ms;
 
 }  // namespace
 
 bool DelayEstimator::needs_samples() const { return forward_count_ < kInitialSampleCount; }
 
-bool DelayEstimator::is_provisional(TimePoint now) const {
-  return now - provisional_start_ < (is_minimum_unconfirmed_ ? kMaxProvisionalDuration : kMinProvisionalDuration);
+bool DelayEstimator::can_refine_jitter(TimePoint now) const {
+  return jitter_ > kMinRefinedJitter && forward_count_ < 3 * kInitialSampleCount && now - jitter_time_ < 400ms;
 }
 
-void DelayEstimator::mark_saturated(TimePoint now) {
-  period_.is_saturated = true;
-  is_minimum_unconfirmed_ = is_provisional(now);
-}
-
-// The round trip returns to the same minimum whenever the queues are empty. The low points of a standing queue differ.
-void DelayEstimator::review_minimum(const Period& period, TimePoint now) {
-  if (!is_provisional(now) || !period.earlier_round_trip || period.min_reverse == Duration::max()) return;
-  is_minimum_unconfirmed_ = period.is_saturated || std::chrono::abs(period.min_forward + period.min_reverse -
-                                                                    *period.earlier_round_trip) > kMinimumTolerance;
-}
-
-// On a path that has been idle once, the mean round trip has been near the lowest one. Otherwise even the lowest one
-// probably includes a queue, and the difference is the only measure of it.
-Duration DelayEstimator::get_standing_queue() const {
-  if (!lowest_round_trip_ || !lowest_mean_round_trip_) return 0us;
-  return std::max(0us, *lowest_mean_round_trip_ - *lowest_round_trip_ - kMaxIdleExcess);
-}
-
-void DelayEstimator::add_forward_sample(Duration delay, Duration serialization, bool is_drained, TimePoint send_time,
-                                        TimePoint now) {
+void DelayEstimator::add_forward_sample(Duration delay, Duration serialization, TimePoint now, bool is_queued) {
   update_period(now);
-  provisional_start_ = std::min(provisional_start_, now);
-  offset_bound_.add_sample(delay, send_time);
   forward_.add_sample(delay, now);
-  if (period_.forward_count++ == 0) period_.first_forward = delay;
-  period_.forward_excess_sum += to_seconds(delay - serialization - period_.first_forward);
-  period_.min_forward = std::min(period_.min_forward, delay);
-  window_.forward.add_sample(delay);
-  update_window(now);
-  update_round_trip();
+  if (!is_queued) {
+    if (period_.forward_count++ == 0) period_.first_forward = delay;
+    period_.forward_excess_sum += to_seconds(delay - serialization - period_.first_forward);
+  }
+  if (delay < period_.min_forward) {
+    period_.min_forward = delay;
+    period_.min_serialization = serialization;
+  }
+  update_round_trip(now);
 
   const Duration base = get_forward_base(now);
   const double excess = std::max(0.0, to_seconds(delay - serialization - base));
-  if (needs_samples()) {
+  if (needs_samples() || can_refine_jitter(now)) {
+    jitter_time_ = now;
     if (forward_count_++ == 0) first_forward_ = delay;
     initial_excess_sum_ += to_seconds(delay - serialization - first_forward_);
-    jitter_ = 2.2 * (initial_excess_sum_ / forward_count_ + to_seconds(first_forward_ - base));
-  } else if (is_drained) {
-    update_average(jitter_, 2 * std::min(excess, jitter_ + 0.002), 0.25);
+    jitter_ = 2.1 * (initial_excess_sum_ / forward_count_ + to_seconds(first_forward_ - base));
+    jitter_ = std::clamp(jitter_, 0.0, kMaxJitter / (forward_count_ < 2 * kInitialSampleCount ? 2 : 1));
   }
-  jitter_ = std::clamp(jitter_, 0.0, kMaxJitter);
 
   latest_queue_ = std::max(0.0, excess - jitter_);
   // A queue that has drained is forgotten at once, however long it was.
@@ -89,69 +64,70 @@ void DelayEstimator::add_forward_sample(Duration delay, Duration serialization, 
   forward_time_ = now;
 }
 
+void DelayEstimator::raise_jitter(Duration jitter) {
+  if (jitter == 0us || jitter_ < kMinRaisedJitter) return;
+  if (raised_jitter_limit_ == 0) raised_jitter_limit_ = std::min(2 * jitter_, kMaxJitter);
+  jitter_ = std::max(jitter_, std::min(to_seconds(jitter), raised_jitter_limit_));
+}
+
+// Two independent samples differ by a third of the jitter on average, whatever the base delay is.
+void DelayEstimator::add_idle_sample(Duration delay, bool is_starved) {
+  const Duration max_difference = std::max(2 * get_jitter(), from_seconds(kMinRaisedJitter));
+  idle_.difference_sum +=
+      idle_.sample_count++ > 0 ? std::min(std::chrono::abs(delay - idle_.delay), max_difference) : 0us;
+  idle_.delay = delay;
+  idle_.is_starved &= is_starved;
+  if (idle_.sample_count <= kIdleDifferenceCount) return;
+  const Duration jitter = 3 * idle_.difference_sum / kIdleDifferenceCount;
+  raise_jitter(jitter);
+  // On a link without any jitter, the differences are other senders' queue.
+  if (std::exchange(idle_, {}).is_starved && jitter_ > kMinRaisedJitter / 2) {
+    jitter_ = std::max(jitter_, std::min(to_seconds(jitter), kMaxJitter));
+  }
+}
+
 void DelayEstimator::add_reverse_sample(Duration delay, TimePoint now) {
   update_period(now);
   reverse_.add_sample(delay, now);
   reverse_time_ = now;
-  update_suspected_queue(delay - get_reverse_base(now), now);
   period_.min_reverse = std::min(period_.min_reverse, delay);
-  window_.reverse.add_sample(delay);
-  update_window(now);
-  update_round_trip();
-}
-
-// A queue that is at its lowest shows nothing, so some of an earlier one is remembered.
-void DelayEstimator::update_suspected_queue(Duration reverse_queue, TimePoint now) {
-  is_lowest_confirmed_ |= !is_provisional(now);
-  suspected_queue_ =
-      is_lowest_confirmed_
-          ? 0us
-          : std::max({0us, reverse_queue - kMaxIdleExcess, std::min(suspected_queue_, kMaxRememberedQueue)});
-}
-
-void DelayEstimator::SampleWindow::Direction::add_sample(Duration delay) {
-  if (count++ == 0) first = delay;
-  excess_sum += static_cast<double>((delay - first).count());
-}
-
-void DelayEstimator::update_window(TimePoint now) {
-  window_.start = std::min(window_.start, now);
-  if (now - window_.start < kMinWindowDuration ||
-      std::min(window_.forward.count, window_.reverse.count) < kMinTrustedSampleCount) {
-    return;
-  }
-  const Duration mean = window_.forward.get_mean() + window_.reverse.get_mean();
-  lowest_mean_round_trip_ = std::min(lowest_mean_round_trip_.value_or(mean), mean);
-  window_ = {};
+  update_round_trip(now);
 }
 
 // Only samples of one period are added, so that drift cannot shorten the sum noticeably.
-void DelayEstimator::update_round_trip() {
+void DelayEstimator::update_round_trip(TimePoint now) {
   if (period_.forward_count == 0 || period_.min_reverse == Duration::max()) return;
   const Duration round_trip = std::max(0us, period_.min_forward + period_.min_reverse);
   min_round_trip_ = std::min(min_round_trip_.value_or(round_trip), round_trip);
-  lowest_round_trip_ = std::min(lowest_round_trip_.value_or(round_trip), round_trip);
+  // Minima whose sum is below every round trip were measured at different clock offsets, as after a long silence.
+  const Duration drift = *min_round_trip_ - forward_.get_value(now) - reverse_.get_value(now);
+  if (drift < 3ms + 2 * get_jitter()) return;
+  forward_.reset_value(std::min(period_.min_forward, forward_.get_value(now) + drift), now);
+  reverse_.reset_value(std::min(period_.min_reverse, reverse_.get_value(now) + drift), now);
 }
 
-// A queue fluctuates, and dips in each period's drain. A delay that is raised and constant is a longer route.
+// A queue fluctuates. A delay that is raised and constant is a longer route.
 void DelayEstimator::update_period(TimePoint now) {
-  if (now - period_.start < DrainSchedule::kPeriod) return;
-  const Period period = std::exchange(period_, Period{.start = now, .earlier_round_trip = min_round_trip_});
+  // A route changes in one step, and a queue takes time to build up.
+  const bool is_short = period_.forward_count >= kBusySampleCount && was_at_base_;
+  if (now - period_.start < (is_short ? kPeriod / 2 : kPeriod)) return;
+  const Period period = std::exchange(period_, Period{.start = now});
   if (period.forward_count < kMinTrustedSampleCount) return;
-  review_minimum(period, now);
   const double spread =
       period.forward_excess_sum / period.forward_count + to_seconds(period.first_forward - period.min_forward);
   const Duration rise = period.min_forward - get_forward_base(now);
+  was_at_base_ = rise < kMinRise;
   if (spread > 0.001 + 0.7 * jitter_ + 0.05 * to_seconds(rise)) return;
+  // The transfer time of large frames is as constant as a route.
+  if (rise > kMinRise && rise < period.min_serialization + kMinRise) return;
   const bool has_reverse = period.min_reverse != Duration::max();
   const bool is_longer =
       has_reverse && period.min_forward + period.min_reverse > *min_round_trip_ + 3ms + 2 * get_jitter();
-  if (!is_longer && rise < 3ms + get_jitter()) return;
+  if (!is_longer && rise < kMinRise + get_jitter()) return;
   forward_.reset_value(period.min_forward, now);
   if (!has_reverse) return;
   reverse_.reset_value(period.min_reverse, now);
-  provisional_start_ = now;
-  period_.earlier_round_trip = min_round_trip_ = std::max(0us, period.min_forward + period.min_reverse);
+  min_round_trip_ = std::max(0us, period.min_forward + period.min_reverse);
 }
 
 Duration DelayEstimator::get_base_uncertainty(TimePoint now) const {
@@ -178,12 +154,6 @@ std::optional<Duration> DelayEstimator::estimate_one_way_delay(const DelayEstima
   const std::optional<Duration> base = get_base(direction, now);
   if (!base || !reference.min_round_trip_) return std::nullopt;
   return std::max(0us, *base - *reference.get_base(direction, now) + *reference.min_round_trip_ / 2);
-}
-
-Duration DelayEstimator::get_assumed_delay(double fraction, Duration hidden_queue, Duration limit) const {
-  if (!lowest_round_trip_ || !lowest_mean_round_trip_) return 0us;
-  return std::max(0us,
-                  std::min(scale_duration(*lowest_round_trip_ - hidden_queue, fraction), limit) - get_standing_queue());
 }
 
 }  // namespace kestrel

@@ -13,39 +13,29 @@ class ReceiveLog {
  public:
   [[nodiscard]] std::uint64_t get_largest() const { return largest_; }
 
-  // Returns the rate at which packet trains arrive in bytes per second, or 0 if unknown.
-  [[nodiscard]] double get_capacity() const { return train_bytes_ > 0 ? train_bytes_ / train_seconds_ : 0; }
-
   // True if the frame was received before, or is too old to tell.
   [[nodiscard]] bool is_replay(std::uint64_t packet_number) const;
 
-  // `wire_size` includes the outer headers.
-  void add_frame(const FrameHeader& header, std::size_t wire_size, TimePoint receive_time);
+  void add_frame(const FrameHeader& header, TimePoint receive_time);
 
   // Returns a report for a frame with `timestamp`, whose bitmap is written to `storage`. It repeats what the last
-  // several reports said, so that losing some of them loses nothing.
-  AckRecord build_ack(std::uint8_t path_id, TimePoint timestamp, MutableByteView storage) const;
+  // several reports said, so that losing some of them loses nothing. With `fills_storage`, it covers as many frames as
+  // fit.
+  AckRecord build_ack(std::uint8_t path_id, TimePoint timestamp, MutableByteView storage,
+                      bool fills_storage = false) const;
   void mark_reported(TimePoint now);
 
  private:
   static constexpr std::size_t kWindowBytes = 1024;
 
-  void measure_train(const FrameHeader& header, std::size_t wire_size, TimePoint receive_time);
-
   std::array<std::uint8_t, kWindowBytes> window_{};
   std::uint64_t largest_ = 0;
-  TimePoint largest_timestamp_;
   TimePoint largest_receive_time_;
-  std::size_t largest_size_ = 0;
 
-  // The value of largest_ at each of the last reports.
+  // The value of largest_ at each of the last reports, or the number of an older frame that arrived since.
   std::array<std::uint64_t, 8> reported_{};
   std::size_t report_count_ = 0;
   TimePoint report_time_ = kDistantPast;
-
-  TimePoint train_time_{};
-  double train_seconds_ = 0;
-  double train_bytes_ = 0;
 };
 
 }  // namespace kestrel

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "base/sequence_ring.hpp"
-#include "path/rate_controller.hpp"
+#include "congestion/congestion_controller.hpp"
 #include "wire/records.hpp"
 
 namespace kestrel {
@@ -21,17 +21,23 @@ struct SentItem {
 };
 
 struct SentFrame {
+  [[nodiscard]] bool has_lower_tier() const { return tier != Tier::kUrgent; }
+
   TimePoint send_time;
   std::uint64_t cumulative_bytes = 0;  // Of the path, up to the end of this frame.
   std::uint64_t first_item = 0;
-  std::uint32_t burst_bytes = 0;  // Sent at send_time, up to the end of this frame.
+  SendForecast forecast;
   std::uint16_t item_count = 0;
   std::uint16_t wire_size = 0;
-  std::array<std::uint16_t, kTierCount> tier_bytes{};
-  bool is_first_on_link = false;  // No large frame to any peer left at the same time before it.
-  bool is_drain_probe = false;
+  Tier tier = Tier::kUrgent;                            // The lowest of its data.
+  TrafficClass traffic_class = TrafficClass::kDefault;  // The datagram's. A higher class may overtake it.
+  bool is_first_on_link = false;                        // No large frame to any peer left at the same time before it.
+  bool is_backlogged = false;                           // Earlier bytes may have been queued ahead of it.
+  bool is_behind_shared_queue = false;                  // The same for those of other paths.
+  bool is_in_outage = false;                            // The path had been failed for longer than a fade when it left.
   bool is_acknowledged = false;
   bool is_abandoned = false;  // Its items were reported as lost.
+  bool is_overtaken = false;  // It was declared lost although only frames of higher classes had passed it.
 };
 
 class SendListener {
@@ -60,6 +66,21 @@ class SendLog {
   void add_item(const SentItem& item) { items_.push_back(item); }
   void add_frame(SentFrame frame);
 
+  // Returns the class for a frame of only acknowledgements and probes. If it overtook the path's data, its delay would
+  // hide the data's queue from the rate controller. So it takes the data's lowest class, and at best that of video.
+  [[nodiscard]] TrafficClass get_control_class(TimePoint now) const;
+  void record_data_frame(const SentFrame& frame) {
+    if (frame.traffic_class > TrafficClass::kVideo) elastic_send_time_ = frame.send_time;
+  }
+
+  // What an acknowledgement says about video and elastic frames, on a path where higher classes overtake them.
+  struct LoadProgress {
+    const SentFrame* arrived_frame = nullptr;  // The newest, if no earlier acknowledgement had it.
+    bool is_behind = false;                    // A later one was sent before ack.largest, and has not arrived.
+  };
+  // Call before handle_ack. Returns nothing on a path that ignores classes.
+  [[nodiscard]] std::optional<LoadProgress> find_load_progress(const AckRecord& ack) const;
+
   // Requires ack.largest < get_next_packet_number().
   void handle_ack(const AckRecord& ack, Observer& observer, TimePoint now);
 
@@ -70,6 +91,19 @@ class SendLog {
   void discard_old_frames(Observer& observer, TimePoint now);
 
  private:
+  // Covers the recent reordering of one kind, and halves while there is none.
+  struct ReorderWindow {
+    Duration duration{};
+    TimePoint update_time;
+
+    void add_sample(Duration sample, TimePoint now);
+    void decay(TimePoint now);
+  };
+
+  void record_arrivals(const AckRecord& ack, std::uint64_t previous_largest, TimePoint now);
+  void handle_late_arrivals(const AckRecord& ack, Observer& observer, TimePoint now);
+  // Returns the last acknowledged frame that cannot have overtaken `frame` by its class.
+  [[nodiscard]] std::pair<std::uint64_t, TimePoint> get_last_comparable_arrival(const SentFrame& frame) const;
   void report_items(std::uint64_t packet_number, bool has_arrived, SendListener& listener);
 
   SequenceRing<SentFrame> frames_;
@@ -78,12 +112,15 @@ class SendLog {
   std::uint64_t largest_acknowledged_ = 0;
   std::uint64_t next_unresolved_;
   std::uint64_t cumulative_bytes_ = 0;
-  std::uint32_t burst_bytes_ = 0;
-  TimePoint burst_time_ = kDistantPast;
+  TimePoint elastic_send_time_ = kDistantPast;
   // Frames that were declared lost and may yet be acknowledged, if the path reorders.
   std::deque<std::uint64_t> recently_lost_;
-  // A frame is lost once one that was sent this much later has arrived.
-  Duration reorder_window_{};
+  // The packet number and send time of each class's last acknowledged frame.
+  std::array<std::pair<std::uint64_t, TimePoint>, kClassCount> last_arrivals_{};
+  // A frame is lost once one of its own or a lower class that was sent this much later has arrived.
+  ReorderWindow reorder_window_;
+  // The same for a higher class. It stays zero on a path that ignores classes, where any later frame shows a loss.
+  ReorderWindow overtaking_window_;
 };
 
 }  // namespace kestrel

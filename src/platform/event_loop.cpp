@@ -6,6 +6,8 @@
 
 #include <array>
 
+#include "platform/clock.hpp"
+
 namespace kestrel {
 
 EventLoop::EventLoop()
@@ -42,12 +44,13 @@ void EventLoop::post_task(Callback task) {
   if (was_empty) eventfd_write(task_event_.get_number(), 1);
 }
 
-void EventLoop::dispatch_events(TimePoint timeout, TimePoint now) {
+bool EventLoop::dispatch_events(TimePoint timeout, TimePoint now) {
   const bool may_block = timeout > now;
   if (may_block && timeout != armed_timeout_) arm_timer(timeout, now);
 
   std::array<epoll_event, 64> events;
   const int event_count = epoll_wait(epoll_.get_number(), events.data(), events.size(), may_block ? -1 : 0);
+  wake_time_ = read_clock();
   for (int index = 0; index < event_count; ++index) {
     const int descriptor = events[index].data.fd;
     if (descriptor == timer_.get_number()) {
@@ -58,6 +61,7 @@ void EventLoop::dispatch_events(TimePoint timeout, TimePoint now) {
       (*callback)();
     }
   }
+  return event_count > 0;
 }
 
 void EventLoop::control_epoll(int operation, int descriptor, std::uint32_t events) {

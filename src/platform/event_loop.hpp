@@ -8,6 +8,7 @@
 
 #include "base/file_descriptor.hpp"
 #include "base/time.hpp"
+#include "bulk/realtime_sync.hpp"
 
 namespace kestrel {
 
@@ -26,23 +27,27 @@ class EventLoop {
   // Must precede the close of `descriptor`. May be called from any callback.
   void unwatch_descriptor(int descriptor);
 
-  // Tasks run in order, inside dispatch_events.
+  // Tasks run in order, inside dispatch_events or run_tasks.
   void post_task(Callback task);
+  void run_tasks();
 
   // Blocks until an event occurs or read_clock reaches `timeout`, and runs each ready callback once. May return early.
-  void dispatch_events(TimePoint timeout, TimePoint now);
+  // Returns false if there was no event.
+  bool dispatch_events(TimePoint timeout, TimePoint now);
+  // When the last dispatch_events stopped waiting.
+  [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
 
  private:
   void control_epoll(int operation, int descriptor, std::uint32_t events);
   void arm_timer(TimePoint timeout, TimePoint now);
-  void run_tasks();
 
   FileDescriptor epoll_;
   FileDescriptor timer_;
   FileDescriptor task_event_;
   TimePoint armed_timeout_ = kNever;
+  TimePoint wake_time_;
   std::vector<std::shared_ptr<Callback>> callbacks_;  // Indexed by descriptor.
-  std::mutex task_mutex_;
+  PriorityMutex task_mutex_;
   std::vector<Callback> tasks_;
 };
 

@@ -28,8 +28,13 @@ TimePoint IngressClock::handle_empty_queue() {
     }
     timestamps_.remove_oldest_timestamp();
   }
-  wall_clock_ = WallClockRange(batch_sample_);
+  handle_empty_timestamps();
   return kNever;
+}
+
+void IngressClock::handle_empty_timestamps() {
+  lower_bound_ = batch_sample_.start_time;
+  wall_clock_ = WallClockRange(batch_sample_);
 }
 
 }  // namespace kestrel

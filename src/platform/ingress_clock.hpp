@@ -39,6 +39,8 @@ class IngressClock {
   // Called when the TUN queue was found empty. Discards the timestamps of dropped packets. Returns when the queue must
   // be read again to discard the rest, or kNever.
   TimePoint handle_empty_queue();
+  // Replaces handle_empty_queue if each timestamp is stored with its packet, so that none is left over.
+  void handle_empty_timestamps();
 
  private:
   TimestampQueue& timestamps_;

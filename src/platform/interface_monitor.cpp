@@ -5,6 +5,8 @@
 #include <net/if.h>
 #include <sys/ioctl.h>
 
+#include <bit>
+
 #include "platform/socket_address.hpp"
 
 namespace kestrel {
@@ -12,7 +14,8 @@ namespace kestrel {
 InterfaceMonitor::InterfaceMonitor()
     : socket_(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE)) {
   const sockaddr_nl address{.nl_family = AF_NETLINK,
-                            .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR};
+                            .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR | RTMGRP_IPV4_ROUTE |
+                                         RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1)};
   if (!socket_.is_open() || bind(get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0) {
     throw std::system_error(errno, std::system_category(), "cannot subscribe to interface changes");
   }
@@ -36,15 +39,40 @@ InterfaceState InterfaceMonitor::read_interface_state(const std::string& name) c
   return state;
 }
 
-std::vector<IpAddress> list_local_addresses() {
-  std::vector<IpAddress> addresses;
+std::vector<InterfaceAddress> list_interface_addresses() {
+  std::vector<InterfaceAddress> addresses;
   ifaddrs* entries = nullptr;
   if (getifaddrs(&entries) < 0) return addresses;
   for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
-    if (const auto endpoint = to_endpoint(entry->ifa_addr)) addresses.push_back(endpoint->address);
+    const std::optional<Endpoint> endpoint = to_endpoint(entry->ifa_addr);
+    const std::optional<Endpoint> mask = to_endpoint(entry->ifa_netmask);
+    if (!endpoint || !mask) continue;
+    const std::string_view label = entry->ifa_name;  // Such as "eth0:1".
+    InterfaceAddress address{std::string(label.substr(0, label.find(':'))), {endpoint->address}};
+    for (const std::uint8_t byte : mask->address.get_bytes()) address.prefix.length += std::popcount(byte);
+    // The kernel accepts the subnet's highest address as a broadcast, whether or not one is configured.
+    if ((entry->ifa_flags & IFF_BROADCAST) != 0 && !endpoint->address.is_ipv6 && address.prefix.length < 31) {
+      address.broadcast = endpoint->address;
+      for (std::size_t index = 0; index < 4; ++index) address.broadcast->bytes[index] |= ~mask->address.bytes[index];
+    }
+    addresses.push_back(std::move(address));
   }
   freeifaddrs(entries);
   return addresses;
+}
+
+std::optional<IpAddress> find_route_source(const IpAddress& destination, const std::string& interface_name) {
+  constexpr std::uint16_t kDiscardPort = 9;
+  SocketAddress address = to_socket_address({destination, kDiscardPort});
+  socklen_t size = sizeof address;
+  const FileDescriptor descriptor(socket(address.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const int number = descriptor.get_number();
+  if (!descriptor.is_open() ||
+      setsockopt(number, SOL_SOCKET, SO_BINDTODEVICE, interface_name.data(), interface_name.size()) != 0 ||
+      connect(number, &address.generic, size) != 0 || getsockname(number, &address.generic, &size) != 0) {
+    return std::nullopt;
+  }
+  return to_endpoint(&address.generic)->address;
 }
 
 }  // namespace kestrel

@@ -23,7 +23,7 @@ class InterfaceMonitor {
   // Throws std::system_error if the socket cannot be opened.
   InterfaceMonitor();
 
-  // Readable after a change to any interface or address.
+  // Readable after a change to any interface, address, route or routing rule.
   [[nodiscard]] int get_descriptor() const { return socket_.get_number(); }
   void discard_notifications();
 
@@ -33,7 +33,19 @@ class InterfaceMonitor {
   FileDescriptor socket_;
 };
 
+struct InterfaceAddress {
+  std::string interface_name;
+  IpPrefix prefix;                     // With its host bits.
+  std::optional<IpAddress> broadcast;  // Of an IPv4 subnet on an interface that can broadcast.
+
+  bool operator==(const InterfaceAddress&) const = default;
+};
+
 // Returns the addresses of all interfaces.
-std::vector<IpAddress> list_local_addresses();
+std::vector<InterfaceAddress> list_interface_addresses();
+
+// Returns the source address of the kernel's route to `destination`, if there is a route. Unless `interface_name` is
+// empty, the route is that of a socket that is bound to it. Sends nothing.
+std::optional<IpAddress> find_route_source(const IpAddress& destination, const std::string& interface_name = "");
 
 }  // namespace kestrel

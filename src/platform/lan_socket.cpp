@@ -4,7 +4,7 @@
 #include <linux/if_packet.h>
 
 #include "platform/packet_filter.hpp"
-#include "platform/udp_socket.hpp"
+#include "platform/socket_options.hpp"
 #include "traffic/checksum.hpp"
 #include "traffic/ip_packet.hpp"
 
@@ -35,7 +35,8 @@ Result<std::unique_ptr<LanSocket>> LanSocket::open_socket(int interface_index, s
   std::unique_ptr<LanSocket> lan(new LanSocket(interface_index, std::move(groups)));
   lan->descriptor_ = FileDescriptor(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = interface_index};
-  if (!lan->descriptor_.is_open() || !attach_packet_filter(lan->descriptor_, PACKET_MULTICAST, kMaxPacketSize) ||
+  if (!lan->descriptor_.is_open() ||
+      !attach_program(lan->descriptor_, make_packet_type_filter(PACKET_MULTICAST, kMaxPacketSize)) ||
       !lan->descriptor_.set_socket_option(SOL_PACKET, PACKET_AUXDATA, 1) ||
       !lan->descriptor_.set_socket_option(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1) ||
       !lan->descriptor_.set_socket_option(SOL_SOCKET, SO_TIMESTAMPNS, 1) ||

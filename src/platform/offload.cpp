@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "traffic/checksum.hpp"
-#include "traffic/ip_packet.hpp"
+#include "platform/header_fields.hpp"
 
 namespace kestrel {
 namespace {
@@ -13,64 +12,17 @@ using Segmentation = OffloadHeader::Segmentation;
 constexpr std::size_t kMaxHeaderSize = 512;
 constexpr std::size_t kMinTcpHeaderSize = 20;
 
-// A big-endian header field.
-struct Field {
-  std::size_t offset;
-  std::size_t size;
-};
-
-constexpr Field kIpv4TotalLength{2, 2};
-constexpr Field kIpv4Identification{4, 2};
-constexpr Field kIpv4Fragmentation{6, 2};
-constexpr Field kIpv4Protocol{9, 1};
-constexpr Field kIpv4Checksum{10, 2};
-constexpr Field kIpv6PayloadLength{4, 2};
-constexpr Field kIpv6NextHeader{6, 1};
-constexpr Field kUdpLength{4, 2};
-constexpr Field kTcpSequence{4, 4};
-constexpr Field kTcpDataOffset{12, 1};
-constexpr Field kTcpFlags{13, 1};
-constexpr Field kTcpChecksum{16, 2};
-
-constexpr std::uint32_t kDontFragment = 0x4000;
 constexpr std::uint32_t kTcpFin = 0x01;
 constexpr std::uint32_t kTcpPush = 0x08;
 constexpr std::uint32_t kTcpAck = 0x10;
 constexpr std::uint32_t kTcpWindowReduced = 0x80;
 
-std::uint32_t read_field(ByteView header, Field field) {
-  return static_cast<std::uint32_t>(ByteReader(header.subspan(field.offset)).read_integer(field.size));
-}
-
-void write_field(MutableByteView header, Field field, std::uint64_t value) {
-  ByteWriter(header.subspan(field.offset)).write_integer(value, field.size);
-}
-
-bool is_ipv6(ByteView packet) { return packet[0] >> 4 == 6; }
-
 std::size_t get_tcp_header_size(ByteView tcp) { return (read_field(tcp, kTcpDataOffset) >> 4) * 4; }
-
-// Sets the length field to packet.size(), and the IPv4 header checksum.
-void finish_ip_header(MutableByteView packet) {
-  if (is_ipv6(packet)) {
-    write_field(packet, kIpv6PayloadLength, packet.size() - kIpv6HeaderSize);
-    return;
-  }
-  write_field(packet, kIpv4TotalLength, packet.size());
-  write_field(packet, kIpv4Checksum, 0);
-  write_field(packet, kIpv4Checksum, compute_checksum(packet.first((packet[0] & 0xfU) * 4)));
-}
 
 // The checksum field holds the sum of the pseudo-header, to which `correction` is added.
 void finish_transport_checksum(MutableByteView transport, std::size_t checksum_offset, std::uint32_t correction) {
   const std::uint16_t checksum = compute_checksum(transport, correction);
   write_field(transport, {checksum_offset, 2}, checksum == 0 ? 0xffff : checksum);
-}
-
-std::uint16_t compute_tcp_pseudo_header_sum(ByteView packet, std::size_t tcp_offset) {
-  // The source and destination addresses end a header that has no options.
-  const ByteView addresses = packet.first(tcp_offset).last(is_ipv6(packet) ? 32 : 8);
-  return compute_partial_checksum(addresses, kProtocolTcp + packet.size() - tcp_offset);
 }
 
 }  // namespace
@@ -163,7 +115,7 @@ void TcpCoalescer::flush_packets() {
               .checksum_offset = kTcpChecksum.offset};
     finish_ip_header(pending_);
     write_field(MutableByteView(pending_).subspan(layout_.tcp_offset), kTcpChecksum,
-                compute_tcp_pseudo_header_sum(pending_, layout_.tcp_offset));
+                compute_pseudo_header_sum(pending_, layout_.tcp_offset, kProtocolTcp));
   }
   writer_(header, pending_);
   pending_.clear();
@@ -172,21 +124,13 @@ void TcpCoalescer::flush_packets() {
 
 // The kernel does not verify the checksums of a coalesced packet, so they are verified here.
 TcpCoalescer::Layout TcpCoalescer::parse_segment(ByteView packet) {
-  if (packet.size() <= kIpv4HeaderSize + kMinTcpHeaderSize) return {};
-  const std::size_t tcp_offset = is_ipv6(packet) ? kIpv6HeaderSize : kIpv4HeaderSize;
-  const bool is_plain_tcp = is_ipv6(packet)
-                                ? read_field(packet, kIpv6NextHeader) == kProtocolTcp &&
-                                      read_field(packet, kIpv6PayloadLength) + kIpv6HeaderSize == packet.size()
-                                : packet[0] == 0x45 && read_field(packet, kIpv4Protocol) == kProtocolTcp &&
-                                      read_field(packet, kIpv4TotalLength) == packet.size() &&
-                                      (read_field(packet, kIpv4Fragmentation) & ~kDontFragment) == 0 &&
-                                      compute_checksum(packet.first(kIpv4HeaderSize)) == 0;
-  if (!is_plain_tcp || packet.size() <= tcp_offset + kMinTcpHeaderSize) return {};
+  const std::size_t tcp_offset = get_plain_header_size(packet, kProtocolTcp);
+  if (tcp_offset == 0 || packet.size() <= tcp_offset + kMinTcpHeaderSize) return {};
   const ByteView tcp = packet.subspan(tcp_offset);
   const std::size_t tcp_header_size = get_tcp_header_size(tcp);
   if (tcp_header_size < kMinTcpHeaderSize || tcp_header_size >= tcp.size() ||
       (read_field(tcp, kTcpFlags) & ~kTcpPush) != kTcpAck ||
-      compute_checksum(tcp, compute_tcp_pseudo_header_sum(packet, tcp_offset)) != 0) {
+      compute_checksum(tcp, compute_pseudo_header_sum(packet, tcp_offset, kProtocolTcp)) != 0) {
     return {};
   }
   return {.tcp_offset = tcp_offset, .payload_offset = tcp_offset + tcp_header_size};
@@ -203,16 +147,8 @@ bool TcpCoalescer::is_next_segment(ByteView packet, const Layout& layout) const 
   };
   // Everything but the lengths, checksums, IPv4 identification, sequence number and flags must be equal.
   const std::size_t tcp = layout.tcp_offset;
-  const bool has_equal_ip_header =
-      is_ipv6(packet) ? is_equal(0, 4) && is_equal(6, tcp) : is_equal(0, 2) && is_equal(6, 10) && is_equal(12, tcp);
-  if (!has_equal_ip_header || !is_equal(tcp, tcp + 4) || !is_equal(tcp + 8, tcp + 13) ||
+  if (!is_next_ip_header(pending_, packet, segment_count_) || !is_equal(tcp, tcp + 4) || !is_equal(tcp + 8, tcp + 13) ||
       !is_equal(tcp + 14, tcp + 16) || !is_equal(tcp + 18, layout.payload_offset)) {
-    return false;
-  }
-  // If the kernel splits the packet again, it numbers the segments consecutively.
-  if (!is_ipv6(packet) && (read_field(packet, kIpv4Fragmentation) & kDontFragment) == 0 &&
-      read_field(packet, kIpv4Identification) !=
-          ((read_field(pending_, kIpv4Identification) + segment_count_) & 0xffff)) {
     return false;
   }
   const std::uint32_t sequence_distance =

@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <utility>
+
 #include "base/address.hpp"
 
 namespace kestrel {
@@ -13,11 +15,12 @@ class ReplyAddressTable {
  public:
   static constexpr std::size_t kGenerationSize = 4096;
 
-  void set_address(const Endpoint& remote, const IpAddress& local) {
-    current_.insert_or_assign(remote, local);
-    if (current_.size() < kGenerationSize) return;
-    previous_.swap(current_);
-    current_.clear();
+  // Returns false if the current generation already had this entry.
+  bool set_address(const Endpoint& remote, const IpAddress& local) {
+    const auto [entry, is_new] = current_.try_emplace(remote, local);
+    if (!is_new) return std::exchange(entry->second, local) != local;
+    if (current_.size() >= kGenerationSize) previous_ = std::exchange(current_, {});
+    return true;
   }
 
   [[nodiscard]] std::optional<IpAddress> find_address(const Endpoint& remote) const {

@@ -6,12 +6,14 @@
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 
+#include <map>
+
 #include "base/file_descriptor.hpp"
 
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kBufferSize = 8192;
+constexpr std::size_t kBufferSize = 32768;
 
 std::uint8_t get_family(bool is_ipv6) { return is_ipv6 ? AF_INET6 : AF_INET; }
 
@@ -20,6 +22,37 @@ std::string_view get_verb(Change change) { return change == Change::kAdd ? "add"
 void put_address(nlmsghdr* request, std::uint16_t type, const IpAddress& address) {
   mnl_attr_put(request, type, address.get_bytes().size(), address.bytes.data());
 }
+
+// One entry of a dump. An absent attribute reads as zero or empty.
+template <typename Header>
+class DumpEntry {
+ public:
+  explicit DumpEntry(const nlmsghdr* message) : header(*static_cast<const Header*>(mnl_nlmsg_get_payload(message))) {
+    const auto add_attribute = [](const nlattr* attribute, void* entry) {
+      static_cast<DumpEntry*>(entry)->attributes_[mnl_attr_get_type(attribute)] = attribute;
+      return MNL_CB_OK;
+    };
+    mnl_attr_parse(message, sizeof(Header), add_attribute, this);
+  }
+
+  [[nodiscard]] std::uint32_t get_integer(std::uint16_t type) const {
+    return attributes_.contains(type) ? mnl_attr_get_u32(attributes_.at(type)) : 0;
+  }
+  [[nodiscard]] std::string get_string(std::uint16_t type) const {
+    return attributes_.contains(type) ? mnl_attr_get_str(attributes_.at(type)) : "";
+  }
+  [[nodiscard]] std::optional<IpAddress> get_address(std::uint16_t type) const {
+    if (!attributes_.contains(type)) return std::nullopt;
+    const nlattr* attribute = attributes_.at(type);
+    return IpAddress::from_bytes(
+        {static_cast<const std::uint8_t*>(mnl_attr_get_payload(attribute)), mnl_attr_get_payload_len(attribute)});
+  }
+
+  const Header& header;
+
+ private:
+  std::map<std::uint16_t, const nlattr*> attributes_;
+};
 
 }  // namespace
 
@@ -40,11 +73,26 @@ nlmsghdr* RouteSocket::begin_request(std::uint16_t type, std::uint16_t flags, co
   return request;
 }
 
-bool RouteSocket::send_request(nlmsghdr* request) {
+bool RouteSocket::send_request(nlmsghdr* request, std::function<void(const nlmsghdr*)> handle_message) {
   if (mnl_socket_sendto(socket_.get(), request, request->nlmsg_len) < 0) return false;
-  const ssize_t size = mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size());
-  return size >= 0 &&
-         mnl_cb_run(buffer_.data(), size, sequence_, mnl_socket_get_portid(socket_.get()), nullptr, nullptr) >= 0;
+  const auto call_handler = [](const nlmsghdr* message, void* handler) {
+    (*static_cast<decltype(handle_message)*>(handler))(message);
+    return MNL_CB_OK;
+  };
+  for (int status = MNL_CB_OK; status != MNL_CB_STOP;) {
+    const ssize_t size = mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size());
+    if (size < 0) return false;
+    // libmnl would stop at a dump that a concurrent change interrupted, and leave its remainder in the socket.
+    int remaining_size = static_cast<int>(size);
+    for (auto* message = reinterpret_cast<nlmsghdr*>(buffer_.data()); mnl_nlmsg_ok(message, remaining_size);
+         message = mnl_nlmsg_next(message, &remaining_size)) {
+      message->nlmsg_flags &= ~NLM_F_DUMP_INTR;
+    }
+    status = mnl_cb_run(buffer_.data(), size, sequence_, mnl_socket_get_portid(socket_.get()), call_handler,
+                        &handle_message);
+    if (status < 0) return false;
+  }
+  return true;
 }
 
 bool RouteSocket::send_change(Change change, nlmsghdr* request) {
@@ -60,6 +108,18 @@ Result<> RouteSocket::set_interface_up(int interface_index, std::size_t mtu, std
   mnl_attr_put_u32(request, IFLA_TXQLEN, queue_length);
   if (!send_request(request)) return make_system_error("cannot set the interface up with MTU {}", mtu);
   return {};
+}
+
+Result<> RouteSocket::set_interface_alias(int interface_index, const std::string& alias) {
+  nlmsghdr* request = begin_request(RTM_NEWLINK, 0, ifinfomsg{.ifi_index = interface_index});
+  mnl_attr_put_str(request, IFLA_IFALIAS, alias.c_str());
+  if (!send_request(request)) return make_system_error("cannot set the interface's alias to {:?}", alias);
+  return {};
+}
+
+Result<> RouteSocket::remove_interface(int interface_index) {
+  if (send_change(Change::kRemove, begin_request(RTM_DELLINK, 0, ifinfomsg{.ifi_index = interface_index}))) return {};
+  return make_system_error("cannot remove the interface with index {}", interface_index);
 }
 
 Result<> RouteSocket::remove_queueing_discipline(int interface_index) {
@@ -112,15 +172,59 @@ Result<> RouteSocket::change_route(Change change, const Route& route) {
   return make_system_error("cannot {} the route to {}", get_verb(change), format_prefix(route.destination));
 }
 
-Result<> RouteSocket::change_rule(Change change, const InterfaceRule& rule) {
-  const fib_rule_hdr header{.family = get_family(rule.is_ipv6), .action = FR_ACT_TO_TBL};
+Result<> RouteSocket::change_rule(Change change, const RoutingRule& rule) {
+  const fib_rule_hdr header{.family = get_family(rule.is_ipv6),
+                            .src_len = static_cast<std::uint8_t>(rule.source ? rule.source->get_bytes().size() * 8 : 0),
+                            .action = FR_ACT_TO_TBL};
   nlmsghdr* request = change == Change::kAdd ? begin_request(RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, header)
                                              : begin_request(RTM_DELRULE, 0, header);
-  mnl_attr_put_strz(request, FRA_OIFNAME, rule.interface_name.c_str());
+  if (!rule.interface_name.empty()) mnl_attr_put_strz(request, FRA_OIFNAME, rule.interface_name.c_str());
+  if (rule.source) put_address(request, FRA_SRC, *rule.source);
   mnl_attr_put_u32(request, FRA_TABLE, rule.table);
   mnl_attr_put_u32(request, FRA_PRIORITY, rule.priority);
   if (send_change(change, request)) return {};
-  return make_system_error("cannot {} the routing rule for {}", get_verb(change), rule.interface_name);
+  return make_system_error("cannot {} the routing rule for {}", get_verb(change),
+                           rule.source ? format_address(*rule.source) : rule.interface_name);
+}
+
+std::vector<InterfaceInfo> RouteSocket::list_interfaces() {
+  std::vector<InterfaceInfo> interfaces;
+  send_request(begin_request(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}), [&](const nlmsghdr* message) {
+    constexpr unsigned kLowerUpFlag = 1U << 16;  // IFF_LOWER_UP, which <net/if.h> lacks.
+    const DumpEntry<ifinfomsg> entry(message);
+    interfaces.push_back({entry.header.ifi_index, entry.get_string(IFLA_IFNAME), entry.get_string(IFLA_IFALIAS),
+                          (entry.header.ifi_flags & kLowerUpFlag) != 0});
+  });
+  return interfaces;
+}
+
+std::vector<Route> RouteSocket::list_routes(int interface_index) {
+  std::vector<Route> routes;
+  for (const bool is_ipv6 : {false, true}) {
+    const rtmsg header{.rtm_family = get_family(is_ipv6)};
+    send_request(begin_request(RTM_GETROUTE, NLM_F_DUMP, header), [&](const nlmsghdr* message) {
+      const DumpEntry<rtmsg> entry(message);
+      if (entry.header.rtm_family != header.rtm_family) return;  // A kernel without IPv6 dumps every family.
+      if (std::cmp_not_equal(entry.get_integer(RTA_OIF), interface_index)) return;
+      routes.push_back({.destination = {entry.get_address(RTA_DST).value_or(IpAddress{.is_ipv6 = is_ipv6}),
+                                        entry.header.rtm_dst_len},
+                        .interface_index = interface_index,
+                        .table = entry.get_integer(RTA_TABLE),
+                        .metric = entry.get_integer(RTA_PRIORITY)});
+    });
+  }
+  return routes;
+}
+
+std::vector<RoutingRule> RouteSocket::list_rules(std::uint32_t table) {
+  std::vector<RoutingRule> rules;
+  send_request(begin_request(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{}), [&](const nlmsghdr* message) {
+    const DumpEntry<fib_rule_hdr> entry(message);
+    if (entry.get_integer(FRA_TABLE) != table) return;
+    rules.push_back({entry.get_string(FRA_OIFNAME), entry.get_address(FRA_SRC), entry.header.family == AF_INET6, table,
+                     entry.get_integer(FRA_PRIORITY)});
+  });
+  return rules;
 }
 
 }  // namespace kestrel

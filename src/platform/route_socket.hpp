@@ -1,6 +1,7 @@
 // Changes interfaces, addresses, routes and rules through rtnetlink. A call can block on the kernel's routing lock.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -25,12 +26,22 @@ struct Route {
   std::uint32_t metric = 0;
 };
 
-// Sends the packets of sockets that are bound to `interface_name` to `table`.
-struct InterfaceRule {
+struct InterfaceInfo {
+  int index = 0;
+  std::string name;
+  std::string alias;
+  bool has_carrier = false;
+};
+
+// Looks up `table` for the packets of sockets that are bound to `interface_name`, or for those from `source`.
+struct RoutingRule {
   std::string interface_name;
+  std::optional<IpAddress> source;
   bool is_ipv6 = false;
   std::uint32_t table = 0;
   std::uint32_t priority = 0;
+
+  bool operator==(const RoutingRule&) const = default;
 };
 
 // Adding what exists, or removing what does not exist, succeeds. In a removal, a zero or absent field matches any.
@@ -40,18 +51,25 @@ class RouteSocket {
   RouteSocket();
 
   Result<> set_interface_up(int interface_index, std::size_t mtu, std::size_t queue_length);
+  Result<> set_interface_alias(int interface_index, const std::string& alias);
+  Result<> remove_interface(int interface_index);
   Result<> remove_queueing_discipline(int interface_index);
   // Stops the router solicitations of an interface that is still down. Does nothing in a kernel without IPv6.
   void disable_link_local_address(int interface_index);
   Result<> change_address(Change change, int interface_index, const IpPrefix& address);
   Result<> change_route(Change change, const Route& route);
-  Result<> change_rule(Change change, const InterfaceRule& rule);
+  Result<> change_rule(Change change, const RoutingRule& rule);
+
+  std::vector<InterfaceInfo> list_interfaces();
+  // Of all tables. `gateway` is not read.
+  std::vector<Route> list_routes(int interface_index);
+  std::vector<RoutingRule> list_rules(std::uint32_t table);
 
  private:
   template <typename Header>
   nlmsghdr* begin_request(std::uint16_t type, std::uint16_t flags, const Header& header);
-  // Both return false and set errno on failure.
-  bool send_request(nlmsghdr* request);
+  // Both return false and set errno on failure. `handle_message` gets each entry of a dump.
+  bool send_request(nlmsghdr* request, std::function<void(const nlmsghdr*)> handle_message = {});
   bool send_change(Change change, nlmsghdr* request);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;

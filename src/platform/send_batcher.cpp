@@ -4,10 +4,11 @@
 
 namespace kestrel {
 
-void SendBatcher::add_datagram(const Endpoint& destination, ByteView datagram) {
+void SendBatcher::add_datagram(const Endpoint& destination, ByteView datagram, TrafficClass traffic_class) {
   if (datagram.empty()) return;
   std::size_t index = find_open_batch(destination);
-  if (index < open_count_ && datagram.size() > batches_[index].segment_size) {
+  if (index < open_count_ &&
+      (datagram.size() > batches_[index].segment_size || traffic_class != batches_[index].traffic_class)) {
     send_batch(index);
     index = open_count_;
   }
@@ -15,10 +16,11 @@ void SendBatcher::add_datagram(const Endpoint& destination, ByteView datagram) {
     if (open_count_ == kMaxOpenBatchCount) send_batch(0);
     index = open_count_++;
     batches_[index].destination = destination;
+    batches_[index].traffic_class = traffic_class;
     batches_[index].segment_size = datagram.size();
   }
 
-  Batch& batch = batches_[index];
+  DatagramBatch& batch = batches_[index];
   batch.datagrams.insert(batch.datagrams.end(), datagram.begin(), datagram.end());
   const std::size_t max_size = std::min(kMaxBatchSize, kMaxSegmentCount * batch.segment_size);
   if (datagram.size() < batch.segment_size || batch.datagrams.size() + batch.segment_size > max_size) send_batch(index);
@@ -35,8 +37,8 @@ std::size_t SendBatcher::find_open_batch(const Endpoint& destination) const {
 }
 
 void SendBatcher::send_batch(std::size_t index) {
-  Batch& batch = batches_[index];
-  sender_(batch.destination, batch.datagrams, batch.segment_size);
+  DatagramBatch& batch = batches_[index];
+  sender_(batch);
   batch.datagrams.clear();
   std::rotate(batches_.begin() + index, batches_.begin() + index + 1, batches_.begin() + open_count_);
   --open_count_;

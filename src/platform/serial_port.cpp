@@ -80,12 +80,14 @@ Result<ByteView> SerialPort::read_bytes(MutableByteView buffer) {
 }
 
 bool SerialPort::write_frame(ByteView frame) {
-  int queued_size = 0;
-  if (has_remainder() || ioctl(get_descriptor(), TIOCOUTQ, &queued_size) < 0 || queued_size > max_queued_size_) {
+  if (has_remainder()) return false;
+  if (queued_size_ > max_queued_size_ &&
+      (ioctl(get_descriptor(), TIOCOUTQ, &queued_size_) < 0 || queued_size_ > max_queued_size_)) {
     return false;
   }
   const ssize_t size = write(get_descriptor(), frame.data(), frame.size());
   if (size <= 0) return false;
+  queued_size_ += static_cast<int>(frame.size());
   remainder_.assign(frame.begin() + size, frame.end());
   return true;
 }

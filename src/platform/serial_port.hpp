@@ -33,6 +33,7 @@ class SerialPort {
 
   FileDescriptor descriptor_;
   int max_queued_size_;
+  int queued_size_ = 0;  // The last reading, plus what was written since.
   Bytes remainder_;
 };
 

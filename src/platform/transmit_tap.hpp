@@ -1,8 +1,11 @@
-// The kernel's timestamps of the packets that the host sends on one interface, read from shared memory.
+// The packets that the host sends on one interface, with the kernel's timestamps, read from shared memory.
 #pragma once
+
+#include <linux/filter.h>
 
 #include <memory>
 
+#include "base/bytes.hpp"
 #include "base/file_descriptor.hpp"
 #include "platform/ingress_clock.hpp"
 
@@ -12,21 +15,38 @@ namespace kestrel {
 
 class TransmitTap final : public TimestampQueue {
  public:
-  // Holds more than `queue_length` timestamps. Requires CAP_NET_RAW.
-  static Result<std::unique_ptr<TransmitTap>> open_tap(int interface_index, std::size_t queue_length);
+  enum class Content : std::uint8_t { kTimestamps, kPackets };
+
+  struct Totals {
+    std::uint64_t offered_count = 0;  // Accepted by the filter.
+    std::uint64_t dropped_count = 0;  // Of those, for lack of space.
+  };
+
+  // Holds more than `queue_length` entries. A tap of timestamps sees every packet, and a tap of packets sees none until
+  // set_filter. Requires CAP_NET_RAW.
+  static Result<std::unique_ptr<TransmitTap>> open_tap(int interface_index, std::size_t queue_length, Content content);
   ~TransmitTap() override;
+
+  Result<> set_filter(std::span<const sock_filter> program);
 
   [[nodiscard]] std::optional<Duration> get_oldest_timestamp() const override;
   void remove_oldest_timestamp() override;
+  // Copies the OffloadHeader and the packet of the oldest entry, and returns their size, which is 0 if the packet was
+  // dropped. Must be called once before each removal from a tap of packets.
+  std::size_t read_oldest_packet(MutableByteView buffer);
+
+  Totals read_totals();
 
  private:
-  TransmitTap(FileDescriptor socket, void* ring, std::size_t frame_count);
+  TransmitTap(FileDescriptor socket, void* ring, std::size_t frame_size, std::size_t frame_count);
   [[nodiscard]] tpacket2_hdr& get_oldest_frame() const;
 
   FileDescriptor socket_;
   void* ring_;
+  std::size_t frame_size_;
   std::size_t frame_count_;
   std::size_t oldest_index_ = 0;
+  Totals totals_;
 };
 
 }  // namespace kestrel

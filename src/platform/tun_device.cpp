@@ -4,7 +4,6 @@
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
-#include <sys/uio.h>
 
 #include "platform/route_socket.hpp"
 
@@ -13,9 +12,26 @@ namespace {
 
 // Limits the age of the ingress clock's last sample, on which it falls back after a step of the wall clock.
 constexpr Duration kIdleSampleInterval = 1s;
+constexpr Duration kDropCountInterval = 250ms;
+constexpr std::size_t kCommandQueueLength = 2048;  // 40 ms of commands to 1,000 peers at 50 Hz.
+constexpr std::size_t kReadBufferSize = sizeof(OffloadHeader) + kMaxIpPacketSize + 64;
 
 constexpr unsigned kTcpOffloads = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6;
 constexpr unsigned kUdpOffloads = 0x20 | 0x40;  // TUN_F_USO4 and TUN_F_USO6, which Linux 6.2 added.
+
+std::size_t hash_packet(ByteView packet) {
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(packet.data()), packet.size()});
+}
+
+// `bytes` holds an OffloadHeader and a packet. Returns the number of packets, but at least 1.
+std::size_t pass_packets(MutableByteView bytes, TimePoint ingress_time, TimePoint now,
+                         const TunDevice::PacketHandler& handle_packet) {
+  OffloadHeader header;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  const auto handle_segment = [&](ByteView packet) { handle_packet(packet, ingress_time, now); };
+  return std::max<std::size_t>(1,
+                               split_offloaded_packet(header, bytes.subspan(sizeof header), std::cref(handle_segment)));
+}
 
 }  // namespace
 
@@ -29,21 +45,34 @@ Result<std::unique_ptr<TunDevice>> TunDevice::open_device(const std::string& nam
     return make_system_error("cannot create the TUN device {} (it must be unused, and CAP_NET_ADMIN is required)",
                              name);
   }
+  // Any user could attach to a device without an owner.
+  if (ioctl(descriptor.get_number(), TUNSETOWNER, geteuid()) < 0 ||
+      ioctl(descriptor.get_number(), TUNSETPERSIST, 1) < 0) {
+    return make_system_error("cannot make {} persistent", name);
+  }
   // A persistent device keeps the header size that its previous user set.
   const int header_size = sizeof(OffloadHeader);
   if (ioctl(descriptor.get_number(), TUNSETVNETHDRSZ, &header_size) < 0) {
     return make_system_error("cannot set the offload header size of {}", name);
   }
-  if (ioctl(descriptor.get_number(), TUNSETOFFLOAD, kTcpOffloads | kUdpOffloads) < 0 &&
-      ioctl(descriptor.get_number(), TUNSETOFFLOAD, kTcpOffloads) < 0) {
+  const bool has_udp_offloads = ioctl(descriptor.get_number(), TUNSETOFFLOAD, kTcpOffloads | kUdpOffloads) == 0;
+  if (!has_udp_offloads && ioctl(descriptor.get_number(), TUNSETOFFLOAD, kTcpOffloads) < 0) {
     return make_system_error("cannot enable offloads on {}", name);
   }
 
-  // The tap is attached before the device is up, so that every packet has a timestamp.
   const auto interface_index = static_cast<int>(if_nametoindex(name.c_str()));
-  auto tap = TransmitTap::open_tap(interface_index, kQueueLength);
-  if (!tap) return tl::unexpected(tap.error());
-  std::unique_ptr<TunDevice> device(new TunDevice(std::move(descriptor), interface_index, std::move(*tap)));
+  const ClockSample sample = sample_clocks();
+  auto timestamp_tap = TransmitTap::open_tap(interface_index, kQueueLength, TransmitTap::Content::kTimestamps);
+  if (!timestamp_tap) return tl::unexpected(timestamp_tap.error());
+  auto command_tap = TransmitTap::open_tap(interface_index, kCommandQueueLength, TransmitTap::Content::kPackets);
+  if (!command_tap) return tl::unexpected(command_tap.error());
+  std::unique_ptr<TunDevice> device(new TunDevice(std::move(descriptor), interface_index, std::move(*timestamp_tap),
+                                                  std::move(*command_tap), sample));
+  device->has_udp_offloads_ = has_udp_offloads;
+  // A device that was already up may hold packets that entered before the tap, and so have no timestamp.
+  for (; device->queue_packet_count_ < kQueueLength; ++device->queue_packet_count_) {
+    if (read(device->get_descriptor(), device->read_buffer_.data(), device->read_buffer_.size()) < 0) break;
+  }
 
   // A packet that waited in a queueing discipline would be stamped only when it left it.
   RouteSocket route_socket;
@@ -55,62 +84,100 @@ Result<std::unique_ptr<TunDevice>> TunDevice::open_device(const std::string& nam
   return device;
 }
 
-TunDevice::TunDevice(FileDescriptor descriptor, int interface_index, std::unique_ptr<TransmitTap> tap)
+TunDevice::TunDevice(FileDescriptor descriptor, int interface_index, std::unique_ptr<TransmitTap> timestamp_tap,
+                     std::unique_ptr<TransmitTap> command_tap, const ClockSample& sample)
     : descriptor_(std::move(descriptor)),
       interface_index_(interface_index),
-      tap_(std::move(tap)),
-      ingress_clock_(*tap_, sample_clocks()),
-      read_buffer_(sizeof(OffloadHeader) + kMaxIpPacketSize + 64),
-      coalescer_([this](const OffloadHeader& header, ByteView packet) { submit_packet(header, packet, kNever); }) {}
+      timestamp_tap_(std::move(timestamp_tap)),
+      command_tap_(std::move(command_tap)),
+      ingress_clock_(*timestamp_tap_, sample),
+      command_clock_(*command_tap_, sample),
+      read_buffer_(kReadBufferSize),
+      command_buffer_(kReadBufferSize) {}
+
+Result<> TunDevice::set_command_filter(CommandFilter filter) {
+  if (std::ranges::equal(std::as_bytes(filter.get_program()),
+                         std::as_bytes((next_filter_ ? *next_filter_ : command_filter_).get_program()))) {
+    return {};
+  }
+  return command_tap_->set_filter(filter.get_program()).map([&] {
+    next_filter_ = std::move(filter);
+    filter_change_time_ = read_clock();
+  });
+}
 
 Result<> TunDevice::read_packets(bool is_readable, const PacketHandler& handle_packet) {
   const ClockSample sample = sample_clocks();
   ingress_clock_.begin_batch(sample);
-  TimePoint ingress_time;
-  TimePoint now;
-  const auto handle_segment = [&](ByteView packet) { handle_packet(packet, ingress_time, now); };
+  command_clock_.begin_batch(sample);
+  next_timeout_ = sample.end_time + IngressClock::kMaxEnqueueDelay;
 
   for (std::size_t packet_count = 0; packet_count < kBatchPacketCount;) {
     const bool may_have_packet = std::exchange(is_readable, false) || ingress_clock_.has_timestamps();
     const ssize_t size = may_have_packet ? read(get_descriptor(), read_buffer_.data(), read_buffer_.size()) : 0;
     if (size < 0 && errno == EBADFD) return make_error("the TUN device was deleted");
+    // This follows the read, so that no packet overtakes an earlier command, such as its own first fragment.
+    packet_count += read_commands(kBatchPacketCount - packet_count, handle_packet);
     if (size <= static_cast<ssize_t>(sizeof(OffloadHeader))) {
       // The idle timeout moves only once per interval, because each move re-arms the timer.
       if (sample.end_time >= idle_timeout_) idle_timeout_ = sample.end_time + kIdleSampleInterval;
       next_timeout_ = std::min(ingress_clock_.handle_empty_queue(), idle_timeout_);
-      return {};
+      break;
     }
-    now = read_clock();
-    ingress_time = ingress_clock_.take_ingress_time(now);
-    OffloadHeader header;
-    std::memcpy(&header, read_buffer_.data(), sizeof header);
-    const MutableByteView packet = MutableByteView(read_buffer_).first(size).subspan(sizeof header);
-    packet_count += std::max<std::size_t>(1, split_offloaded_packet(header, packet, std::cref(handle_segment)));
+    const TimePoint now = read_clock();
+    const TimePoint ingress_time = ingress_clock_.take_ingress_time(now);
+    const MutableByteView bytes = MutableByteView(read_buffer_).first(size);
+    if (is_command_copy(bytes.subspan(sizeof(OffloadHeader)), ingress_time)) {
+      ++packet_count;
+    } else {
+      ++queue_packet_count_;
+      packet_count += pass_packets(bytes, ingress_time, now, handle_packet);
+    }
   }
-  next_timeout_ = now + IngressClock::kMaxEnqueueDelay;
+  if (command_clock_.has_timestamps()) next_timeout_ = sample.end_time;
+  if (sample.end_time - drop_count_time_ >= kDropCountInterval) {
+    drop_count_time_ = sample.end_time;
+    count_queue_drops();
+  }
   return {};
 }
 
-void TunDevice::write_packet(ByteView packet, TimePoint expiry_time) {
-  if (expiry_time >= kNever && coalescer_.add_packet(packet)) return;
-  coalescer_.flush_packets();
-  submit_packet({}, packet, expiry_time);
-}
-
-void TunDevice::submit_packet(const OffloadHeader& header, ByteView packet, TimePoint expiry_time) {
-  const auto write = [this, header, expiry_time](ByteView bytes) { write_to_device(header, bytes, expiry_time); };
-  write_thread_ != nullptr ? write_thread_->submit_write(packet, write) : write(packet);
-}
-
-void TunDevice::write_to_device(const OffloadHeader& header, ByteView packet, TimePoint expiry_time) {
-  const std::array<iovec, 2> parts = {{{const_cast<OffloadHeader*>(&header), sizeof header},
-                                       {const_cast<std::uint8_t*>(packet.data()), packet.size()}}};
-  if (expiry_time < kNever && read_clock() > expiry_time) {
-    ++expired_packet_count_;
-    return;
+std::size_t TunDevice::read_commands(std::size_t max_count, const PacketHandler& handle_packet) {
+  std::size_t packet_count = 0;
+  while (command_clock_.has_timestamps()) {
+    if (packet_count >= max_count) return packet_count;
+    const MutableByteView bytes =
+        MutableByteView(command_buffer_).first(command_tap_->read_oldest_packet(command_buffer_));
+    const TimePoint now = read_clock();
+    const TimePoint ingress_time = command_clock_.take_ingress_time(now);
+    if (next_filter_ && !bytes.empty()) command_hashes_.insert(hash_packet(bytes.subspan(sizeof(OffloadHeader))));
+    packet_count += bytes.empty() ? 1 : pass_packets(bytes, ingress_time, now, handle_packet);
   }
-  // The write fails only if the packet is malformed or the device is down, and the packet is then dropped.
-  std::ignore = writev(get_descriptor(), parts.data(), parts.size());
+  command_clock_.handle_empty_timestamps();
+  return packet_count;
+}
+
+bool TunDevice::is_command_copy(ByteView packet, TimePoint ingress_time) {
+  if (next_filter_ && ingress_time > filter_change_time_) {
+    command_filter_ = std::move(*next_filter_);
+    next_filter_.reset();
+    command_hashes_.clear();
+  }
+  if (command_filter_.accepts_packet(packet)) return true;
+  if (command_hashes_.empty()) return false;
+  // The packet may have met a later filter. If so, it has already been read from the tap.
+  return !command_hashes_.extract(hash_packet(packet)).empty();
+}
+
+// The device's queue dropped what the tap saw, the daemon did not read, and the queue cannot still hold.
+void TunDevice::count_queue_drops() {
+  const std::uint64_t offered_count = timestamp_tap_->read_totals().offered_count;
+  const std::size_t max_queued_count = ingress_clock_.has_timestamps() ? kQueueLength + 1 : 0;
+  const TransmitTap::Totals commands = command_tap_->read_totals();
+  const std::uint64_t known_count =
+      commands.offered_count + queue_packet_count_ + max_queued_count + drops_.get_count(HostDrop::kTunQueue);
+  if (offered_count > known_count) drops_.add_drops(HostDrop::kTunQueue, offered_count - known_count);
+  drops_.add_drops(HostDrop::kCommandQueue, commands.dropped_count - drops_.get_count(HostDrop::kCommandQueue));
 }
 
 }  // namespace kestrel

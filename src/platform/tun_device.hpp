@@ -1,15 +1,18 @@
-// The TUN device: packets from the host with their ingress times, and packets to the host before their deadlines.
+// The TUN device: packets from the host with their ingress times.
 #pragma once
 
-#include <atomic>
 #include <string>
+#include <unordered_set>
 
+#include "platform/command_filter.hpp"
+#include "platform/drop_counter.hpp"
 #include "platform/offload.hpp"
 #include "platform/transmit_tap.hpp"
-#include "platform/write_thread.hpp"
 
 namespace kestrel {
 
+// The device has one queue, which a flood fills. So commands are read from a packet socket, which sees them before that
+// queue, and their copies in the queue are discarded. See journal/kernel-queues.md.
 class TunDevice {
  public:
   // In packets: twelve simultaneous keyframes of 400 kB.
@@ -19,40 +22,52 @@ class TunDevice {
 
   using PacketHandler = std::function<void(ByteView packet, TimePoint ingress_time, TimePoint now)>;
 
-  // Creates the device and sets it up, without addresses. It is removed with this object, or when the process ends.
+  // Creates the device or attaches to it, and sets it up. The device, its addresses and its routes outlive the process.
+  // While nothing is attached it drops every packet, which would otherwise follow the default route unencrypted.
   static Result<std::unique_ptr<TunDevice>> open_device(const std::string& name, std::size_t mtu);
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_number(); }
   [[nodiscard]] int get_interface_index() const { return interface_index_; }
+
+  // Selects the packets that bypass the device's queue. No packet is repeated by the change, but one that the filter
+  // no longer selects may be dropped during it.
+  Result<> set_command_filter(CommandFilter filter);
 
   // Reads a bounded batch. Called when the descriptor is readable, and at get_next_timeout. Fails if the device has
   // been deleted.
   Result<> read_packets(bool is_readable, const PacketHandler& handle_packet);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
-  // Drops `packet` if `expiry_time` has passed. A TCP segment that never expires may be held until flush_packets.
-  void write_packet(ByteView packet, TimePoint expiry_time);
-  void flush_packets() { coalescer_.flush_packets(); }
-  // Writes pass through `thread` from now on. Its writes must have finished before this object is destroyed.
-  void set_write_thread(WriteThread& thread) { write_thread_ = &thread; }
-  [[nodiscard]] std::uint64_t get_expired_packet_count() const { return expired_packet_count_; }
+  [[nodiscard]] bool has_udp_offloads() const { return has_udp_offloads_; }
+  [[nodiscard]] DropCounter& get_drop_counter() { return drops_; }
 
  private:
-  TunDevice(FileDescriptor descriptor, int interface_index, std::unique_ptr<TransmitTap> tap);
-  void submit_packet(const OffloadHeader& header, ByteView packet, TimePoint expiry_time);
-  // May run on the write thread.
-  void write_to_device(const OffloadHeader& header, ByteView packet, TimePoint expiry_time);
+  TunDevice(FileDescriptor descriptor, int interface_index, std::unique_ptr<TransmitTap> timestamp_tap,
+            std::unique_ptr<TransmitTap> command_tap, const ClockSample& sample);
+  // Returns the number of packets, which stops at about `max_count`.
+  std::size_t read_commands(std::size_t max_count, const PacketHandler& handle_packet);
+  bool is_command_copy(ByteView packet, TimePoint ingress_time);
+  void count_queue_drops();
 
   FileDescriptor descriptor_;
   int interface_index_;
-  std::unique_ptr<TransmitTap> tap_;
+  std::unique_ptr<TransmitTap> timestamp_tap_;
+  std::unique_ptr<TransmitTap> command_tap_;
   IngressClock ingress_clock_;
+  IngressClock command_clock_;
+  CommandFilter command_filter_;
+  // The kernel's filter since `filter_change_time_`, while earlier packets may still be queued.
+  std::optional<CommandFilter> next_filter_;
+  TimePoint filter_change_time_;
+  std::unordered_multiset<std::size_t> command_hashes_;  // Of those that were read during that time.
+  std::uint64_t queue_packet_count_ = 0;  // Read from the device's queue, without the copies of commands.
+  TimePoint drop_count_time_ = kDistantPast;
   TimePoint next_timeout_ = kDistantPast;
   TimePoint idle_timeout_ = kDistantPast;
   Bytes read_buffer_;
-  TcpCoalescer coalescer_;
-  WriteThread* write_thread_ = nullptr;
-  std::atomic<std::uint64_t> expired_packet_count_ = 0;
+  Bytes command_buffer_;
+  bool has_udp_offloads_ = false;
+  DropCounter drops_;
 };
 
 }  // namespace kestrel

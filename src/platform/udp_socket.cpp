@@ -2,18 +2,22 @@
 
 #include <netinet/udp.h>
 
+#include "platform/socket_options.hpp"
+
 namespace kestrel {
 namespace {
 
-constexpr int kSocketBufferSize = 4 << 20;
 // A batch ends at the first recvmmsg call that reaches this number of datagrams.
 constexpr std::size_t kBatchDatagramCount = 512;
+// Or after this time, because a command waits for the end of the pass. A handshake takes as long as a hundred frames.
+constexpr Duration kMaxBatchDuration = 2ms;
 
 struct ReceiveMetadata {
   std::optional<Duration> timestamp;
   std::size_t segment_size = 0;
   IpAddress local_address;  // The address of this host from which to reply.
   bool is_unicast = false;
+  std::optional<std::uint32_t> drop_count;  // The socket's total when this datagram arrived.
 };
 
 ReceiveMetadata parse_control_messages(msghdr& header) {
@@ -22,6 +26,8 @@ ReceiveMetadata parse_control_messages(msghdr& header) {
     const std::pair kind(control->cmsg_level, control->cmsg_type);
     if (kind == std::pair<int, int>(SOL_SOCKET, SCM_TIMESTAMPNS)) {
       metadata.timestamp = to_duration(read_control_value<timespec>(control));
+    } else if (kind == std::pair<int, int>(SOL_SOCKET, SO_RXQ_OVFL)) {
+      metadata.drop_count = read_control_value<std::uint32_t>(control);
     } else if (kind == std::pair<int, int>(SOL_UDP, UDP_GRO)) {
       metadata.segment_size = read_control_value<int>(control);
     } else if (kind == std::pair<int, int>(SOL_IP, IP_PKTINFO)) {
@@ -34,23 +40,6 @@ ReceiveMetadata parse_control_messages(msghdr& header) {
     }
   }
   return metadata;
-}
-
-template <typename Value>
-void append_control_message(msghdr& header, int level, int type, const Value& value) {
-  auto* control = reinterpret_cast<cmsghdr*>(static_cast<std::uint8_t*>(header.msg_control) + header.msg_controllen);
-  control->cmsg_len = CMSG_LEN(sizeof value);
-  control->cmsg_level = level;
-  control->cmsg_type = type;
-  std::memcpy(CMSG_DATA(control), &value, sizeof value);
-  header.msg_controllen += CMSG_SPACE(sizeof value);
-}
-
-void set_buffer_size(const FileDescriptor& socket, int privileged_option, int option) {
-  // The privileged option ignores the system-wide limit, and is refused in a user namespace.
-  if (!socket.set_socket_option(SOL_SOCKET, privileged_option, kSocketBufferSize)) {
-    socket.set_socket_option(SOL_SOCKET, option, kSocketBufferSize);
-  }
 }
 
 // The engine probes each path's MTU, so the kernel sets DF and ignores its own estimate.
@@ -68,14 +57,20 @@ bool set_family_options(const FileDescriptor& socket, bool is_ipv6) {
          socket.set_socket_option(SOL_SOCKET, SO_BROADCAST, 1);
 }
 
-}  // namespace
-
-bool join_multicast_group(const FileDescriptor& socket, int interface_index, const IpAddress& group) {
-  group_req request{.gr_interface = static_cast<std::uint32_t>(interface_index)};
-  const SocketAddress address = to_socket_address({.address = group});
-  std::memcpy(&request.gr_group, &address, sizeof address);
-  return socket.set_socket_option(group.is_ipv6 ? SOL_IPV6 : SOL_IP, MCAST_JOIN_GROUP, request);
+// Returns a closed descriptor, and sets errno, on failure.
+FileDescriptor create_socket(const UdpSocketOptions& options) {
+  FileDescriptor socket(::socket(options.is_ipv6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open() || !set_family_options(socket, options.is_ipv6) ||
+      !socket.set_socket_option(SOL_UDP, UDP_GRO, 1) || !socket.set_socket_option(SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
+      !socket.set_socket_option(SOL_SOCKET, SO_RXQ_OVFL, 1) ||
+      !socket.set_socket_option(SOL_SOCKET, SO_BINDTOIFINDEX, options.interface_index)) {
+    return {};
+  }
+  set_receive_buffer_size(socket);
+  return socket;
 }
+
+}  // namespace
 
 ReceiveBuffers::ReceiveBuffers() : messages_(std::make_unique_for_overwrite<std::array<Message, kMessageCount>>()) {
   for (std::size_t index = 0; index < kMessageCount; ++index) reset_header(index);
@@ -92,40 +87,70 @@ void ReceiveBuffers::reset_header(std::size_t index) {
                              .msg_controllen = message.control.size()};
 }
 
-Result<std::unique_ptr<UdpSocket>> UdpSocket::open_socket(const UdpSocketOptions& options) {
+Result<std::vector<std::unique_ptr<UdpSocket>>> UdpSocket::open_sockets(const UdpSocketOptions& options,
+                                                                        std::size_t shard_count) {
   const ClockSample sample = sample_clocks();
-  FileDescriptor socket(::socket(options.is_ipv6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!socket.is_open() && options.is_ipv6 && errno == EAFNOSUPPORT) return nullptr;
-  if (!socket.is_open() || !set_family_options(socket, options.is_ipv6) ||
-      !socket.set_socket_option(SOL_UDP, UDP_GRO, 1) || !socket.set_socket_option(SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
-      !socket.set_socket_option(SOL_SOCKET, SO_BINDTOIFINDEX, options.interface_index)) {
-    return make_system_error("cannot open a UDP socket");
-  }
-  set_buffer_size(socket, SO_RCVBUFFORCE, SO_RCVBUF);
-  set_buffer_size(socket, SO_SNDBUFFORCE, SO_SNDBUF);
   const SocketAddress address = to_socket_address({.address = {.is_ipv6 = options.is_ipv6}, .port = options.port});
-  if (bind(socket.get_number(), &address.generic, sizeof address) < 0) {
-    return make_system_error("cannot bind UDP port {}", options.port);
+  // The first socket binds without SO_REUSEPORT, so that it fails if another daemon has the port.
+  const auto bind_socket = [&](const FileDescriptor& socket, bool is_first) {
+    return socket.set_socket_option(SOL_SOCKET, SO_REUSEPORT, is_first ? 0 : 1) &&
+           bind(socket.get_number(), &address.generic, sizeof address) == 0 &&
+           socket.set_socket_option(SOL_SOCKET, SO_REUSEPORT, 1);
+  };
+  const auto group = std::make_shared<PortGroup>(options.is_ipv6, shard_count);
+  std::vector<std::unique_ptr<UdpSocket>> sockets;
+  for (std::size_t shard = 0; shard < shard_count; ++shard) {
+    FileDescriptor main_socket = create_socket(options);
+    if (!main_socket.is_open() && options.is_ipv6 && errno == EAFNOSUPPORT) break;
+    FileDescriptor command_socket = create_socket(options);
+    if (!main_socket.is_open() || !command_socket.is_open()) return make_system_error("cannot open a UDP socket");
+    if (!bind_socket(main_socket, shard == 0) || !bind_socket(command_socket, false) ||
+        !group->set_steering(main_socket, shard, /*separates_commands=*/false)) {
+      return make_system_error("cannot bind UDP port {}", options.port);
+    }
+    if (shard == kPrimaryShard && options.multicast_group &&
+        !join_multicast_group(main_socket, options.interface_index, *options.multicast_group)) {
+      return make_system_error("cannot join the multicast group {}", format_address(*options.multicast_group));
+    }
+    sockets.emplace_back(
+        new UdpSocket(std::move(main_socket), std::move(command_socket), options, sample, group, shard));
   }
-  if (options.multicast_group && !join_multicast_group(socket, options.interface_index, *options.multicast_group)) {
-    return make_system_error("cannot join the multicast group {}", format_address(*options.multicast_group));
-  }
-  return std::unique_ptr<UdpSocket>(new UdpSocket(std::move(socket), options.port, sample));
+  return sockets;
 }
 
-UdpSocket::UdpSocket(FileDescriptor descriptor, std::uint16_t port, const ClockSample& sample)
-    : descriptor_(std::move(descriptor)),
-      port_(port),
-      batcher_(std::bind_front(&UdpSocket::submit_batch, this)),
-      wall_clock_(sample) {}
+UdpSocket::UdpSocket(FileDescriptor main_socket, FileDescriptor command_socket, const UdpSocketOptions& options,
+                     const ClockSample& sample, std::shared_ptr<PortGroup> group, std::size_t shard)
+    : receivers_{{{std::move(main_socket), WallClockRange(sample)},
+                  {std::move(command_socket), WallClockRange(sample)}}},
+      options_(options),
+      group_(std::move(group)),
+      shard_(shard),
+      sender_(receivers_[0].socket, receivers_[1].socket, std::bind_front(&UdpSocket::find_reply_address, this),
+              options.marks_dscp) {}
 
-Duration UdpSocket::receive_datagrams(ReceiveBuffers& buffers, const DatagramHandler& handle_datagram) {
+std::optional<IpAddress> UdpSocket::find_reply_address(const Endpoint& remote) const {
+  const std::optional<IpAddress> address = reply_addresses_.find_address(remote);
+  return address ? address : group_->find_reply_address(remote);
+}
+
+void UdpSocket::set_drop_counter(DropCounter& counter) {
+  drops_ = &counter;
+  sender_.set_drop_counter(counter);
+}
+
+Duration UdpSocket::receive_datagrams(ReceiveBuffers& buffers, const DatagramHandler& handle_datagram, Queue queue) {
+  Receiver& receiver = receivers_[to_index(queue)];
   Duration waiting_time{};
-  for (std::size_t datagram_count = 0; datagram_count < kBatchDatagramCount;) {
-    const int message_count = recvmmsg(get_descriptor(), buffers.headers_.data(), buffers.headers_.size(), 0, nullptr);
+  TimePoint now;
+  std::size_t datagram_count = 0;
+  for (TimePoint end_time = kNever; now < end_time && datagram_count < kBatchDatagramCount;) {
+    const int message_count =
+        recvmmsg(get_descriptor(queue), buffers.headers_.data(), buffers.headers_.size(), 0, nullptr);
     const ClockSample sample = sample_clocks();
-    const TimePoint now = sample.end_time;
-    wall_clock_.add_sample(sample);
+    now = sample.end_time;
+    end_time = std::min(end_time, now + kMaxBatchDuration);
+    receiver.wall_clock.add_sample(sample);
+    const bool drops_old_datagrams = queue == Queue::kMain && now - receiver.backlog_start_time > kMaxBacklogDuration;
 
     for (int index = 0; index < message_count; ++index) {
       const ReceiveBuffers::Message& message = (*buffers.messages_)[index];
@@ -133,14 +158,28 @@ Duration UdpSocket::receive_datagrams(ReceiveBuffers& buffers, const DatagramHan
       const ReceiveMetadata metadata = parse_control_messages(buffers.headers_[index].msg_hdr);
       buffers.reset_header(index);
       ++datagram_count;
+      // Datagrams that arrive on several CPUs may carry their totals out of order.
+      const auto new_drop_count =
+          static_cast<std::int32_t>(metadata.drop_count.value_or(receiver.drop_count) - receiver.drop_count);
+      if (new_drop_count > 0) {
+        receiver.drop_count += new_drop_count;
+        if (drops_ != nullptr) drops_->add_drops(HostDrop::kReceiveQueue, new_drop_count);
+      }
 
       const Endpoint source = to_endpoint(&message.source.generic).value_or(Endpoint{});
-      // The kernel loops back every IPv4 broadcast.
-      if (source == Endpoint{metadata.local_address, port_}) continue;
-      if (metadata.is_unicast) reply_addresses_.set_address(source, metadata.local_address);
+      // The kernel loops back every IPv4 broadcast, and gives every socket a copy of each.
+      if (source == Endpoint{metadata.local_address, options_.port}) continue;
+      if (!metadata.is_unicast && (queue == Queue::kCommand || shard_ != kPrimaryShard)) continue;
+      if (metadata.is_unicast && reply_addresses_.set_address(source, metadata.local_address)) {
+        group_->set_reply_address(source, metadata.local_address);
+      }
       const TimePoint receive_time =
-          metadata.timestamp ? std::min(now, wall_clock_.get_latest_time(*metadata.timestamp)) : now;
+          metadata.timestamp ? std::min(now, receiver.wall_clock.get_latest_time(*metadata.timestamp)) : now;
       waiting_time = now - receive_time;
+      if (drops_old_datagrams && waiting_time > kMaxWaitingTime) {
+        if (drops_ != nullptr) drops_->add_drops(HostDrop::kReceiveQueue);
+        continue;
+      }
       for (; metadata.segment_size > 0 && payload.size() > metadata.segment_size; ++datagram_count) {
         handle_datagram(source, payload.first(metadata.segment_size), receive_time, now);
         payload = payload.subspan(metadata.segment_size);
@@ -149,60 +188,24 @@ Duration UdpSocket::receive_datagrams(ReceiveBuffers& buffers, const DatagramHan
     }
 
     if (message_count < std::ssize(buffers.headers_)) {
-      wall_clock_ = WallClockRange(sample);
-      return {};
+      receiver.wall_clock = WallClockRange(sample);
+      waiting_time = {};
+      break;
     }
+    now = read_clock();
   }
+  receiver.backlog_start_time = waiting_time > 0us ? std::min(receiver.backlog_start_time, now) : kNever;
+  if (queue == Queue::kMain) update_steering(waiting_time, now);
   return waiting_time;
 }
 
-void UdpSocket::submit_batch(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) {
-  const auto send = [this, route = Route{destination, reply_addresses_.find_address(destination)},
-                     segment_size](ByteView bytes) { send_batch(route, bytes, segment_size); };
-  write_thread_ != nullptr ? write_thread_->submit_write(datagrams, send) : send(datagrams);
-}
-
-void UdpSocket::send_batch(const Route& route, ByteView datagrams, std::size_t segment_size) {
-  if (supports_segmentation_ && datagrams.size() > segment_size) {
-    const int error_number = send_message(route, datagrams, segment_size);
-    // EIO: the device has no checksum offload. EINVAL and EMSGSIZE: a segment exceeds the MTU, but the last may fit.
-    if (error_number == EIO) supports_segmentation_ = false;
-    if (error_number != EIO && error_number != EINVAL && error_number != EMSGSIZE) return;
+void UdpSocket::update_steering(Duration waiting_time, TimePoint now) {
+  const bool was_separating = backlog_time_.has_value();
+  if (waiting_time > kBacklogThreshold) backlog_time_ = now;
+  if (backlog_time_ && now - *backlog_time_ > kBacklogTimeout) backlog_time_.reset();
+  if (backlog_time_.has_value() != was_separating) {
+    group_->set_steering(receivers_[0].socket, shard_, !was_separating);
   }
-  for (std::size_t offset = 0; offset < datagrams.size(); offset += segment_size) {
-    send_message(route, datagrams.subspan(offset, std::min(segment_size, datagrams.size() - offset)), segment_size);
-  }
-}
-
-int UdpSocket::send_message(const Route& route, ByteView datagrams, std::size_t segment_size) {
-  SocketAddress address = to_socket_address(route.destination);
-  iovec vector{const_cast<std::uint8_t*>(datagrams.data()), datagrams.size()};
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> control{};
-  msghdr header{.msg_name = &address,
-                .msg_namelen = sizeof address,
-                .msg_iov = &vector,
-                .msg_iovlen = 1,
-                .msg_control = control.data()};
-  if (datagrams.size() > segment_size) {
-    append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segment_size));
-  }
-  const std::optional<IpAddress>& local_address = route.local_address;
-  if (local_address) {
-    const SocketAddress source = to_socket_address({.address = *local_address});
-    if (local_address->is_ipv6) {
-      append_control_message(header, SOL_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = source.ipv6.sin6_addr});
-    } else {
-      append_control_message(header, SOL_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = source.ipv4.sin_addr});
-    }
-  }
-  if (sendmsg(get_descriptor(), &header, 0) >= 0) return 0;
-
-  const int error_number = errno;
-  // The errors of IPv4 and IPv6 for a source address that the host no longer has.
-  if (local_address && (error_number == ENETUNREACH || error_number == EINVAL)) {
-    return send_message({route.destination}, datagrams, segment_size);
-  }
-  return error_number;
 }
 
 }  // namespace kestrel

@@ -1,14 +1,14 @@
-// A non-blocking UDP socket of one address family, with segmentation and receive offloads.
+// One shard's part of a non-blocking UDP port of one address family, with segmentation and receive offloads, and with
+// kernel queues that only commands use. See journal/kernel-queues.md.
 #pragma once
 
 #include <memory>
 
-#include "base/file_descriptor.hpp"
+#include "base/shard.hpp"
 #include "platform/clock.hpp"
-#include "platform/reply_address_table.hpp"
-#include "platform/send_batcher.hpp"
+#include "platform/port_group.hpp"
 #include "platform/socket_address.hpp"
-#include "platform/write_thread.hpp"
+#include "platform/udp_sender.hpp"
 
 namespace kestrel {
 
@@ -17,17 +17,8 @@ struct UdpSocketOptions {
   int interface_index = 0;  // 0: not bound to an interface.
   std::uint16_t port = 0;
   std::optional<IpAddress> multicast_group;  // Of the socket's address family.
+  bool marks_dscp = true;
 };
-
-template <typename Value>
-Value read_control_value(const cmsghdr* control) {
-  Value value;
-  std::memcpy(&value, CMSG_DATA(control), sizeof value);
-  return value;
-}
-
-// Returns false and sets errno on failure.
-bool join_multicast_group(const FileDescriptor& socket, int interface_index, const IpAddress& group);
 
 // The buffers of one recvmmsg call. The sockets of one thread share them.
 class ReceiveBuffers {
@@ -41,7 +32,7 @@ class ReceiveBuffers {
   struct Message {
     SocketAddress source;
     iovec vector;
-    alignas(cmsghdr) std::array<std::uint8_t, 128> control;
+    alignas(cmsghdr) std::array<std::uint8_t, 160> control;
     std::array<std::uint8_t, 65536> payload;
   };
 
@@ -58,39 +49,54 @@ class UdpSocket {
   using DatagramHandler =
       std::function<void(const Endpoint& source, ByteView datagram, TimePoint receive_time, TimePoint now)>;
 
-  // Returns null if the kernel has no IPv6 and `options` asks for it.
-  static Result<std::unique_ptr<UdpSocket>> open_socket(const UdpSocketOptions& options);
+  // Two sockets share the port. Commands arrive in the second while the first has a backlog.
+  enum class Queue : std::uint8_t { kMain, kCommand };
+  static constexpr std::array kQueues = {Queue::kMain, Queue::kCommand};
+  // Without a backlog there is one queue, which keeps the order of all datagrams and needs one system call.
+  static constexpr Duration kBacklogThreshold = 2ms;
+  static constexpr Duration kBacklogTimeout = 1s;
+  // Once the main queue has not been empty for kMaxBacklogDuration, older datagrams than kMaxWaitingTime are dropped.
+  // Peers would take a longer wait for a failing path, and their probes would sustain the overload.
+  static constexpr Duration kMaxBacklogDuration = 100ms;
+  static constexpr Duration kMaxWaitingTime = 15ms;
 
-  [[nodiscard]] int get_descriptor() const { return descriptor_.get_number(); }
+  // Returns one socket for each shard, or none if the kernel has no IPv6 and `options` asks for it.
+  static Result<std::vector<std::unique_ptr<UdpSocket>>> open_sockets(const UdpSocketOptions& options,
+                                                                      std::size_t shard_count = 1);
+
+  [[nodiscard]] int get_descriptor(Queue queue = Queue::kMain) const {
+    return receivers_[to_index(queue)].socket.get_number();
+  }
 
   // Receives a bounded batch. If more datagrams may be waiting, returns how long the last one waited; otherwise zero.
-  Duration receive_datagrams(ReceiveBuffers& buffers, const DatagramHandler& handle_datagram);
+  Duration receive_datagrams(ReceiveBuffers& buffers, const DatagramHandler& handle_datagram,
+                             Queue queue = Queue::kMain);
 
-  // May hold `datagram` until flush_datagrams. A datagram that the kernel refuses is dropped.
-  void send_datagram(const Endpoint& destination, ByteView datagram) { batcher_.add_datagram(destination, datagram); }
-  void flush_datagrams() { batcher_.flush_batches(); }
-  // Sends pass through `thread` from now on. Its writes must have finished before this object is destroyed.
-  void set_write_thread(WriteThread& thread) { write_thread_ = &thread; }
+  [[nodiscard]] UdpSender& get_sender() { return sender_; }
+  // `counter` must outlive every other call.
+  void set_drop_counter(DropCounter& counter);
 
  private:
-  struct Route {
-    Endpoint destination;
-    std::optional<IpAddress> local_address;
+  struct Receiver {
+    FileDescriptor socket;
+    WallClockRange wall_clock;  // Covers every sample since the socket was last empty.
+    TimePoint backlog_start_time = kNever;
+    std::uint32_t drop_count = 0;  // The kernel's, as last seen.
   };
 
-  UdpSocket(FileDescriptor descriptor, std::uint16_t port, const ClockSample& sample);
-  void submit_batch(const Endpoint& destination, ByteView datagrams, std::size_t segment_size);
-  // Both may run on the write thread. The second returns 0 or an error number.
-  void send_batch(const Route& route, ByteView datagrams, std::size_t segment_size);
-  int send_message(const Route& route, ByteView datagrams, std::size_t segment_size);
+  UdpSocket(FileDescriptor main_socket, FileDescriptor command_socket, const UdpSocketOptions& options,
+            const ClockSample& sample, std::shared_ptr<PortGroup> group, std::size_t shard);
+  [[nodiscard]] std::optional<IpAddress> find_reply_address(const Endpoint& remote) const;
+  void update_steering(Duration waiting_time, TimePoint now);
 
-  FileDescriptor descriptor_;
-  std::uint16_t port_;
-  bool supports_segmentation_ = true;
-  WriteThread* write_thread_ = nullptr;
-  SendBatcher batcher_;
+  std::array<Receiver, kQueues.size()> receivers_;
+  UdpSocketOptions options_;
+  std::shared_ptr<PortGroup> group_;
+  std::size_t shard_;
+  DropCounter* drops_ = nullptr;
+  std::optional<TimePoint> backlog_time_;  // Of the last backlog, while commands are steered to their own socket.
   ReplyAddressTable reply_addresses_;
-  WallClockRange wall_clock_;  // Covers every sample since the socket was last empty.
+  UdpSender sender_;
 };
 
 }  // namespace kestrel

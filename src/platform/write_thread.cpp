@@ -44,7 +44,12 @@ void WriteThread::add_entry(const Entry& entry, ByteView bytes) {
 }
 
 void WriteThread::flush_writes() {
-  if (!is_enabled_) return;
+  if (!is_enabled_) {
+    run_writes(open_batch_);
+    open_batch_.entries.clear();
+    open_batch_.bytes.clear();
+    return;
+  }
   {
     const TimePoint now = read_clock();
     std::unique_lock lock(mutex_);
@@ -71,6 +76,11 @@ void WriteThread::wait_for_writes() {
   progress_condition_.wait(lock, [&] { return queue_.empty(); });
 }
 
+void WriteThread::run_writes(const Batch& batch) {
+  ByteReader reader(batch.bytes);
+  for (const Entry& entry : batch.entries) entry.invoke(entry.closure.data(), reader.read_bytes(entry.size));
+}
+
 void WriteThread::run_loop() {
   std::unique_lock lock(mutex_);
   while (true) {
@@ -78,8 +88,7 @@ void WriteThread::run_loop() {
     if (queue_.empty()) return;
     Batch& batch = queue_.front();
     lock.unlock();
-    ByteReader reader(batch.bytes);
-    for (const Entry& entry : batch.entries) entry.invoke(entry.closure.data(), reader.read_bytes(entry.size));
+    run_writes(batch);
     lock.lock();
     queued_write_count_ -= batch.entries.size();
     queued_size_ -= batch.bytes.size();

@@ -40,7 +40,10 @@ class WriteThread {
     static_assert(std::is_trivially_copyable_v<Write> && sizeof(Write) <= sizeof(Entry::closure));
     ++totals_.count;
     totals_.size += bytes.size();
-    if (!is_enabled_) return write(bytes);
+    if (!is_enabled_ && bytes.size() > kMaxHeldSize) {
+      flush_writes();
+      return write(bytes);
+    }
     Entry entry{.invoke = [](const void* closure, ByteView copy) { (*static_cast<const Write*>(closure))(copy); },
                 .size = bytes.size()};
     new (entry.closure.data()) Write(write);
@@ -55,6 +58,10 @@ class WriteThread {
   [[nodiscard]] std::thread::native_handle_type get_native_handle() { return thread_.native_handle(); }
 
  private:
+  // Without the thread, smaller writes are held too. Consecutive system calls find the kernel's code in the cache, and
+  // share the wake-up of the CPU that forwards their packets.
+  static constexpr std::size_t kMaxHeldSize = 2048;
+
   // Unlike std::function, it holds its closure without an allocation.
   struct Entry {
     void (*invoke)(const void* closure, ByteView bytes);
@@ -69,6 +76,7 @@ class WriteThread {
   };
 
   void add_entry(const Entry& entry, ByteView bytes);
+  static void run_writes(const Batch& batch);
   void run_loop();
 
   bool is_enabled_ = false;

@@ -19,6 +19,27 @@ struct Accumulator {
   [[nodiscard]] std::uint64_t get_total() const { return (sum & UINT32_MAX) + (sum >> 32) + carry_count; }
 };
 
+#ifdef __x86_64__
+// Returns the sum of the 32-bit words of every whole 64 bytes, and removes those from `bytes`.
+[[gnu::target("avx2")]] std::uint64_t sum_blocks_with_avx2(ByteView& bytes) {
+  using Vector [[gnu::vector_size(32)]] = std::uint64_t;
+  Vector sums{};  // They wrap around, and `high_sums` recovers the sums of the low halves.
+  Vector high_sums{};
+  const std::size_t size = bytes.size() / 64 * 64;
+  for (std::size_t offset = 0; offset < size; offset += 64) {
+    Vector first;
+    Vector second;
+    std::memcpy(&first, &bytes[offset], sizeof first);
+    std::memcpy(&second, &bytes[offset + sizeof first], sizeof second);
+    sums += first + second;
+    high_sums += (first >> 32) + (second >> 32);
+  }
+  bytes = bytes.subspan(size);
+  sums += high_sums - (high_sums << 32);
+  return sums[0] + sums[1] + sums[2] + sums[3];
+}
+#endif
+
 // Requires sum < 2^48.
 std::uint16_t fold_sum(std::uint64_t sum) {
   for (int i = 0; i < 4; ++i) sum = (sum & 0xffff) + (sum >> 16);
@@ -31,6 +52,9 @@ std::uint16_t compute_partial_checksum(ByteView bytes, std::uint32_t initial_sum
   // Two independent dependency chains.
   Accumulator even;
   Accumulator odd;
+#ifdef __x86_64__
+  if (bytes.size() >= 128 && __builtin_cpu_supports("avx2")) even.sum = sum_blocks_with_avx2(bytes);
+#endif
   for (; bytes.size() >= 32; bytes = bytes.subspan(32)) {
     even.add_word(&bytes[0]);
     odd.add_word(&bytes[8]);

@@ -1,9 +1,8 @@
 #include "traffic/classifier.hpp"
 
 #include "traffic/cursor_on_target.hpp"
-#include "traffic/mavlink.hpp"
 #include "traffic/rtp.hpp"
-#include "traffic/transport_stream.hpp"
+#include "traffic/udp_template.hpp"
 
 namespace kestrel {
 namespace {
@@ -14,10 +13,13 @@ constexpr PortRange kVoicePorts[] = {{38801, 38864}};
 constexpr PortRange kVideoPorts[] = {{5600, 5609}};
 // The defaults of RTP and of MPEG-TS tools, which carry either audio or video.
 constexpr PortRange kMediaPorts[] = {{1234, 1234}, {5004, 5004}};
+constexpr PortRange kRtspPorts[] = {{554, 554}, {8554, 8554}};
 
+// Above any request or mission item.
+constexpr std::size_t kMaxCommandDatagramSize = 64;
 constexpr Duration kFragmentLifetime = 2s;
-// Less than the four missed heartbeats that mean a lost link, since the default class has no deadline.
-constexpr Duration kSignedFlowHoldTime = 2s;
+// A keyframe costs as much as several other frames, so requests must not outpace a short GOP.
+constexpr Duration kMinKeyframeRequestInterval = 1s;
 
 std::uint8_t get_dscp(const PacketInfo& info) { return info.traffic_class_byte >> 2; }
 
@@ -48,29 +50,34 @@ bool matches_rule(const Rule& rule, const PacketInfo& info) {
          matches_prefixes(rule.destinations, key.destination);
 }
 
-// The port or the DSCP alone is not enough here: mosh marks AF42, and WireGuard marks its handshakes AF41.
-TrafficClass classify_media(const PacketInfo& info) {
-  const bool has_media_port = contains_port(kMediaPorts, info.key.destination_port);
-  if (!has_media_port && !is_video_dscp(get_dscp(info))) return TrafficClass::kDefault;
-  if (is_transport_stream(info.payload)) return TrafficClass::kVideo;
-  const auto rtp = parse_rtp_packet(info.payload);
-  if (!rtp) return TrafficClass::kDefault;
-  constexpr std::uint8_t kLastStaticAudioType = 23;
-  constexpr std::uint8_t kCustomaryOpusType = 111;
-  const bool is_audio = rtp->payload_type <= kLastStaticAudioType || rtp->payload_type == kCustomaryOpusType;
-  if (!is_audio) return TrafficClass::kVideo;
-  return has_media_port ? TrafficClass::kVoice : TrafficClass::kDefault;
+bool has_either_port(std::span<const PortRange> ranges, const FlowKey& key) {
+  return contains_port(ranges, key.destination_port) || contains_port(ranges, key.source_port);
 }
 
-std::uint64_t compute_supersession_key(const PacketInfo& info) {
-  if (info.key.protocol != kProtocolUdp || info.is_fragment) return 0;
-  const auto mavlink = parse_mavlink_datagram(info.payload);
-  return mavlink ? mavlink->supersession_key : compute_cot_supersession_key(info.payload);
+// Returns the class of a UDP packet that is not MAVLink.
+TrafficClass get_udp_class(const PacketInfo& info, MediaKind media_kind) {
+  const FlowKey& key = info.key;
+  if (contains_port(kTakPorts, key.destination_port)) return TrafficClass::kPosition;
+  if (contains_port(kVideoPorts, key.destination_port)) return TrafficClass::kVideo;
+  // The voice ports are in the ephemeral range, so the reply to any UDP client can be addressed to one.
+  if (is_voice_dscp(get_dscp(info)) ||
+      (contains_port(kVoicePorts, key.destination_port) && key.destination.is_multicast())) {
+    return TrafficClass::kVoice;
+  }
+  if (media_kind == MediaKind::kRtpAudio && contains_port(kMediaPorts, key.destination_port)) {
+    return TrafficClass::kVoice;
+  }
+  return media_kind > MediaKind::kRtpAudio ? TrafficClass::kVideo : TrafficClass::kDefault;
+}
+
+Bytes build_feedback_packet(const FlowKey& flow, ByteView payload) {
+  constexpr std::uint8_t kHopLimit = 64;
+  Bytes packet(kIpv6HeaderSize + kUdpHeaderSize + payload.size());
+  packet.resize(build_udp_packet({.key = flow, .hop_limit = kHopLimit, .dont_fragment = true}, 0, payload, packet));
+  return packet;
 }
 
 }  // namespace
-
-Classifier::Classifier(std::vector<Rule> rules) : rules_(std::move(rules)) {}
 
 Classification Classifier::classify_packet(PacketInfo& info, TimePoint now) {
   if (!info.is_fragment) return apply_rules(info, now);
@@ -79,60 +86,129 @@ Classification Classifier::classify_packet(PacketInfo& info, TimePoint now) {
   FlowKey datagram_key{.source = info.key.source, .destination = info.key.destination};
   if (!info.key.source.is_ipv6) datagram_key.protocol = info.key.protocol;
   if (info.is_first_fragment) {
-    const Classification classification = apply_rules(info, now);
+    Classification classification = apply_rules(info, now);
+    // Fragments must not supersede each other.
+    classification.supersession_key = 0;
     first_fragments_.insert_entry(datagram_key, info.fragment_id, now) = {info.key, classification};
     return classification;
   }
   const FirstFragment* first = first_fragments_.find_entry(datagram_key, info.fragment_id, now, kFragmentLifetime);
   if (first == nullptr) return apply_rules(info, now);
   info.key = first->key;
+  Flow* flow = has_either_port(kMavlinkPorts, info.key) ? flows_.find_value(info.key, now) : nullptr;
+  if (flow != nullptr && flow->mavlink) flow->mavlink->flow.parse_datagram(info.payload);
   return first->classification;
 }
 
-Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
+const Rule* Classifier::find_rule(const PacketInfo& info) const {
   const auto rule = std::ranges::find_if(rules_, [&](const Rule& candidate) { return matches_rule(candidate, info); });
+  return rule != rules_.end() ? &*rule : nullptr;
+}
+
+Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
   Classification result;
-  if (rule != rules_.end()) {
-    result = {.traffic_class = rule->traffic_class, .priority = rule->priority, .is_configured = true};
-  } else {
-    result.traffic_class = apply_built_in_rules(info, now);
+  if (const Rule* rule = find_rule(info)) {
+    result.traffic_class = rule->traffic_class;
+    result.priority = rule->priority;
+    result.is_configured = true;
   }
-  if (result.traffic_class == TrafficClass::kPosition) result.supersession_key = compute_supersession_key(info);
+  if (info.is_later_fragment()) {
+    if (!result.is_configured && info.key.protocol == kProtocolUdp) {
+      result.traffic_class = get_udp_class(info, MediaKind::kUnknown);
+    }
+  } else if (info.key.protocol == kProtocolTcp) {
+    classify_tcp(info, result, now);
+  } else if (info.key.protocol == kProtocolUdp) {
+    rtcp_.observe_host_packet(info, now);
+    flows_.update_value(info.key, now, [&](Flow& flow) {
+      classify_udp(info, flow, result);
+      return result.traffic_class;
+    });
+  }
   return result;
 }
 
-TrafficClass Classifier::apply_built_in_rules(const PacketInfo& info, TimePoint now) {
-  const FlowKey& key = info.key;
-  if (key.protocol != kProtocolUdp) return TrafficClass::kDefault;
-  if (contains_port(kMavlinkPorts, key.destination_port) || contains_port(kMavlinkPorts, key.source_port)) {
-    if (const auto traffic_class = classify_mavlink(info, now)) return *traffic_class;
+// A TCP flow has an entry only if it is RTSP on another port than RTSP's own.
+void Classifier::classify_tcp(const PacketInfo& info, Classification& result, TimePoint now) {
+  if (!result.is_configured) {
+    if (has_either_port(kRtspPorts, info.key)) {
+      result.traffic_class = TrafficClass::kVideo;
+    } else if (is_rtsp_segment(info.payload) || flows_.find_value(info.key, now) != nullptr) {
+      flows_.update_value(info.key, now, [&](Flow&) { return result.traffic_class = TrafficClass::kVideo; });
+    }
   }
-  if (contains_port(kTakPorts, key.destination_port)) return TrafficClass::kPosition;
-  if (contains_port(kVideoPorts, key.destination_port)) return TrafficClass::kVideo;
-  // The voice ports are in the ephemeral range, so the reply to any UDP client can be addressed to one.
-  if (is_voice_dscp(get_dscp(info)) ||
-      (contains_port(kVoicePorts, key.destination_port) && key.destination.is_multicast())) {
-    return TrafficClass::kVoice;
-  }
-  return classify_media(info);
+  result.is_self_repairing = result.traffic_class == TrafficClass::kVideo;
 }
 
-std::optional<TrafficClass> Classifier::classify_mavlink(const PacketInfo& info, TimePoint now) {
-  const auto datagram = parse_mavlink_datagram(info.payload);
-  if (!datagram) return std::nullopt;
-  const MavlinkKind kind = datagram->kind;
-  if (!datagram->is_signed) {
-    if (kind == MavlinkKind::kControl || kind == MavlinkKind::kStatus) return TrafficClass::kCommand;
-    return kind == MavlinkKind::kPosition ? TrafficClass::kPosition : TrafficClass::kDefault;
+void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification& result) {
+  if (!flow.mavlink && (has_either_port(kMavlinkPorts, info.key) || starts_with_mavlink_heartbeat(info.payload))) {
+    flow.mavlink = std::make_unique<MavlinkState>();
   }
-  // A receiver rejects a signed frame that a newer one has overtaken, so the whole flow has one class at a time. See
-  // journal/classification.md.
-  SignedMavlinkFlow& flow = signed_flows_.insert_entry(info.key, 0, now);
-  if (kind == MavlinkKind::kControl) flow.last_control_time = now;
-  if (kind == MavlinkKind::kTransfer) flow.last_transfer_time = now;
-  const bool is_controlling = now - flow.last_control_time <= kSignedFlowHoldTime;
-  const bool is_transferring = now - flow.last_transfer_time <= kSignedFlowHoldTime;
-  return is_transferring && !is_controlling ? TrafficClass::kDefault : TrafficClass::kCommand;
+  if (flow.mavlink) flow.mavlink->flow.parse_datagram(info.payload);
+  PacketTraits& traits = result;
+  if (flow.is_mavlink()) {
+    const MavlinkFlow& mavlink = flow.mavlink->flow;
+    const bool is_multicast = info.key.destination.is_multicast();
+    // A receiver refuses a command under a group key, which only the command class does not use.
+    if (!result.is_configured) {
+      result.traffic_class = is_multicast && mavlink.has_command() ? TrafficClass::kCommand : mavlink.get_class();
+    }
+    // A slow radio cannot carry an upload or a correction within the command deadline. Autopilots ignore their order.
+    if (!result.is_configured && result.traffic_class == TrafficClass::kCommand && !mavlink.has_command() &&
+        !mavlink.has_vehicle() && mavlink.may_be_overtaken() && info.payload.size() > kMaxCommandDatagramSize) {
+      result.traffic_class = TrafficClass::kDefault;
+    }
+    if (is_real_time(result.traffic_class)) traits = mavlink.get_traits(result.traffic_class);
+    result.accepts_radio_status = mavlink.has_vehicle() && !is_multicast;
+    return;
+  }
+
+  // The port or the DSCP alone is not enough: mosh marks AF42, and WireGuard marks its handshakes AF41.
+  const bool expects_media = contains_port(kMediaPorts, info.key.destination_port) || is_video_dscp(get_dscp(info));
+  const MediaKind media_kind = flow.media.detect_kind(info.payload, expects_media);
+  if (!result.is_configured) result.traffic_class = get_udp_class(info, media_kind);
+  if (result.traffic_class == TrafficClass::kPosition) traits = get_cot_traits(info.payload);
+  if (result.traffic_class != TrafficClass::kVideo) return;
+  result.is_self_repairing = media_kind == MediaKind::kSrt;
+  if (media_kind == MediaKind::kRtpVideo) {
+    if (const std::optional<RtpPacket> rtp = parse_rtp_packet(info.payload)) flow.ssrc = rtp->ssrc;
+  }
+}
+
+bool Classifier::is_command(const PacketInfo& info) const {
+  if (const Rule* rule = find_rule(info)) return rule->traffic_class == TrafficClass::kCommand;
+  if (info.key.protocol != kProtocolUdp ||
+      !(has_either_port(kMavlinkPorts, info.key) || starts_with_mavlink_heartbeat(info.payload))) {
+    return false;
+  }
+  MavlinkFlow flow;
+  flow.parse_datagram(info.payload);
+  return flow.has_command();
+}
+
+std::optional<Bytes> Classifier::build_radio_status(const FlowKey& flow, double fill_ratio, TimePoint now) {
+  Flow* state = flows_.find_value(flow, now);
+  if (state == nullptr || !state->is_mavlink() || flow.destination.is_multicast()) return std::nullopt;
+  const std::optional<Bytes> frame = state->mavlink->reporter.update_queue(fill_ratio, now);
+  return frame ? std::optional(build_feedback_packet(reverse_flow(flow), *frame)) : std::nullopt;
+}
+
+std::optional<Bytes> Classifier::build_keyframe_request(const FlowKey& flow, TimePoint now) {
+  Flow* state = flows_.find_value(flow, now);
+  if (state == nullptr || !state->ssrc || flow.destination.is_multicast() ||
+      now - state->keyframe_request_time < kMinKeyframeRequestInterval) {
+    return std::nullopt;
+  }
+  const std::optional<FlowKey> feedback_flow = rtcp_.find_feedback_flow(flow, *state->ssrc, now);
+  if (!feedback_flow) return std::nullopt;
+  state->keyframe_request_time = now;
+  return build_feedback_packet(*feedback_flow, build_picture_loss_indication(*state->ssrc));
+}
+
+std::vector<Rule> list_built_in_command_rules() {
+  const std::vector<PortRange> ports(std::begin(kMavlinkPorts), std::end(kMavlinkPorts));
+  return {{.traffic_class = TrafficClass::kCommand, .protocol = kProtocolUdp, .destination_ports = ports},
+          {.traffic_class = TrafficClass::kCommand, .protocol = kProtocolUdp, .source_ports = ports}};
 }
 
 }  // namespace kestrel

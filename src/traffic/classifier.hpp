@@ -1,45 +1,83 @@
-// Assigns a traffic class to each packet: configured rules first, then the built-in rules of docs/classification.md.
+// Assigns a class to each flow and traits to each packet: configured rules first, then the built-in rules of
+// docs/classification.md. From the same per-flow state, it builds the feedback that local senders understand.
 #pragma once
 
-#include "traffic/flow_cache.hpp"
+#include <memory>
+
+#include "traffic/flow_table.hpp"
+#include "traffic/mavlink_flow.hpp"
+#include "traffic/media_detector.hpp"
+#include "traffic/radio_status.hpp"
+#include "traffic/rtcp.hpp"
 #include "traffic/rule.hpp"
 
 namespace kestrel {
 
-struct Classification {
+struct Classification : PacketTraits {
   TrafficClass traffic_class = TrafficClass::kDefault;
   int priority = 0;
   bool is_configured = false;  // A configured rule matched.
-  // Nonzero only for a recognized position report: a newer report of the same flow with the same key makes this one
-  // obsolete. Zero for chat, alerts, fragments and anything unrecognized.
-  std::uint64_t supersession_key = 0;
+  // SRT or TCP in the video class. It resends its own losses, so it must get no discards by deadline and no shedding.
+  bool is_self_repairing = false;
+  bool accepts_radio_status = false;  // The flow carries an autopilot's telemetry.
 };
 
-// The built-in rules can assign different classes to packets of one FlowKey.
+// All packets of a flow have one class, unless a rule or the voice DSCP selects some of them, or they are a ground
+// station's unsigned uploads. The class changes only
+// when the content is first recognized, and when a MAVLink flow shows whether it is a vehicle's or a controller's.
 class Classifier {
  public:
-  explicit Classifier(std::vector<Rule> rules);
+  explicit Classifier(std::vector<Rule> rules) : rules_(std::move(rules)) {}
 
-  // Gives a later IP fragment the class of its first fragment, and fills in the ports of info.key.
+  // Keeps what is known about each flow.
+  void set_rules(std::vector<Rule> rules) { rules_ = std::move(rules); }
+
+  // For a packet from the host. Gives a later IP fragment the classification of its first fragment, and fills in the
+  // ports of info.key.
   Classification classify_packet(PacketInfo& info, TimePoint now);
+
+  // For a packet from a peer. Learns where receivers send their RTCP reports.
+  void observe_peer_packet(const PacketInfo& info, TimePoint now) { rtcp_.observe_peer_packet(info, now); }
+
+  // Returns whether the packet, taken alone, could command a vehicle. Uses and changes no flow's state.
+  [[nodiscard]] bool is_command(const PacketInfo& info) const;
+
+  // Both return an IP packet for the local sender of `flow`, or nothing if none is due or the sender would not
+  // understand it. They limit their own rate. `fill_ratio` is that of the flow's FlowQueue.
+  std::optional<Bytes> build_radio_status(const FlowKey& flow, double fill_ratio, TimePoint now);
+  std::optional<Bytes> build_keyframe_request(const FlowKey& flow, TimePoint now);
 
  private:
   struct FirstFragment {
     FlowKey key;
     Classification classification;
   };
-  struct SignedMavlinkFlow {
-    TimePoint last_control_time = kDistantPast;
-    TimePoint last_transfer_time = kDistantPast;
+  struct MavlinkState {
+    MavlinkFlow flow;
+    RadioStatusReporter reporter;
+  };
+  struct Flow {
+    std::unique_ptr<MavlinkState> mavlink;
+    MediaDetector media;
+    std::optional<std::uint32_t> ssrc;
+    TimePoint keyframe_request_time = kDistantPast;
+
+    [[nodiscard]] bool is_mavlink() const { return mavlink && mavlink->flow.is_recognized(); }
   };
 
+  [[nodiscard]] const Rule* find_rule(const PacketInfo& info) const;
   Classification apply_rules(const PacketInfo& info, TimePoint now);
-  TrafficClass apply_built_in_rules(const PacketInfo& info, TimePoint now);
-  std::optional<TrafficClass> classify_mavlink(const PacketInfo& info, TimePoint now);
+  void classify_tcp(const PacketInfo& info, Classification& result, TimePoint now);
+  static void classify_udp(const PacketInfo& info, Flow& flow, Classification& result);
 
   std::vector<Rule> rules_;
+  FlowTable<Flow> flows_;
   FlowCache<FirstFragment> first_fragments_;
-  FlowCache<SignedMavlinkFlow> signed_flows_;
+  RtcpDirectory rtcp_;
 };
+
+// Returns rules that match every packet on MAVLink's ports, for a filter that sees only headers. No other packet is a
+// built-in command, except on a flow that its MAVLink heartbeat identified.
+std::vector<Rule> list_built_in_command_rules();
 
 }  // namespace kestrel

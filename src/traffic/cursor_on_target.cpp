@@ -11,6 +11,7 @@ struct Event {
   std::string_view type;
   std::string_view uid;
   std::string_view detail;  // XML.
+  bool is_whole = true;     // The payload is exactly this event.
 };
 
 bool contains_text(std::string_view text, std::string_view pattern) {
@@ -25,6 +26,8 @@ std::string_view trim_whitespace(std::string_view text) {
 
 // Reads only the attributes of the root element, so a uid or type in a child element is never mistaken for the event's.
 Event parse_xml_event(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   text = trim_whitespace(text);
   if (text.starts_with("<?xml")) take_field(text, '>');
   text = trim_whitespace(text);
@@ -43,23 +46,24 @@ Event parse_xml_event(std::string_view text) {
     if (name == "type") event.type = value;
     if (name == "uid") event.uid = value;
   }
-  if (!text.ends_with("</event>") || contains_text(text, kRootTag)) return {};
+  event.is_whole = text.ends_with("</event>") && !contains_text(text, kRootTag);
   event.detail = text;
   return event;
 }
 
-// Returns the last length-delimited field with `field_number`, or an empty view if it is absent or `message` is
-// malformed.
-ByteView find_protobuf_field(ByteView message, std::uint64_t field_number) {
+// Returns the first length-delimited field with `field_number`, or as much of it as `message` holds, and clears
+// `is_whole` if that is not all of it. Returns an empty view if the field is absent.
+ByteView find_protobuf_field(ByteView message, std::uint64_t field_number, bool& is_whole) {
   enum WireType : std::uint8_t { kVarint = 0, kFixed64 = 1, kLengthDelimited = 2, kFixed32 = 5 };
   ByteReader reader(message);
-  ByteView result;
   while (reader.get_remaining_size() > 0) {
     const std::uint64_t tag = reader.read_varint();
     const std::uint64_t wire_type = tag & 7;
     if (wire_type == kLengthDelimited) {
-      const ByteView value = reader.read_bytes(reader.read_varint(message.size()));
-      if (tag >> 3 == field_number) result = value;
+      const std::uint64_t size = reader.read_varint();
+      is_whole &= size <= reader.get_remaining_size();
+      const ByteView value = reader.read_bytes(std::min<std::uint64_t>(size, reader.get_remaining_size()));
+      if (tag >> 3 == field_number) return value;
     } else if (wire_type == kVarint) {
       reader.read_varint();
     } else if (wire_type == kFixed64 || wire_type == kFixed32) {
@@ -68,31 +72,39 @@ ByteView find_protobuf_field(ByteView message, std::uint64_t field_number) {
       reader.invalidate();
     }
   }
-  return reader.is_valid() ? result : ByteView();
+  return {};
 }
 
 // The fields are TakMessage.cotEvent = 2, CotEvent.type = 1, CotEvent.uid = 5, CotEvent.detail = 15 and
 // Detail.xmlDetail = 1.
 Event parse_protobuf_event(ByteView message) {
-  const ByteView event = find_protobuf_field(message, 2);
-  return {.type = to_text(find_protobuf_field(event, 1)),
-          .uid = to_text(find_protobuf_field(event, 5)),
-          .detail = to_text(find_protobuf_field(find_protobuf_field(event, 15), 1))};
+  Event event;
+  const ByteView fields = find_protobuf_field(message, 2, event.is_whole);
+  event.type = to_text(find_protobuf_field(fields, 1, event.is_whole));
+  event.uid = to_text(find_protobuf_field(fields, 5, event.is_whole));
+  event.detail = to_text(find_protobuf_field(find_protobuf_field(fields, 15, event.is_whole), 1, event.is_whole));
+  return event;
+}
+
+bool has_type_prefix(const Event& event, std::initializer_list<std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return event.type.starts_with(prefix); });
 }
 
 }  // namespace
 
-std::uint64_t compute_cot_supersession_key(ByteView payload) {
+PacketTraits get_cot_traits(ByteView payload) {
   constexpr std::string_view kProtobufMagic = "\xbf\x01\xbf";
   const Event event = to_text(payload).starts_with(kProtobufMagic)
                           ? parse_protobuf_event(payload.subspan(kProtobufMagic.size()))
                           : parse_xml_event(to_text(payload));
-  if (!event.type.starts_with("a-") || event.uid.empty() || contains_text(event.detail, "<emergency") ||
+  // Alarms and their cancellation, chat and its receipts, and casualty evacuation requests.
+  if (has_type_prefix(event, {"b-a-", "b-t-f", "b-r-f-h-c"}) || contains_text(event.detail, "<emergency") ||
       contains_text(event.detail, "<__chat")) {
-    return 0;
+    return {.is_urgent = true, .is_deferrable = true, .is_unordered = true};
   }
-  // The top bit makes the key nonzero, and distinct from every MAVLink key.
-  return std::hash<std::string_view>()(event.uid) | std::uint64_t{1} << 63;
+  // Tracks, and the point that a sensor looks at.
+  if (!has_type_prefix(event, {"a-", "b-m-p-s-p-i"}) || event.uid.empty() || !event.is_whole) return {};
+  return {.supersession_key = std::hash<std::string_view>()(event.uid) | std::uint64_t{1} << 63, .is_unordered = true};
 }
 
 }  // namespace kestrel

@@ -1,12 +1,13 @@
-// Recognizes position reports in TAK mesh datagrams: Cursor on Target (CoT) events in XML or protobuf.
+// Tells tracks from alerts and chat in TAK mesh datagrams: Cursor on Target (CoT) events in XML or protobuf.
 #pragma once
 
 #include "base/bytes.hpp"
+#include "traffic/packet_traits.hpp"
 
 namespace kestrel {
 
-// Returns a nonzero hash of the uid if `payload` is one event whose type starts with "a-" and that has no chat or
-// emergency detail. Otherwise returns zero. Runs in linear time and does not allocate.
-std::uint64_t compute_cot_supersession_key(ByteView payload);
+// An alert or chat message is urgent, even if `payload` is only its first fragment. A payload that is exactly one track
+// has a hash of its uid as the key. Anything else has default traits. Runs in linear time and does not allocate.
+PacketTraits get_cot_traits(ByteView payload);
 
 }  // namespace kestrel

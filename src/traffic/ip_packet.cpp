@@ -15,10 +15,9 @@ std::uint16_t load_word(ByteView bytes, std::size_t offset) { return bytes[offse
 
 void set_fragment_flags(PacketInfo& info, unsigned offset, bool has_more_fragments) {
   info.is_fragment = offset != 0 || has_more_fragments;
+  info.has_more_fragments = has_more_fragments;
   info.is_first_fragment = offset == 0 && has_more_fragments;
 }
-
-bool is_later_fragment(const PacketInfo& info) { return info.is_fragment && !info.is_first_fragment; }
 
 bool parse_ipv4_header(ByteView packet, PacketInfo& info) {
   const std::size_t header_size = (packet[0] & 0xf) * 4;
@@ -47,7 +46,7 @@ bool parse_ipv6_headers(ByteView packet, PacketInfo& info) {
 
   ByteReader reader(packet.subspan(kIpv6HeaderSize));
   std::uint8_t next_header = packet[6];
-  while (reader.is_valid() && !is_later_fragment(info)) {
+  while (reader.is_valid() && !info.is_later_fragment()) {
     if (next_header == kFragment) {
       if (info.is_fragment) return false;
       next_header = reader.read_byte();
@@ -104,7 +103,7 @@ std::optional<PacketInfo> parse_ip_packet(ByteView packet) {
   const int version = packet.empty() ? 0 : packet[0] >> 4;
   const bool has_ip_header =
       (version == 4 && parse_ipv4_header(packet, *info)) || (version == 6 && parse_ipv6_headers(packet, *info));
-  if (!has_ip_header || !(is_later_fragment(*info) || parse_transport_header(*info))) info.reset();
+  if (!has_ip_header || !(info->is_later_fragment() || parse_transport_header(*info))) info.reset();
   return info;
 }
 

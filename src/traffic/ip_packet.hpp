@@ -22,6 +22,10 @@ struct FlowKey {
   auto operator<=>(const FlowKey&) const = default;
 };
 
+inline FlowKey reverse_flow(const FlowKey& key) {
+  return {key.destination, key.source, key.destination_port, key.source_port, key.protocol};
+}
+
 // Unseeded, so that the iteration order of a table is the same in every run of a simulation.
 struct FlowKeyHash {
   std::size_t operator()(const FlowKey& key) const;
@@ -33,10 +37,13 @@ struct PacketInfo {
   std::uint8_t hop_limit = 0;
   bool is_fragment = false;
   bool is_first_fragment = false;  // Implies is_fragment.
-  bool dont_fragment = false;      // Always false for IPv6.
+  bool has_more_fragments = false;
+  bool dont_fragment = false;  // Always false for IPv6.
   std::uint32_t fragment_id = 0;
   ByteView payload;              // After the UDP or TCP header if there is one, otherwise after the IP headers.
   bool is_pure_tcp_ack = false;  // No payload, SYN, FIN or RST.
+
+  [[nodiscard]] bool is_later_fragment() const { return is_fragment && !is_first_fragment; }
 };
 
 // Accepts IPv4 with options and IPv6 with extension headers. Returns nothing if a header is truncated or a length field

@@ -1,30 +1,56 @@
-// Recognizes MAVLink 1 and 2 datagrams by their framing, and sorts their messages by id.
+// Finds MAVLink 1 and 2 frames, signed or not, in a byte stream that datagrams cut at any offset.
 #pragma once
 
-#include <optional>
+#include <absl/functional/function_ref.h>
 
 #include "base/bytes.hpp"
+#include "traffic/mavlink_messages.hpp"
 
 namespace kestrel {
 
-// In ascending order of precedence, for a datagram with several frames.
-enum class MavlinkKind : std::uint8_t {
-  kOther,
-  kPosition,
-  kStatus,    // Heartbeats and acknowledgements.
-  kTransfer,  // Log, file and image data.
-  kControl,   // Stick input, setpoints and commands.
+struct MavlinkFrame {
+  std::uint8_t system_id = 0;
+  std::uint8_t component_id = 0;
+  std::uint32_t message_id = 0;
+  std::size_t size = 0;  // With the checksum and signature.
+  bool is_signed = false;
+  ByteView header;    // Without the magic byte.
+  ByteView payload;   // Shorter than declared if the frame is incomplete.
+  ByteView checksum;  // Likewise.
+  // False if it may be part of a payload: the stream has lost bytes, and no other frames surround this one.
+  bool is_reliable = false;
+
+  // An unknown message is a transfer.
+  [[nodiscard]] MavlinkKind get_kind() const;
+  // Judges by the customary ids of a ground station, and by the type in a heartbeat.
+  [[nodiscard]] bool is_from_ground_station() const;
+  // Returns a nonzero hash of the sender, the message id and the instance field.
+  [[nodiscard]] std::uint64_t compute_state_key() const;
+  // Only a heartbeat's checksum is verified, because each message has its own seed, which depends on the dialect.
+  [[nodiscard]] bool is_verified_heartbeat() const;
 };
 
-struct MavlinkDatagram {
-  MavlinkKind kind = MavlinkKind::kOther;
-  bool is_signed = false;  // At least one frame is signed.
-  // Nonzero if the datagram is a single report of the sender's own position. Identifies system, component and message.
-  std::uint64_t supersession_key = 0;
+class MavlinkParser {
+ public:
+  // Calls `handle_frame` for each frame that has bytes in `datagram` and a complete header. A frame that spans
+  // datagrams is thus reported with each. Returns the number of bytes that belong to no frame.
+  std::size_t parse_datagram(ByteView datagram, absl::FunctionRef<void(const MavlinkFrame&)> handle_frame);
+
+  // Returns how many complete frames have followed each other with no other bytes between them.
+  [[nodiscard]] std::size_t get_run_length() const { return run_length_; }
+  [[nodiscard]] bool has_partial_frame() const { return !partial_frame_.empty(); }
+
+ private:
+  Bytes partial_frame_;
+  std::size_t run_length_ = 0;
+  bool has_skipped_bytes_ = false;
 };
 
-// Returns nothing unless `payload` is exactly one or more frames. Does not verify checksums, which depend on the
-// dialect.
-std::optional<MavlinkDatagram> parse_mavlink_datagram(ByteView payload);
+// Returns whether `datagram` starts with a heartbeat whose checksum is valid.
+bool starts_with_mavlink_heartbeat(ByteView datagram);
+
+// Returns an unsigned MAVLink 1 frame, which every receiver accepts. `checksum_seed` is the message's CRC_EXTRA.
+Bytes build_mavlink_frame(std::uint8_t sequence, std::uint8_t system_id, std::uint8_t component_id,
+                          std::uint8_t message_id, std::uint8_t checksum_seed, ByteView payload);
 
 }  // namespace kestrel

@@ -15,6 +15,12 @@ struct MediaInfo {
   bool is_keyframe = false;
   bool is_reference = true;   // False only if no other frame depends on this one.
   bool is_undecided = false;  // The frame has had no slice so far, so its picture type is unknown.
+  // An RTP packet with parameter sets and no slice. It is tiny, and says nothing about the stream's rate.
+  bool is_parameter_set_only = false;
+  // A later IP fragment, which must be sent or shed with the previous packet. It never starts a frame.
+  bool is_fragment_continuation = false;
+  // The packet has audio, metadata, tables or RTCP. If its frame is shed, send MediaParser::get_auxiliary_payload.
+  bool has_auxiliary_data = false;
 };
 
 }  // namespace kestrel

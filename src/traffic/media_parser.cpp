@@ -14,6 +14,9 @@ constexpr int kStrongEvidence = 4;
 constexpr int kDetectionScore = 4;
 constexpr int kMinScore = -12;
 constexpr int kMaxScore = 16;
+// H.264 and H.265 have no static payload type, and the header of MPEG-2 video (type 32) resembles that of H.265.
+constexpr std::uint8_t kLastStaticPayloadType = 34;
+constexpr std::uint8_t kRtpPaddingBit = 0x20;
 
 struct PayloadSummary {
   int evidence = kInvalid;
@@ -89,27 +92,109 @@ PayloadSummary summarize_h265_payload(ByteView payload) {
 
 }  // namespace
 
+bool is_first_video_packet(const RtpPacket& rtp) {
+  const ByteView payload = rtp.payload;
+  if (rtp.payload_type <= kLastStaticPayloadType || payload.size() < 2) return false;
+  const PayloadSummary h264 = summarize_h264_payload(payload);
+  const PayloadSummary h265 = summarize_h265_payload(payload);
+  const bool is_fragment = (payload[0] & 0x1f) == 28 || payload[0] >> 1 == 49;
+  if (std::max(h264.evidence, h265.evidence) == kStrongEvidence) {
+    return !is_fragment || payload.size() >= kMinVideoFragmentSize;
+  }
+  // A delimiter, or the SEI message in which an encoder states its settings.
+  constexpr std::uint8_t kUserDataSei = 5;
+  return (h264.units.first_position == NalPosition::kDelimiter && payload.size() == 2) ||
+         (h265.units.first_position == NalPosition::kDelimiter && payload.size() == 3) ||
+         (payload[0] == 6 && payload[1] == kUserDataSei);
+}
+
+MediaInfo MediaParser::parse_packet(const PacketInfo& packet) {
+  if (packet.key.protocol != kProtocolUdp) return {};
+  MediaInfo info = packet.is_later_fragment() ? parse_later_fragment(packet.payload) : parse_packet(packet.payload);
+  if (packet.is_first_fragment) {
+    first_fragment_ = info;
+    // Part of an RTP packet of audio is no payload to send by itself.
+    info.has_auxiliary_data &= info.format == MediaFormat::kMpegTs;
+  }
+  info.ends_frame &= !packet.has_more_fragments;
+  return info;
+}
+
+MediaInfo MediaParser::parse_later_fragment(ByteView payload) {
+  MediaInfo info = first_fragment_;
+  info.has_auxiliary_data = false;
+  if (info.format == MediaFormat::kMpegTs) {
+    auxiliary_payload_.clear();
+    const MediaInfo rest = transport_stream_.parse_datagram(payload, auxiliary_payload_);
+    has_deferred_start_ |= rest.starts_frame;
+    info.ends_frame = rest.ends_frame && !has_deferred_start_;
+    info.has_auxiliary_data = rest.has_auxiliary_data && is_bare_transport_stream_;
+  }
+  info.starts_frame = false;
+  info.is_fragment_continuation = true;
+  return info;
+}
+
 MediaInfo MediaParser::parse_packet(ByteView udp_payload) {
-  if (is_transport_stream(udp_payload)) return transport_stream_.parse_datagram(udp_payload);
+  auxiliary_payload_.clear();
+  const auto parse_transport_stream = [&](std::size_t header_size, ByteView stream) {
+    is_bare_transport_stream_ = header_size == 0;
+    auxiliary_payload_.assign(udp_payload.begin(), udp_payload.begin() + static_cast<std::ptrdiff_t>(header_size));
+    if (header_size > 0) auxiliary_payload_[0] &= ~kRtpPaddingBit;
+    MediaInfo info = transport_stream_.parse_datagram(stream, auxiliary_payload_);
+    info.starts_frame |= std::exchange(has_deferred_start_, false);
+    return info;
+  };
+  if ((is_bare_transport_stream_ && transport_stream_.is_continued_by(udp_payload)) ||
+      is_transport_stream(udp_payload) || count_transport_packets(udp_payload) >= 2) {
+    return parse_transport_stream(0, udp_payload);
+  }
   const auto rtp = parse_rtp_packet(udp_payload);
-  if (!rtp) return {};
   // One sync byte alone does not identify a transport stream: 1 in 256 SRTP payloads starts with it.
   constexpr std::uint8_t kMpegTsPayloadType = 33;
-  const bool may_be_transport_stream = rtp->payload_type == kMpegTsPayloadType || rtp->payload.size() > 188;
-  if (may_be_transport_stream && is_transport_stream(rtp->payload)) {
-    return transport_stream_.parse_datagram(rtp->payload);
+  if (rtp && (rtp->payload_type == kMpegTsPayloadType
+                  ? count_transport_packets(rtp->payload) > 0
+                  : rtp->payload.size() > kTransportPacketSize && is_transport_stream(rtp->payload))) {
+    return parse_transport_stream(rtp->header_size, rtp->payload);
   }
+  if (!(rtp && video_payload_type_) && find_transport_packet(udp_payload)) {
+    return parse_transport_stream(0, udp_payload);
+  }
+  is_bare_transport_stream_ = false;
+  // A fifth of all encrypted datagrams pass for RTP, but never with one SSRC.
+  if (rtp && !video_payload_type_ && std::exchange(previous_ssrc_, rtp->ssrc).value_or(rtp->ssrc) != rtp->ssrc) {
+    return {};
+  }
+  if (rtp ? is_auxiliary_packet(*rtp) : is_rtcp_packet(udp_payload)) {
+    auxiliary_payload_.assign(udp_payload.begin(), udp_payload.end());
+    return {.has_auxiliary_data = true};
+  }
+  return rtp ? parse_rtp_frame(*rtp) : MediaInfo{};
+}
 
-  const std::optional<VideoPayload> video = parse_video_payload(*rtp);
+bool MediaParser::is_auxiliary_packet(const RtpPacket& rtp) {
+  // An encoder that restarts can choose another payload type.
+  constexpr int kMaxAuxiliaryRunLength = 64;
+  if (video_payload_type_ && rtp.payload_type != video_payload_type_) {
+    if (++auxiliary_run_length_ <= kMaxAuxiliaryRunLength) return true;
+    video_payload_type_.reset();
+  }
+  auxiliary_run_length_ = 0;
+  return false;
+}
+
+MediaInfo MediaParser::parse_rtp_frame(const RtpPacket& rtp) {
+  const std::optional<VideoPayload> video = parse_video_payload(rtp);
   // Some senders set the marker within an access unit, and others use one timestamp for all access units.
   const bool follows_last_packet = had_marker_ && !(video && picture_.is_continued_by(video->units));
-  MediaInfo info{.starts_frame = previous_timestamp_ != rtp->timestamp || follows_last_packet,
-                 .ends_frame = rtp->has_marker};
-  previous_timestamp_ = rtp->timestamp;
-  had_marker_ = rtp->has_marker;
+  MediaInfo info{.starts_frame = previous_timestamp_ != rtp.timestamp || follows_last_packet,
+                 .ends_frame = rtp.has_marker};
+  previous_timestamp_ = rtp.timestamp;
+  had_marker_ = rtp.has_marker;
   if (info.starts_frame) picture_.start_picture();
   if (!video) return info;
 
+  video_payload_type_ = rtp.payload_type;
   picture_.add_summary(video->units);
   info.format = video->codec == VideoCodec::kH264 ? MediaFormat::kRtpH264 : MediaFormat::kRtpH265;
   info.ends_frame &= picture_.has_slice();
@@ -118,12 +203,11 @@ MediaInfo MediaParser::parse_packet(ByteView udp_payload) {
   info.is_keyframe = picture_.is_keyframe() || has_early_sps;
   info.is_reference = picture_.is_reference();
   info.is_undecided = picture_.is_undecided();
+  info.is_parameter_set_only = video->units.has_parameter_set && !video->units.has_slice;
   return info;
 }
 
 std::optional<MediaParser::VideoPayload> MediaParser::parse_video_payload(const RtpPacket& rtp) {
-  // H.264 and H.265 have no static payload type, and the header of MPEG-2 video (type 32) resembles that of H.265.
-  constexpr std::uint8_t kLastStaticPayloadType = 34;
   if (rtp.payload.empty() || rtp.payload_type <= kLastStaticPayloadType) return std::nullopt;
 
   const std::array summaries = {summarize_h264_payload(rtp.payload), summarize_h265_payload(rtp.payload)};

@@ -10,11 +10,17 @@ namespace kestrel {
 struct RtpPacket {
   std::uint8_t payload_type = 0;
   bool has_marker = false;
+  std::uint16_t sequence = 0;
   std::uint32_t timestamp = 0;
-  ByteView payload;  // Without padding. Empty if the padding count is invalid, as it can be under SRTP.
+  std::uint32_t ssrc = 0;
+  std::size_t header_size = 0;  // With the CSRC list and the extension.
+  ByteView payload;             // Without padding. Empty if the padding count is invalid, as it can be under SRTP.
 };
 
 // Returns nothing for other versions, truncated headers, and RTCP on the same port (RFC 5761).
 std::optional<RtpPacket> parse_rtp_packet(ByteView datagram);
+
+// Returns whether `datagram` starts with an RTCP header.
+bool is_rtcp_packet(ByteView datagram);
 
 }  // namespace kestrel

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/strings.hpp"
+
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kPacketSize = 188;
 constexpr std::uint8_t kSyncByte = 0x47;
+constexpr std::uint16_t kNullPid = 0x1fff;
+// Random bytes have this many packet headers at some offset in fewer than one of 20 million datagrams.
+constexpr std::size_t kMinPacketCount = 4;
 // The parser moves to another video PID after this many frames on other PIDs and none on its own.
 constexpr int kMaxForeignFrameCount = 16;
 // The header of an H.265 unit, or a whole H.264 delimiter.
@@ -51,22 +55,77 @@ std::optional<VideoCodec> detect_codec(ByteView first_unit) {
   return std::nullopt;
 }
 
+std::uint16_t get_pid(ByteView packet) { return (packet[1] & 0x1f) << 8 | packet[2]; }
+
 }  // namespace
 
-bool is_transport_stream(ByteView bytes) {
-  if (bytes.empty() || bytes.size() % kPacketSize != 0) return false;
-  for (std::size_t offset = 0; offset < bytes.size(); offset += kPacketSize) {
-    if (bytes[offset] != kSyncByte) return false;
+std::size_t count_transport_packets(ByteView bytes) {
+  std::size_t count = 0;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kTransportPacketSize, ++count) {
+    // A packet has a payload, an adaptation field or both.
+    if (bytes[offset] != kSyncByte || (offset + 3 < bytes.size() && (bytes[offset + 3] & 0x30) == 0)) return 0;
   }
-  return true;
+  return count;
 }
 
-MediaInfo TransportStreamParser::parse_datagram(ByteView datagram) {
-  MediaInfo info{.format = MediaFormat::kMpegTs, .is_reference = false};
-  for (std::size_t offset = 0; offset < datagram.size(); offset += kPacketSize) {
-    parse_packet(datagram.subspan(offset, kPacketSize), info);
+bool is_transport_stream(ByteView bytes) {
+  return bytes.size() % kTransportPacketSize == 0 && count_transport_packets(bytes) > 0;
+}
+
+std::optional<std::size_t> find_transport_packet(ByteView bytes) {
+  if (bytes.size() <= (kMinPacketCount - 1) * kTransportPacketSize) return std::nullopt;
+  const std::string_view start = to_text(bytes.first(kTransportPacketSize));
+  for (auto offset = start.find(kSyncByte); offset != start.npos; offset = start.find(kSyncByte, offset + 1)) {
+    if (count_transport_packets(bytes.subspan(offset)) >= kMinPacketCount) return offset;
   }
-  if (is_frame_open_ || info.ends_frame) {
+  return std::nullopt;
+}
+
+bool TransportStreamParser::is_continued_by(ByteView bytes) const {
+  const std::size_t missing_size = partial_packet_.empty() ? 0 : kTransportPacketSize - partial_packet_.size();
+  return bytes.size() <= missing_size || count_transport_packets(bytes.subspan(missing_size)) > 0;
+}
+
+// With fewer than three bytes the PID is unknown, so any packet after the end of a frame may start the next.
+bool TransportStreamParser::is_partial_packet_frame_start() const {
+  if (partial_packet_.empty() || !video_pid_ || has_split_pictures_) return false;
+  if (partial_packet_.size() < 3) return !is_frame_open_;
+  return partial_packet_[1] & 0x40 && get_pid(partial_packet_) == video_pid_;
+}
+
+MediaInfo TransportStreamParser::parse_datagram(ByteView datagram, Bytes& auxiliary_packets) {
+  if (!is_continued_by(datagram)) {
+    partial_packet_.clear();
+    const bool starts_packet = count_transport_packets(datagram) > 0;
+    datagram = datagram.subspan(starts_packet ? 0 : find_transport_packet(datagram).value_or(datagram.size()));
+  }
+  MediaInfo info{.format = MediaFormat::kMpegTs, .is_reference = false};
+  const auto handle_packet = [&](ByteView packet) {
+    parse_packet(packet, info);
+    if (const std::uint16_t pid = get_pid(packet); pid == video_pid_ || pid == kNullPid) return;
+    auxiliary_packets.insert(auxiliary_packets.end(), packet.begin(), packet.end());
+    info.has_auxiliary_data = true;
+  };
+  while (!datagram.empty()) {
+    const ByteView piece = datagram.first(std::min(datagram.size(), kTransportPacketSize - partial_packet_.size()));
+    datagram = datagram.subspan(piece.size());
+    if (piece.size() == kTransportPacketSize) {
+      handle_packet(piece);
+      continue;
+    }
+    partial_packet_.insert(partial_packet_.end(), piece.begin(), piece.end());
+    if (partial_packet_.size() < kTransportPacketSize) break;
+    handle_packet(partial_packet_);
+    partial_packet_.clear();
+  }
+  // The first bytes of a keyframe must not be shed with the frame before it.
+  if (!has_announced_frame_ && !info.starts_frame && is_partial_packet_frame_start()) {
+    info.starts_frame = has_announced_frame_ = true;
+  }
+  if (has_announced_frame_) {
+    info.ends_frame = false;
+    info.is_reference = info.is_undecided = true;
+  } else if (is_frame_open_ || info.ends_frame) {
     info.is_keyframe = picture_.is_keyframe();
     info.is_undecided = is_scanning_ && picture_.is_undecided();
     info.is_reference |= picture_.is_reference();
@@ -79,7 +138,7 @@ MediaInfo TransportStreamParser::parse_datagram(ByteView datagram) {
 void TransportStreamParser::parse_packet(ByteView packet, MediaInfo& info) {
   const bool has_transport_error = packet[1] & 0x80;
   const bool starts_unit = packet[1] & 0x40;
-  const std::uint16_t pid = (packet[1] & 0x1f) << 8 | packet[2];
+  const std::uint16_t pid = get_pid(packet);
   const bool is_scrambled = packet[3] & 0xc0;
   const bool has_adaptation_field = packet[3] & 0x20;
   const bool has_payload = packet[3] & 0x10;
@@ -109,11 +168,12 @@ void TransportStreamParser::parse_packet(ByteView packet, MediaInfo& info) {
 void TransportStreamParser::parse_pes_header(ByteReader& reader, MediaInfo& info) {
   const bool has_timestamp = reader.read_integer(4) & 0x80;  // The PES length, and two bytes of flags.
   reader.read_bytes(reader.read_byte());
+  const bool was_announced = std::exchange(has_announced_frame_, false);
   if (is_continuation(ByteReader(reader).read_remaining_bytes(), has_timestamp)) {
     has_split_pictures_ |= !is_scanning_;
   } else {
     if (is_frame_open_ || info.ends_frame) info.is_reference |= picture_.is_reference();
-    info.starts_frame = true;
+    info.starts_frame |= !was_announced;
     picture_.start_picture();
     is_scanning_ = is_first_unit_ = true;
     recent_bytes_ = UINT32_MAX;

@@ -8,15 +8,25 @@
 
 namespace kestrel {
 
-// Returns whether `bytes` is one or more whole 188-byte packets.
+inline constexpr std::size_t kTransportPacketSize = 188;
+
+// Returns how many packets start in `bytes`, or 0 unless every 188th byte from the first starts a packet.
+std::size_t count_transport_packets(ByteView bytes);
+// Returns whether `bytes` is one or more whole packets.
 bool is_transport_stream(ByteView bytes);
+// Returns the offset of the first packet if `bytes`, cut from a stream anywhere, is long enough to prove itself one.
+std::optional<std::size_t> find_transport_packet(ByteView bytes);
 
 class TransportStreamParser {
  public:
-  // Requires is_transport_stream(datagram).
-  MediaInfo parse_datagram(ByteView datagram);
+  // Returns whether `bytes` can continue the stream from where the previous datagram ended.
+  [[nodiscard]] bool is_continued_by(ByteView bytes) const;
+  // A datagram can start and end within a packet. If it does not continue the stream, its packets are searched for.
+  // The whole packets that are neither video nor padding are appended to `auxiliary_packets`.
+  MediaInfo parse_datagram(ByteView datagram, Bytes& auxiliary_packets);
 
  private:
+  [[nodiscard]] bool is_partial_packet_frame_start() const;
   void parse_packet(ByteView packet, MediaInfo& info);
   bool select_video_pid(std::uint16_t pid);
   // `reader` is positioned after the stream id, and is advanced to the PES payload.
@@ -25,6 +35,8 @@ class TransportStreamParser {
   void scan_elementary_stream(ByteView bytes);
   void summarize_unit_prefix(ByteView prefix);
 
+  Bytes partial_packet_;
+  bool has_announced_frame_ = false;  // starts_frame was reported for a packet that is not yet complete.
   std::optional<std::uint16_t> video_pid_;
   int foreign_frame_count_ = 0;  // Frames on other PIDs since the last frame on video_pid_.
   std::optional<VideoCodec> codec_;

@@ -41,7 +41,7 @@ std::optional<CompactRecord> CompactSlots::compress_fields(FlowId flow, std::uin
 }
 
 std::optional<CompactRecord> CompactSlots::compress_record(const PacketRecord& record) const {
-  if (record.is_stretched || record.is_unordered || record.is_uncompressed ||
+  if (record.is_deferrable || record.is_unordered || record.is_uncompressed ||
       record.bytes.size() < record.payload_size) {
     return std::nullopt;
   }
@@ -51,7 +51,7 @@ std::optional<CompactRecord> CompactSlots::compress_record(const PacketRecord& r
 }
 
 std::optional<CompactRecord> CompactSlots::compress_record(const ParityRecord& record) const {
-  if (record.is_stretched) return std::nullopt;
+  if (record.is_deferrable) return std::nullopt;
   auto compact = compress_fields(record.flow, record.first_sequence + record.count - 1, record.floor, record.count - 1);
   if (compact) {
     compact->is_parity = true;

@@ -14,11 +14,16 @@ enum RecordType : std::uint8_t {
   kOverduePing = 0x02,
   kChallenge = 0x03,
   kResponse = 0x04,
-  kPhase = 0x05,
   kFlow = 0x06,
-  kStreamRequest = 0x07,
-  kStreamVerdict = 0x08,
-  kHeadroom = 0x09,
+  kDemand = 0x07,
+  kGrant = 0x08,
+  kUsage = 0x09,
+  kBacklog = 0x0a,
+  kLivePaths = 0x0b,
+  kDiscard = 0x0c,
+  kRadioDelay = 0x0d,
+  kWallClock = 0x0f,
+  kPeerCount = 0x0e,
   // The low four bits of these hold a path id or flags.
   kAck = 0x10,
   kPacket = 0x20,
@@ -26,24 +31,43 @@ enum RecordType : std::uint8_t {
   kUncompressedPacket = 0x40,
   kRelay = 0x50,
   kPiece = 0x60,
-  kLimitingAck = 0x70,
+  kLeaseAck = 0x70,
   kCompact = 0x80,
 };
 
-enum PacketFlag : std::uint8_t { kStretched = 1, kUnordered = 2, kFragment = 4, kFollowsPrevious = 8 };
+constexpr std::uint8_t kAllowanceFlag = 0x40;
+constexpr std::uint64_t kMaxWallClockOffset = (std::uint64_t{1} << 56) - 1;
+enum PacketFlag : std::uint8_t { kDeferrable = 1, kUnordered = 2, kFragment = 4, kFollowsPrevious = 8 };
 
 constexpr std::uint8_t kCodedFlag = 0x80;
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 48;
 constexpr std::uint64_t kMaxTickCount = std::uint64_t{1} << 32;
 constexpr std::size_t kMaxContextSize = 64;
 constexpr int kPriorityBias = 3;
-// The time for each byte is sent as 1 + kCodesPerOctave * log2(nanoseconds).
-constexpr double kCodesPerOctave = 10;
-constexpr std::uint8_t kStarvedFlag = 0x80;
-constexpr double kHeadroomUnit = 1.0 / 8;
-// An elastic limit is sent as kLimitCodesPerOctave * log2(bytes per second).
-constexpr double kLimitCodesPerOctave = 64;
-constexpr std::uint64_t kMaxLimitCode = 40 * 64;
+// The number of excluded classes shares a varint of at most 2 bytes with the bitmap size.
+constexpr std::uint64_t kExcludedClassUnit = 2 * kMaxAckBitmapSize;
+// A rate is sent as kRateCodesPerOctave * log2(1 + bytes per second).
+constexpr double kRateCodesPerOctave = 256;
+constexpr std::uint64_t kMaxRateCode = 40 * 256;
+
+void write_rate(ByteWriter& writer, double rate) {
+  const double code = kRateCodesPerOctave * std::log2(1 + std::max(0.0, rate));
+  writer.write_varint(std::lround(std::min<double>(code, kMaxRateCode)));
+}
+
+double read_rate(ByteReader& reader) {
+  return std::exp2(static_cast<double>(reader.read_varint(kMaxRateCode)) / kRateCodesPerOctave) - 1;
+}
+
+void write_duration(ByteWriter& writer, Duration duration) {
+  writer.write_integer(std::clamp<std::int64_t>(duration / kCoarseTick, 0, UINT16_MAX), 2);
+}
+
+Duration read_duration(ByteReader& reader) { return kCoarseTick * static_cast<std::int64_t>(reader.read_integer(2)); }
+
+std::uint8_t read_path_id(ByteReader& reader) {
+  return static_cast<std::uint8_t>(reader.read_varint(kPathIdCount - 1));
+}
 
 std::uint64_t encode_ack_delay(Duration delay) {
   return std::min<std::uint64_t>((delay + kCoarseTick) / kFineTick, kMaxTickCount);
@@ -58,47 +82,49 @@ FlowId read_flow_id(ByteReader& reader) {
 FlowRecord read_flow(ByteReader& reader) {
   FlowRecord record{.flow = read_flow_id(reader)};
   const std::uint8_t kind = reader.read_byte();
-  record.kind = static_cast<FlowKind>(kind & ~kCodedFlag);
+  record.kind = static_cast<FlowKind>(kind & ~(kCodedFlag | kAllowanceFlag));
   record.is_coded = (kind & kCodedFlag) != 0;
+  if ((kind & kAllowanceFlag) != 0) record.allowance = std::chrono::milliseconds(reader.read_varint(UINT16_MAX));
   record.context = reader.read_bytes(reader.read_varint(kMaxContextSize));
   if (record.kind > FlowKind::kService) reader.invalidate();
   return record;
 }
 
-StreamRequestRecord read_stream_request(ByteReader& reader) {
-  StreamRequestRecord record{.flow = read_flow_id(reader),
-                             .share = static_cast<double>(reader.read_integer(2)) / UINT16_MAX,
-                             .time_to_group = kCoarseTick * static_cast<std::int64_t>(reader.read_integer(2))};
+DemandRecord read_demand(ByteReader& reader) {
+  DemandRecord record{read_flow_id(reader), read_path_id(reader),  read_rate(reader),    read_rate(reader),
+                      read_rate(reader),    read_duration(reader), read_duration(reader)};
   const std::uint8_t flags = reader.read_byte();
   record.priority = (flags & 7) - kPriorityBias;
   record.is_running = (flags & 8) != 0;
-  record.is_congested = (flags & 16) != 0;
-  record.is_calm = (flags & 32) != 0;
+  record.is_starved = (flags & 16) != 0;
+  record.weight = std::exp2((reader.read_byte() - 128) / 16.0);
   return record;
 }
 
-HeadroomRecord read_headroom(ByteReader& reader) {
-  const std::uint8_t bits = reader.read_byte();
-  return {.headroom = (bits & ~kStarvedFlag) * kHeadroomUnit, .is_starved = (bits & kStarvedFlag) != 0};
+GrantRecord read_grant(ByteReader& reader) {
+  GrantRecord record{read_flow_id(reader), read_path_id(reader)};
+  const std::uint8_t flags = reader.read_byte();
+  record.is_admitted = (flags & 1) != 0;
+  record.must_stop = (flags & 2) != 0;
+  record.fair_rate = read_rate(reader);
+  return record;
 }
 
-AckRecord read_ack(ByteReader& reader, std::uint8_t path_id, bool has_limit) {
+AckRecord read_ack(ByteReader& reader, std::uint8_t path_id, bool has_lease) {
   AckRecord record{.path_id = path_id, .largest = reader.read_varint(kMaxCounter)};
   record.delay = kFineTick * static_cast<std::int64_t>(reader.read_varint(kMaxTickCount)) - kCoarseTick;
-  const std::uint8_t code = reader.read_byte();
-  record.seconds_per_byte = code == 0 ? 0 : 1e-9 * std::exp2((code - 1) / kCodesPerOctave);
-  const std::uint64_t size_and_flag = reader.read_varint(2 * std::min(kMaxAckBitmapSize, record.largest / 8 + 1) + 1);
-  record.has_video_shortage = (size_and_flag & 1) != 0;
-  record.bitmap = reader.read_bytes(size_and_flag >> 1);
-  if (has_limit) {
-    record.elastic_limit = std::exp2(static_cast<double>(reader.read_varint(kMaxLimitCode)) / kLimitCodesPerOctave);
-  }
+  const std::uint64_t ack_bits = reader.read_varint(2 * kClassCount * kExcludedClassUnit - 1);
+  if (ack_bits % kExcludedClassUnit > std::min(kMaxAckBitmapSize, record.largest / 8 + 1)) reader.invalidate();
+  record.lowest_class = static_cast<TrafficClass>(kClassCount - 1 - ack_bits / kExcludedClassUnit % kClassCount);
+  record.requests_pause = ack_bits / kExcludedClassUnit >= kClassCount;
+  record.bitmap = reader.read_bytes(ack_bits % kExcludedClassUnit);
+  if (has_lease) record.lease = Lease{read_rate(reader), read_rate(reader)};
   if (!record.is_received(record.largest)) reader.invalidate();
   return record;
 }
 
 PacketRecord read_packet(ByteReader& reader, std::uint8_t flags, bool is_uncompressed, const PacketRecord* previous) {
-  PacketRecord record{.is_stretched = (flags & kStretched) != 0,
+  PacketRecord record{.is_deferrable = (flags & kDeferrable) != 0,
                       .is_unordered = (flags & kUnordered) != 0,
                       .is_uncompressed = is_uncompressed};
   if ((flags & kFollowsPrevious) == 0) {
@@ -129,7 +155,7 @@ ParityRecord read_parity(ByteReader& reader, std::uint8_t flags) {
   record.floor = record.first_sequence - reader.read_varint(record.first_sequence);
   record.count = reader.read_byte();
   record.row = reader.read_byte();
-  record.is_stretched = (flags & kStretched) != 0;
+  record.is_deferrable = (flags & kDeferrable) != 0;
   record.bytes = reader.read_bytes(reader.read_varint(kMaxPayloadSize + 4));
   return record;
 }
@@ -157,21 +183,32 @@ Record read_record(ByteReader& reader, const Record* previous) {
     case kChallenge:
     case kResponse:
       return ChallengeRecord{type == kResponse, reader.read_integer(8)};
-    case kPhase:
-      return PhaseRecord{static_cast<std::uint32_t>(reader.read_integer(4)), reader.read_byte(),
-                         kCoarseTick * static_cast<std::int64_t>(reader.read_integer(2))};
     case kFlow:
       return read_flow(reader);
-    case kStreamRequest:
-      return read_stream_request(reader);
-    case kStreamVerdict:
-      return StreamVerdictRecord{read_flow_id(reader),
-                                 static_cast<StreamVerdict>(reader.read_varint(to_index(StreamVerdict::kDenied)))};
-    case kHeadroom:
-      return read_headroom(reader);
+    case kDemand:
+      return read_demand(reader);
+    case kGrant:
+      return read_grant(reader);
+    case kUsage:
+      return UsageRecord{read_path_id(reader), read_rate(reader)};
+    case kBacklog:
+      return BacklogRecord{};
+    case kLivePaths:
+      return LivePathsRecord{static_cast<std::uint16_t>(reader.read_varint(UINT16_MAX))};
+    case kWallClock:
+      return WallClockRecord{Duration(reader.read_varint(kMaxWallClockOffset)),
+                             std::chrono::milliseconds(reader.read_varint(UINT16_MAX))};
+    case kPeerCount:
+      return PeerCountRecord{static_cast<std::uint16_t>(reader.read_varint(UINT16_MAX))};
+    case kRadioDelay:
+      return RadioDelayRecord{read_path_id(reader),
+                              kCoarseTick * static_cast<std::int64_t>(reader.read_varint(UINT16_MAX))};
+    case kDiscard:
+      return DiscardRecord{static_cast<TrafficClass>(reader.read_varint(kRealTimeClassCount - 1)),
+                           reader.read_varint(kMaxCounter)};
     case kAck:
-    case kLimitingAck:
-      return read_ack(reader, low_bits, type >= kLimitingAck);
+    case kLeaseAck:
+      return read_ack(reader, low_bits, type >= kLeaseAck);
     case kPacket:
     case kUncompressedPacket:
       return read_packet(reader, low_bits, type >= kUncompressedPacket, std::get_if<PacketRecord>(previous));
@@ -212,61 +249,89 @@ void write_record(ByteWriter& writer, const ChallengeRecord& record) {
   writer.write_integer(record.token, 8);
 }
 
-void write_record(ByteWriter& writer, const PhaseRecord& record) {
-  writer.write_byte(kPhase);
-  writer.write_integer(record.leader, 4);
-  writer.write_byte(record.hop_count);
-  writer.write_integer(record.phase / kCoarseTick, 2);
-}
-
 void write_record(ByteWriter& writer, const FlowRecord& record) {
   writer.write_byte(kFlow);
   writer.write_varint(to_index(record.flow));
-  writer.write_byte(to_index(record.kind) | (record.is_coded ? kCodedFlag : 0));
+  writer.write_byte(to_index(record.kind) | (record.is_coded ? kCodedFlag : 0) |
+                    (record.allowance > 0us ? kAllowanceFlag : 0));
+  if (record.allowance > 0us) writer.write_varint(record.allowance / 1ms);
   writer.write_varint(record.context.size());
   writer.write_bytes(record.context);
 }
 
-void write_record(ByteWriter& writer, const StreamRequestRecord& record) {
-  writer.write_byte(kStreamRequest);
+void write_record(ByteWriter& writer, const DemandRecord& record) {
+  writer.write_byte(kDemand);
   writer.write_varint(to_index(record.flow));
-  writer.write_integer(static_cast<std::uint64_t>(std::clamp(record.share, 0.0, 1.0) * UINT16_MAX), 2);
-  writer.write_integer(std::clamp<std::int64_t>(record.time_to_group / kCoarseTick, 0, UINT16_MAX), 2);
-  writer.write_byte((record.priority + kPriorityBias) | (record.is_running ? 8 : 0) | (record.is_congested ? 16 : 0) |
-                    (record.is_calm ? 32 : 0));
+  writer.write_byte(record.path_id);
+  for (const double rate : {record.rate, record.standby_rate, record.path_capacity}) write_rate(writer, rate);
+  write_duration(writer, record.time_to_group);
+  write_duration(writer, record.group_duration);
+  writer.write_byte((record.priority + kPriorityBias) | (record.is_running ? 8 : 0) | (record.is_starved ? 16 : 0));
+  writer.write_byte(std::clamp(std::lround(128 + 16 * std::log2(record.weight)), 0L, 255L));
 }
 
-void write_record(ByteWriter& writer, const StreamVerdictRecord& record) {
-  writer.write_byte(kStreamVerdict);
+void write_record(ByteWriter& writer, const GrantRecord& record) {
+  writer.write_byte(kGrant);
   writer.write_varint(to_index(record.flow));
-  writer.write_varint(to_index(record.verdict));
+  writer.write_byte(record.path_id);
+  writer.write_byte((record.is_admitted ? 1 : 0) | (record.must_stop ? 2 : 0));
+  write_rate(writer, record.fair_rate);
 }
 
-void write_record(ByteWriter& writer, const HeadroomRecord& record) {
-  writer.write_byte(kHeadroom);
-  const auto code = std::lround(std::min(record.headroom / kHeadroomUnit, kStarvedFlag - 1.0));
-  writer.write_byte(code | (record.is_starved ? kStarvedFlag : 0));
+void write_record(ByteWriter& writer, const UsageRecord& record) {
+  writer.write_byte(kUsage);
+  writer.write_byte(record.path_id);
+  write_rate(writer, record.rate);
+}
+
+void write_record(ByteWriter& writer, const BacklogRecord& /*record*/) { writer.write_byte(kBacklog); }
+
+void write_record(ByteWriter& writer, const LivePathsRecord& record) {
+  writer.write_byte(kLivePaths);
+  writer.write_varint(record.mask);
+}
+
+void write_record(ByteWriter& writer, const WallClockRecord& record) {
+  writer.write_byte(kWallClock);
+  writer.write_varint(std::clamp<std::int64_t>(record.offset.count(), 0, kMaxWallClockOffset));
+  writer.write_varint(std::chrono::ceil<std::chrono::milliseconds>(record.error).count());
+}
+
+void write_record(ByteWriter& writer, const PeerCountRecord& record) {
+  writer.write_byte(kPeerCount);
+  writer.write_varint(record.count);
+}
+
+void write_record(ByteWriter& writer, const RadioDelayRecord& record) {
+  writer.write_byte(kRadioDelay);
+  writer.write_byte(record.path_id);
+  writer.write_varint(std::clamp<std::int64_t>((record.excess + kCoarseTick - 1us) / kCoarseTick, 0, UINT16_MAX));
+}
+
+void write_record(ByteWriter& writer, const DiscardRecord& record) {
+  writer.write_byte(kDiscard);
+  writer.write_varint(to_index(record.traffic_class));
+  writer.write_varint(record.count);
 }
 
 void write_record(ByteWriter& writer, const AckRecord& record) {
-  writer.write_byte((record.elastic_limit > 0 ? kLimitingAck : kAck) | record.path_id);
+  writer.write_byte((record.lease ? kLeaseAck : kAck) | record.path_id);
   writer.write_varint(record.largest);
   writer.write_varint(encode_ack_delay(record.delay));
-  const double code = 1.5 + kCodesPerOctave * std::log2(std::max(1.0, record.seconds_per_byte * 1e9));
-  writer.write_byte(record.seconds_per_byte > 0 ? static_cast<std::uint64_t>(std::min(code, 255.0)) : 0);
-  writer.write_varint(record.bitmap.size() << 1 | (record.has_video_shortage ? 1 : 0));
+  writer.write_varint((count_lower_classes(record.lowest_class) + (record.requests_pause ? kClassCount : 0)) *
+                          kExcludedClassUnit +
+                      record.bitmap.size());
   writer.write_bytes(record.bitmap);
-  if (record.elastic_limit > 0) {
-    const double limit_code = kLimitCodesPerOctave * std::log2(std::max(1.0, record.elastic_limit));
-    writer.write_varint(std::min<std::uint64_t>(std::lround(limit_code), kMaxLimitCode));
-  }
+  if (!record.lease) return;
+  write_rate(writer, record.lease->capacity);
+  write_rate(writer, record.lease->elastic_rate);
 }
 
 void write_record(ByteWriter& writer, const PacketRecord& record, bool follows_previous) {
   const bool is_fragment = record.bytes.size() < record.payload_size;
-  writer.write_byte((record.is_uncompressed ? kUncompressedPacket : kPacket) | (record.is_stretched ? kStretched : 0) |
-                    (record.is_unordered ? kUnordered : 0) | (is_fragment ? kFragment : 0) |
-                    (follows_previous ? kFollowsPrevious : 0));
+  writer.write_byte((record.is_uncompressed ? kUncompressedPacket : kPacket) |
+                    (record.is_deferrable ? kDeferrable : 0) | (record.is_unordered ? kUnordered : 0) |
+                    (is_fragment ? kFragment : 0) | (follows_previous ? kFollowsPrevious : 0));
   if (!follows_previous) {
     writer.write_varint(to_index(record.flow));
     writer.write_varint(record.sequence);
@@ -282,7 +347,7 @@ void write_record(ByteWriter& writer, const PacketRecord& record, bool follows_p
 }
 
 void write_record(ByteWriter& writer, const ParityRecord& record) {
-  writer.write_byte(kParity | (record.is_stretched ? kStretched : 0));
+  writer.write_byte(kParity | (record.is_deferrable ? kDeferrable : 0));
   writer.write_varint(to_index(record.flow));
   writer.write_varint(record.first_sequence);
   writer.write_varint(record.first_sequence - record.floor);
@@ -316,12 +381,13 @@ std::size_t get_record_size(const RelayRecord& record) {
 }
 
 std::size_t get_record_size(const FlowRecord& record) {
-  return 3 + get_varint_size(to_index(record.flow)) + record.context.size();
+  return 3 + get_varint_size(to_index(record.flow)) + record.context.size() +
+         (record.allowance > 0us ? get_varint_size(record.allowance / 1ms) : 0);
 }
 
 std::size_t get_record_size(const AckRecord& record) {
-  return 4 + get_varint_size(record.largest) + get_varint_size(encode_ack_delay(record.delay)) + record.bitmap.size() +
-         (record.elastic_limit > 0 ? 2 : 0);
+  return 3 + get_varint_size(record.largest) + get_varint_size(encode_ack_delay(record.delay)) + record.bitmap.size() +
+         (record.lease ? 4 : 0);
 }
 
 std::size_t get_record_size(const PacketRecord& record) {

@@ -1,6 +1,7 @@
 // The records inside an encrypted frame. docs/protocol.md has the byte layouts.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "base/bytes.hpp"
@@ -49,43 +50,76 @@ struct ChallengeRecord {
   std::uint64_t token = 0;
 };
 
-// The sender's position in the fleet-wide drain schedule at the frame's timestamp.
-struct PhaseRecord {
-  std::uint32_t leader = 0;
-  std::uint8_t hop_count = 0;
-  Duration phase{};
-};
-
 // Describes a flow. Precedes its packets in every frame until one such frame is acknowledged.
 struct FlowRecord {
   FlowId flow{};
   FlowKind kind = FlowKind::kIpPackets;
   bool is_coded = false;  // Parity may follow, so the receiver keeps delivered payloads.
   ByteView context;
+  Duration allowance{};  // Added to the deadline of a video flow. The wire rounds it down to milliseconds.
 };
 
-// A video stream that depends on a contended link tells its receiver, on that link, what it needs.
-struct StreamRequestRecord {
+// What a video stream needs of one of the sender's paths. Rates here are in bytes per second on the wire.
+struct DemandRecord {
   FlowId flow{};
-  double share = 0;  // Of the link's capacity, from 0 to 1.
+  std::uint8_t path_id = 0;
+  double rate = 0;
+  double standby_rate = 0;  // What it would add if its private paths failed.
+  double path_capacity = 0;
   Duration time_to_group{};
+  Duration group_duration{};
   int priority = 0;
+  double weight = 1;  // Among streams of equal priority. The wire rounds it to a 16th of an octave.
   bool is_running = false;
-  bool is_congested = false;
-  bool is_calm = false;
+  bool is_starved = false;  // Its frames have recently waited long, missed their deadline or been shed.
 };
+inline constexpr std::size_t kMaxAllocationRecordSize = 24;
 
-enum class StreamVerdict : std::uint8_t { kUnarbitrated, kGranted, kDenied };
-
-struct StreamVerdictRecord {
+struct GrantRecord {
   FlowId flow{};
-  StreamVerdict verdict{};
+  std::uint8_t path_id = 0;
+  bool is_admitted = false;  // The next group of pictures may use the path.
+  bool must_stop = false;    // The current one ends now.
+  double fair_rate = 0;      // At which every stream would fit.
 };
 
-// Describes the sender's video to the receiver's ElasticLimiter.
-struct HeadroomRecord {
-  double headroom = 0;      // The capacity of all paths that can carry video, divided by the video's rate on the wire.
-  bool is_starved = false;  // Frames are being shed, and the headroom is low enough to be the cause.
+// The elastic traffic that the sender has for other nodes on the link of `path_id`.
+struct UsageRecord {
+  std::uint8_t path_id = 0;
+  double rate = 0;
+};
+
+// The receiver allocates a medium that the path shares with other senders.
+struct Lease {
+  double capacity = 0;
+  double elastic_rate = 0;  // For all of the sender's peers on the link together.
+};
+
+// Earlier bytes of the sender may have been queued ahead of this frame, so its delay is not that of the path. Video,
+// default and bulk data imply it.
+struct BacklogRecord {};
+
+// Bit i is set if the sender has acknowledgements for its path i.
+struct LivePathsRecord {
+  std::uint16_t mask = 0;
+};
+
+// How many packets of a real-time class the sender of this record has received on this connection and not delivered.
+struct DiscardRecord {
+  TrafficClass traffic_class{};
+  std::uint64_t count = 0;
+};
+
+// The raw delay of a point-to-point radio without queue, turns and airtime, as the sender of this record receives it.
+struct RadioDelayRecord {
+  std::uint8_t path_id = 0;
+  Duration excess{};  // By which the frame that the preceding acknowledgement names exceeded that delay.
+};
+
+// The sender's wall clock is within `error` of true time.
+struct WallClockRecord {
+  Duration offset{};  // Its wall clock less the clock of its timestamps.
+  Duration error{};   // The wire rounds it up to milliseconds.
 };
 
 struct AckRecord {
@@ -93,10 +127,10 @@ struct AckRecord {
   std::uint64_t largest = 0;
   // The frame's timestamp less this is no earlier than the arrival of `largest`. At least -kCoarseTick.
   Duration delay{};
-  double seconds_per_byte = 0;  // At the path's bottleneck, or 0 if unknown.
-  ByteView bitmap;              // Byte i covers packet numbers from 8 * (largest / 8 + 1 - size + i), low bit first.
-  bool has_video_shortage = false;  // Video to the receiver is denied or congested on the path's link.
-  double elastic_limit = 0;         // For the path's elastic tier in bytes per second, or 0 if there is none.
+  ByteView bitmap;  // Byte i covers packet numbers from 8 * (largest / 8 + 1 - size + i), low bit first.
+  std::optional<Lease> lease;
+  TrafficClass lowest_class = TrafficClass::kBulk;  // That the receiver's link permits on the path.
+  bool requests_pause = false;                      // Of video and elastic traffic on the path.
 
   [[nodiscard]] std::uint64_t get_first_covered() const { return 8 * (largest / 8 + 1 - bitmap.size()); }
   [[nodiscard]] bool is_received(std::uint64_t number) const {
@@ -110,7 +144,7 @@ struct PacketRecord {
   std::uint64_t sequence = 0;
   std::uint64_t floor = 0;  // The oldest sequence number that may still come.
   std::uint64_t age = 0;    // In coarse ticks before the frame's timestamp. Sent only for real-time classes.
-  bool is_stretched = false;
+  bool is_deferrable = false;
   bool is_unordered = false;     // An unordered packet with no payload only fills its sequence number.
   bool is_uncompressed = false;  // The payload is a whole IP packet, although the flow has a template.
   std::size_t payload_size = 0;  // Of the whole packet. The record is a fragment if `bytes` is shorter.
@@ -125,7 +159,7 @@ struct ParityRecord {
   std::uint64_t floor = 0;
   std::uint8_t count = 0;
   std::uint8_t row = 0;
-  bool is_stretched = false;
+  bool is_deferrable = false;
   ByteView bytes;
 };
 
@@ -156,9 +190,15 @@ struct PieceRecord {
 inline constexpr std::size_t kPieceOverhead = 3;
 inline constexpr std::size_t kMaxParityRecordSize = kMaxPayloadSize + 64;
 
-using Record = std::variant<PaddingRecord, PingRecord, ChallengeRecord, PhaseRecord, FlowRecord, StreamRequestRecord,
-                            StreamVerdictRecord, HeadroomRecord, AckRecord, PacketRecord, ParityRecord, CompactRecord,
-                            RelayRecord, PieceRecord>;
+// Rides on the answer to a ping, so that the idle spokes of a hub ping it less often.
+struct PeerCountRecord {
+  std::uint16_t count = 0;  // Of the sender's link.
+};
+
+using Record =
+    std::variant<PaddingRecord, PingRecord, ChallengeRecord, FlowRecord, DemandRecord, GrantRecord, UsageRecord,
+                 AckRecord, PacketRecord, ParityRecord, CompactRecord, RelayRecord, PieceRecord, BacklogRecord,
+                 LivePathsRecord, DiscardRecord, WallClockRecord, PeerCountRecord, RadioDelayRecord>;
 
 // Replaces the content of `records`, whose views point into `plaintext`. Returns false if any record is malformed.
 bool parse_records(ByteView plaintext, std::vector<Record>& records);
@@ -166,11 +206,16 @@ bool parse_records(ByteView plaintext, std::vector<Record>& records);
 void write_record(ByteWriter& writer, const PaddingRecord& record);
 void write_record(ByteWriter& writer, const PingRecord& record);
 void write_record(ByteWriter& writer, const ChallengeRecord& record);
-void write_record(ByteWriter& writer, const PhaseRecord& record);
 void write_record(ByteWriter& writer, const FlowRecord& record);
-void write_record(ByteWriter& writer, const StreamRequestRecord& record);
-void write_record(ByteWriter& writer, const StreamVerdictRecord& record);
-void write_record(ByteWriter& writer, const HeadroomRecord& record);
+void write_record(ByteWriter& writer, const DemandRecord& record);
+void write_record(ByteWriter& writer, const GrantRecord& record);
+void write_record(ByteWriter& writer, const UsageRecord& record);
+void write_record(ByteWriter& writer, const BacklogRecord& record);
+void write_record(ByteWriter& writer, const LivePathsRecord& record);
+void write_record(ByteWriter& writer, const RadioDelayRecord& record);
+void write_record(ByteWriter& writer, const DiscardRecord& record);
+void write_record(ByteWriter& writer, const WallClockRecord& record);
+void write_record(ByteWriter& writer, const PeerCountRecord& record);
 void write_record(ByteWriter& writer, const AckRecord& record);
 // With `follows_previous`, the previous record must be the packet before this one in the same flow.
 void write_record(ByteWriter& writer, const PacketRecord& record, bool follows_previous = false);
@@ -185,6 +230,6 @@ std::size_t get_record_size(const AckRecord& record);
 std::size_t get_record_size(const PacketRecord& record);
 std::size_t get_record_size(const ParityRecord& record);
 std::size_t get_record_size(const RelayRecord& record);
-inline constexpr std::size_t kMaxControlRecordSize = 14;  // Of a ping, challenge, phase, stream or headroom record.
+inline constexpr std::size_t kMaxControlRecordSize = 14;  // Of each record that has no get_record_size.
 
 }  // namespace kestrel

@@ -62,6 +62,7 @@ TEST_F(BulkRoutesTest, RepeatedKeyReturnsSameIdAcrossRestart) {
   const HttpResponse second = post_with_key();
   EXPECT_EQ(second.status, 200);
   EXPECT_EQ(parse_json_response(second)->at("id"), parse_json_response(first)->at("id"));
+  EXPECT_EQ(send_request("POST", "/v1/outbox/drone-1/logs", "other", {{"idempotency-key", "k"}}).status, 422);
 }
 
 TEST_F(BulkRoutesTest, MapsStoreErrorsToStatusCodes) {
@@ -87,6 +88,20 @@ TEST_F(BulkRoutesTest, OutboxReportsDelivery) {
   EXPECT_EQ(get_json(target)["state"], "stored");
   connect_peer();
   EXPECT_TRUE(wait_until([&] { return get_json(target)["state"] == "delivered"; }));
+}
+
+TEST_F(BulkRoutesTest, InboxThatMayBeAnOldCopyIsReadOnlyOnRequest) {
+  connect_peer();
+  post_from_peer("logs", "text");
+  const HttpResponse first = send_request("GET", "/v1/inbox/drone-1/logs?timeout_ms=50000");
+  EXPECT_FALSE(find_header(first.headers, "Kestrel-Possible-Repeat"));
+  engine_thread = {};
+  start_server();
+  EXPECT_EQ(send_request("GET", "/v1/inbox/drone-1/logs").status, 204);
+  const HttpResponse second = send_request("GET", "/v1/inbox/drone-1/logs?allow_repeats=true");
+  EXPECT_EQ(second.body, first.body);
+  EXPECT_EQ(find_header(second.headers, "Kestrel-Possible-Repeat"), "true");
+  EXPECT_TRUE(wait_until([&] { return get_json("/v1/status")["bulk"]["peers"][0]["inbox_closed"] == true; }));
 }
 
 TEST_F(BulkRoutesTest, InboxRepeatsMessageUntilAcknowledged) {
@@ -181,7 +196,7 @@ TEST_F(BulkRoutesTest, ReportsExpiryAtBothEndsAndRetriesOrPurges) {
   connect_peer();
   EXPECT_TRUE(wait_until([&] { return get_json(target)["state"] == "delivered"; }));
   const std::string remote_path = directory.get_path("remote.sock");
-  const auto remote_server = ApiServer::start({remote_path}, node, remote.get()).value();
+  const auto remote_server = ApiServer::start({remote_path}, node, node, remote.get()).value();
   const HttpResponse response =
       ApiClient(remote_path).send_request({"GET", "/v1/inbox/post-1/other?timeout_ms=50000"}, 60s).value();
   EXPECT_EQ(to_text(response.body), "unexpired");

@@ -1,4 +1,4 @@
-// A NodeBackend that reports a made-up fleet.
+// A NodeBackend that reports a made-up fleet, and a real FleetNode that watches it in virtual time.
 #pragma once
 
 #include <fmt/core.h>
@@ -7,6 +7,8 @@
 #include <atomic>
 #include <mutex>
 
+#include "../fleet/memory_storage.hpp"
+#include "api/fleet_routes.hpp"
 #include "api/server.hpp"
 
 namespace kestrel {
@@ -19,6 +21,7 @@ inline PeerStatus make_healthy_peer(const std::string& name, int index = 0) {
                   .silence = 20ms,
                   .clock_uncertainty = 4ms,
                   .deadlines = {80ms, 150ms, 500ms, 200ms},
+                  .guaranteed_ages = {95ms},
                   .predicted_command_miss_ratio = 1e-5,
                   .usable_video_rate_kbit = 4200};
   const auto add_path = [&](std::string link_name, Duration round_trip, double radio_loss) -> PathStatus& {
@@ -58,9 +61,10 @@ inline EngineStatus make_fleet_status() {
                                      .predicted_miss_ratio = 0.02,
                                      .measured_miss_ratio = 0.03,
                                      .shed_ratio = 0.4,
-                                     .shed_reason = "the links carry 2.4 of 4 Mbit/s",
+                                     .shed_reason = "the usable links are slower than the stream",
                                      .protection = Protection::kNone});
   status.peers[3].classes[to_index(TrafficClass::kVideo)].delivered_packets = 1;
+  status.peers[2].deadlines[to_index(TrafficClass::kCommand)] = 400ms;
   status.peers[2].command_warning = "only the satellite is alive";
   for (PathStatus& path : status.peers[2].paths) {
     path.state = path.link_name == "satellite" ? PathState::kAlive : PathState::kDead;
@@ -68,18 +72,55 @@ inline EngineStatus make_fleet_status() {
   for (PeerStatus* peer : {&status.peers[18], &status.peers[20]}) {
     peer->is_connected = false;
     peer->silence = peer->name == "engine-7" ? std::optional<Duration>(42s) : std::nullopt;
-    for (PathStatus& path : peer->paths) path.state = PathState::kDead;
+    for (PathStatus& path : peer->paths) {
+      path.state = PathState::kDead;
+      path.is_receiving = false;
+    }
   }
   status.classes[to_index(TrafficClass::kVideo)].dropped_packets[to_index(DropReason::kShed)] = 1234;
   return status;
 }
 
-class FakeNode final : public NodeBackend {
+inline NodeSummary make_drone_summary() {
+  return {.roster_version = 3,
+          .streams = {{"post-1", "10.99.0.1:5600", StreamCause::kTooSlow, false, 4000, 900}},
+          .links = {{"radio", LinkType::kSerial, LinkHealth::kAlive, true, true},
+                    {"lte", LinkType::kUdp, LinkHealth::kAlive, true, false, true, AllowanceState::kNear, 900'000,
+                     1'000'000}}};
+}
+
+class FakeNode final : public NodeBackend, public FleetBackend, private FleetOutput {
  public:
+  // drone-4 sends video and then stops.
+  FakeNode() {
+    add_samples();
+    modify_status([](EngineStatus& engine) {
+      engine.peers[3].classes[to_index(TrafficClass::kVideo)].delivered_bytes = 250'000;
+    });
+  }
+
   template <typename Modification>
   void modify_status(Modification modification) {
     const std::lock_guard lock(mutex_);
     modification(status_);
+    add_samples();
+  }
+
+  void receive_summary(const std::string& peer, const NodeSummary& summary) {
+    const std::lock_guard lock(mutex_);
+    fleet_.handle_message(peer, encode_fleet_message(SummaryUpdate{1, summary}));
+    add_samples();
+  }
+
+  std::shared_ptr<const FleetStatus> get_fleet_status() override {
+    const std::lock_guard lock(mutex_);
+    return fleet_.get_status();
+  }
+
+  void post_request(std::function<void(FleetNode&)> request) override {
+    const std::lock_guard lock(mutex_);
+    request(fleet_);
+    add_samples();
   }
 
   // Each snapshot has more video than the previous one.
@@ -126,6 +167,22 @@ class FakeNode final : public NodeBackend {
   std::atomic<int> status_request_count = 0;
 
  private:
+  static constexpr WallTime kStartWallTime = 1'800'000'000'000;
+
+  void send_message(const std::string& /*peer*/, Bytes /*message*/) override {}
+  Result<std::shared_ptr<const Roster>> parse_roster(std::string /*text*/, const Key& /*operator_key*/) override {
+    return make_error("not signed");
+  }
+  void apply_roster(std::shared_ptr<const Roster> /*roster*/) override {}
+  void apply_controls(const FleetControls& /*controls*/) override {}
+
+  // Advances the time until every problem has been raised or cleared.
+  void add_samples() {
+    for (const TimePoint end_time = now_ + 8s; now_ < end_time; now_ += 500ms) {
+      fleet_.add_sample({.engine = status_, .time = now_, .wall_time = kStartWallTime + now_.time_since_epoch() / 1ms});
+    }
+  }
+
   std::optional<PeerStatus> find_peer(const std::string& name) {
     const std::lock_guard lock(mutex_);
     const auto peer = std::ranges::find(status_.peers, name, &PeerStatus::name);
@@ -135,6 +192,9 @@ class FakeNode final : public NodeBackend {
   std::mutex mutex_;
   EngineStatus status_ = make_fleet_status();
   std::function<void(EngineStatus)> paused_callback_;
+  TimePoint now_;
+  MemoryStorage storage_;
+  FleetNode fleet_{{.name = "post-1", .is_watching = true}, *this, storage_, now_, kStartWallTime};
 };
 
 }  // namespace kestrel

@@ -1,8 +1,6 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include <list>
-
 #include "api/memory_budget.hpp"
 #include "raw_connection.hpp"
 #include "server_fixture.hpp"
@@ -26,16 +24,17 @@ TEST_F(HttpTest, SocketIsPrivateAndRemovedOnExit) {
 }
 
 TEST_F(HttpTest, ReplacesOnlyStaleSocket) {
-  EXPECT_THAT(ApiServer::start({socket_path}, node, nullptr).error().message, HasSubstr("another process listens"));
+  EXPECT_THAT(ApiServer::start({socket_path}, node, node, nullptr).error().message,
+              HasSubstr("another process listens"));
   EXPECT_EQ(send_request("GET", "/v1/status").status, 200);
-  EXPECT_THAT(ApiServer::start({directory.write_file("notes", "text")}, node, nullptr).error().message,
+  EXPECT_THAT(ApiServer::start({directory.write_file("notes", "text")}, node, node, nullptr).error().message,
               HasSubstr("not a socket"));
   EXPECT_EQ(directory.read_file("notes"), "text");
 
   const std::string stale_path = directory.get_path("stale.sock");
   std::filesystem::rename(socket_path, stale_path);
   server.reset();
-  server = ApiServer::start({stale_path}, node, nullptr).value();
+  server = ApiServer::start({stale_path}, node, node, nullptr).value();
   EXPECT_EQ(ApiClient(stale_path).send_request({"GET", "/v1/inbox/drone-1/logs"})->status, 503);
 }
 
@@ -52,6 +51,7 @@ TEST_F(HttpTest, RejectsInvalidRequests) {
       {format_post_header(kMaxMessageBytes + 1), 413},
       {format_post_header(std::size_t{1} << 50, "Expect: 100-continue\r\n"), 413},
       {"POST /v1/outbox/drone-1/logs HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n400001\r\n", 413},
+      {"POST /v1/outbox/drone-1/logs HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" + std::string(20000, 'a'), 431},
   };
   for (const auto& [request, expected_status] : cases) {
     RawConnection connection(socket_path);
@@ -85,21 +85,6 @@ TEST_F(HttpTest, KeepsConnectionForAnyNumberOfRequests) {
     connection.send_text("GET /v1/inbox/drone-1/logs HTTP/1.1\r\n\r\n");
     ASSERT_EQ(connection.read_header(), "HTTP/1.1 204 No Content\r\n\r\n");
   }
-}
-
-TEST_F(HttpTest, LargeBodiesWaitForMemoryAndSmallOnesDoNot) {
-  std::list<RawConnection> uploads;
-  for (int index = 0; index < 3; ++index) {
-    uploads.emplace_back(socket_path).send_text(format_post_header(kMaxMessageBytes, "Expect: 100-continue\r\n"));
-    if (index < 2) {
-      ASSERT_THAT(uploads.back().read_header(), StartsWith("HTTP/1.1 100"));
-    }
-  }
-  EXPECT_EQ(send_request("POST", "/v1/outbox/drone-1/chat", "short").status, 201);
-  EXPECT_FALSE(uploads.back().wait_for_input(0));
-  uploads.pop_front();
-  EXPECT_THAT(uploads.back().read_header(), StartsWith("HTTP/1.1 100"));
-  EXPECT_EQ(get_json("/v1/status")["bulk"]["usage"]["stored"]["count"], 1);
 }
 
 TEST(MemoryBudgetTest, GrantsInOrderAndSkipsCancelledReservations) {

@@ -17,13 +17,15 @@ TEST_F(NodeRoutesTest, StatusDescribesPeersPathsAndPromises) {
   Json& peer = status["peers"][1];
   EXPECT_EQ(peer, get_json("/v1/peers/drone-2"));
   EXPECT_EQ(peer["deadlines_ms"]["voice"], 150);
+  EXPECT_EQ(peer["guaranteed_ages_ms"]["command"], 95);
+  EXPECT_EQ(peer["wall_clock"], "unused");
   EXPECT_EQ(peer["paths"][2]["min_round_trip_ms"], 601);
   EXPECT_EQ(peer["paths"][2]["avoided_by"]["video"], "too slow for the deadline");
   EXPECT_EQ(peer["streams"][0]["protection"], "none");
   EXPECT_TRUE(status["peers"][20]["silence_ms"].is_null());
   EXPECT_EQ(status["classes"]["video"]["dropped_packets"], Json({{"shed", 1234}}));
   EXPECT_EQ(status["promises"][0]["summary"], "cannot hold for 3 of 52 peers (2 unreachable, 1 on inadequate links)");
-  EXPECT_EQ(status["alerts"].size(), 5);
+  EXPECT_EQ(status["alerts"].size(), 8);
 
   node.modify_status([](EngineStatus& engine) { engine = {.peers = {make_healthy_peer("drone-1")}}; });
   status = get_json("/v1/status");
@@ -36,7 +38,7 @@ TEST_F(NodeRoutesTest, OneAlertNamesAllPeersThatCannotHoldCommands) {
     engine.peers[5].command_warning = "half will miss";
     engine.peers[5].predicted_command_miss_ratio = 0.5;
   });
-  Json alert = get_json("/v1/status")["alerts"][0];
+  Json alert = get_json("/v1/status")["alerts"][2];
   EXPECT_EQ(alert["peers"], Json({"drone-6", "drone-3"}));
   EXPECT_EQ(alert["message"], "P1 cannot hold; the worst is drone-6: half will miss");
 }

@@ -50,6 +50,14 @@ class RawConnection {
     return text;
   }
 
+  // Returns fewer bytes if the connection ends first.
+  std::string read_bytes(std::size_t size) {
+    std::string text(size, '\0');
+    const ssize_t read_size = recv(descriptor_, text.data(), size, MSG_WAITALL);
+    text.resize(read_size < 0 ? 0 : read_size);
+    return text;
+  }
+
   std::string read_header() { return read_until("\r\n\r\n"); }
 
  private:

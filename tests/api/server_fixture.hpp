@@ -33,7 +33,7 @@ class ServerFixture : public testing::Test {
     server.reset();
     bulk.reset();
     bulk = start_store("bulk", bulk_peer_name);
-    server = ApiServer::start({socket_path, dashboard}, node, bulk.get()).value();
+    server = ApiServer::start({socket_path, dashboard}, node, node, bulk.get()).value();
     node.server = server.get();
   }
 

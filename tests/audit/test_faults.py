@@ -10,7 +10,8 @@ from pathlib import Path
 from unittest import mock
 
 from audit.client import check_clients
-from audit.faults import FAULT_KINDS, Disk, FaultInjector, draw_round
+from audit.faults import FAULT_GROUPS, FAULT_KINDS, Disk, FaultInjector, draw_round
+from audit.plan import Node, Plan
 from audit.record import AuditError
 
 DURATION_S = 86400  # The test times out unless the error ends the run.
@@ -20,9 +21,14 @@ class AbortTest(unittest.TestCase):
     def setUp(self) -> None:
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.enterContext(mock.patch("audit.faults.run_lab"))
+        self.enterContext(mock.patch("audit.link_faults.run_lab"))
+
+    def build_injector(self, *nodes: str) -> FaultInjector:
+        plan = Plan({node: Node("10.99.0.1") for node in nodes}, media=[{"name": "lte", "rate_kbit": 20000}])
+        return FaultInjector(plan, dict.fromkeys(nodes, self.directory / "missing"), {}, self.directory, [])
 
     def inject_faults(self, kinds: list[str], check: Callable[[], None]) -> None:
-        injector = FaultInjector({"drone-1": self.directory / "missing"}, self.directory)
+        injector = self.build_injector("drone-1")
         injector.inject_faults(kinds, DURATION_S, 0.01, 1, check)
 
     def test_failed_fault_aborts_run(self) -> None:
@@ -30,9 +36,7 @@ class AbortTest(unittest.TestCase):
             self.inject_faults(["rollback"], lambda: None)
 
     def test_failed_overlapping_fault_aborts_run(self) -> None:
-        injector = FaultInjector(
-            {"drone-1": self.directory / "missing", "post-1": self.directory / "missing"}, self.directory
-        )
+        injector = self.build_injector("drone-1", "post-1")
         with self.assertRaisesRegex(AuditError, "fault rollback.* failed: .*missing"):
             injector.inject_overlapping_faults(["rollback", "partition"], DURATION_S, 0.01, 1, lambda: None)
 
@@ -82,7 +86,7 @@ class RoundTest(unittest.TestCase):
         rounds = [self.draw_kinds(list(FAULT_KINDS), seed) for seed in range(200)]
         for faults in rounds:
             self.assertTrue({kind for _, kind in faults} & {"wipe", "rollback"}, faults)
-        self.assertEqual(len(set.union(*rounds)), 2 * len(FAULT_KINDS))
+        self.assertEqual(len(set.union(*rounds)), 2 * sum(len(group.kinds) for group in FAULT_GROUPS.values()))
 
     def test_only_selected_kinds_are_drawn(self) -> None:
         self.assertEqual({kind for seed in range(20) for _, kind in self.draw_kinds(["pause"], seed)}, {"pause"})

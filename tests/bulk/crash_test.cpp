@@ -1,4 +1,5 @@
-// Stops a node at each write and sync of a transfer, and drops the writes that were not synced.
+// Stops a node at each write and sync of a transfer, and drops the writes that were not synced. Also fails each
+// read, write and sync once while the node keeps running.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -10,6 +11,7 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 
 constexpr std::size_t kSender = 0;
 constexpr std::size_t kReceiver = 1;
@@ -98,6 +100,52 @@ INSTANTIATE_TEST_SUITE_P(Nodes, BulkCrashTest,
                          testing::Combine(testing::Values(kSender, kReceiver),
                                           testing::Values(CrashKind::kDropAll, CrashKind::kDropHalf,
                                                           CrashKind::kKillThenDropAll)));
+
+// Fails `failure_count` operations of one kind, from number `operation_number` on. Returns whether any failed.
+bool run_transfer_with_errors(std::size_t node, DiskOperation kind, std::size_t operation_number,
+                              std::size_t failure_count) {
+  TestNetwork network(2, operation_number);
+  DeliveryChecker checker(network);
+  checker.add_stream(kSender, kReceiver, "log");
+  std::size_t operation_count = 0;
+  network.get_node(node).volume.set_fault_injector([&](DiskOperation operation) {
+    if (operation != kind) return DiskOutcome::kSucceed;
+    ++operation_count;
+    const bool is_failing = operation_count >= operation_number && operation_count < operation_number + failure_count;
+    return is_failing ? DiskOutcome::kFailAndMarkClean : DiskOutcome::kSucceed;
+  });
+  // Each restart empties SQLite's cache, so that every table is read.
+  for (const std::size_t size : {100, 100'000, 20'000}) {
+    checker.post_message(0, size);
+    checker.post_message(0, 10);
+    network.restart_node(node);
+    network.run_for(2s, 100ms);
+    network.restart_node(node);
+    checker.read_message(0);
+  }
+  checker.drain_streams();
+  EXPECT_THAT(checker.get_violations(), IsEmpty()) << "operation " << operation_number;
+  EXPECT_THAT(network.get_node(node).log, Not(Contains(HasSubstr("moved to")))) << "operation " << operation_number;
+  return operation_count >= operation_number;
+}
+
+class BulkIoErrorTest : public testing::TestWithParam<std::tuple<std::size_t, DiskOperation, std::size_t>> {};
+
+TEST_P(BulkIoErrorTest, LosesAndRepeatsNothingAndKeepsTheStore) {
+  const auto [node, kind, failure_count] = GetParam();
+  std::size_t operation_number = 1;
+  while (run_transfer_with_errors(node, kind, operation_number, failure_count) && !HasFailure()) ++operation_number;
+  RecordProperty("error_point_count", std::to_string(operation_number - 1));
+  EXPECT_GT(operation_number, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Reads, BulkIoErrorTest,
+                         testing::Combine(testing::Values(kSender, kReceiver), testing::Values(DiskOperation::kRead),
+                                          testing::Values(1, 12)));
+INSTANTIATE_TEST_SUITE_P(Writes, BulkIoErrorTest,
+                         testing::Combine(testing::Values(kSender, kReceiver),
+                                          testing::Values(DiskOperation::kWrite, DiskOperation::kSync),
+                                          testing::Values(1)));
 
 // Removes each sync in turn, and crashes at the operation after it.
 std::vector<std::string> collect_violations_without_one_sync(std::size_t node) {

@@ -16,44 +16,86 @@ Bytes make_message(std::size_t index, std::size_t size) {
 
 }  // namespace
 
-void DeliveryChecker::add_stream(std::size_t source, std::size_t destination, const std::string& name) {
-  streams_.push_back(
-      {source, destination, {network_.get_node(destination).name, name}, {network_.get_node(source).name, name}});
+void DeliveryChecker::add_stream(std::size_t source, std::size_t destination, const std::string& name, bool has_keys) {
+  streams_.push_back({source,
+                      destination,
+                      {network_.get_node(destination).name, name},
+                      {network_.get_node(source).name, name},
+                      has_keys});
 }
 
 bool DeliveryChecker::is_post_pending(const Stream& stream) {
-  return !stream.messages.empty() && !stream.messages.back().id && !stream.messages.back().is_refused &&
-         !stream.messages.back().has_sender_lost_disk;
+  return !stream.messages.empty() && stream.messages.back().is_post_pending;
+}
+
+// An old copy of the sender's disk can measure an earlier jump again.
+bool DeliveryChecker::may_have_expired(const Stream& stream, const Message& message) {
+  const Duration jump = stream.clock_advance - (message.has_sender_lost_disk ? Duration{} : message.clock_advance);
+  return network_.get_elapsed_time() - message.post_time + jump >= network_.get_node(stream.source).settings.lifetime;
+}
+
+BulkResult<PostReceipt> DeliveryChecker::send_post(const Stream& stream, std::size_t index, std::size_t size) {
+  return network_.get_core(stream.source)
+      .post_message(stream.outbox, make_message(index, size), stream.has_keys ? std::to_string(index) : "",
+                    network_.get_time(stream.source));
 }
 
 void DeliveryChecker::post_message(std::size_t stream_index, std::size_t size) {
   Stream& stream = streams_[stream_index];
   if (!network_.get_node(stream.source).core) return;
   const bool is_repeated = is_post_pending(stream);
-  if (!is_repeated) stream.messages.push_back({.size = size, .post_time = network_.get_elapsed_time()});
+  if (!is_repeated) {
+    stream.messages.push_back(
+        {.size = size, .post_time = network_.get_elapsed_time(), .clock_advance = stream.clock_advance});
+  }
   const std::size_t index = stream.messages.size() - 1;
   Message& message = stream.messages.back();
-  message.advance_stage(SecondIdStage::kWriteLost, SecondIdStage::kReposted);
-  const auto receipt = network_.get_core(stream.source)
-                           .post_message(stream.outbox, make_message(index, message.size), std::to_string(index),
-                                         network_.get_time(stream.source));
+  const auto receipt = send_post(stream, index, message.size);
   if (receipt) {
-    message.id = receipt->id;
     if (receipt->is_duplicate && !is_repeated) add_violation(stream, index, "a new key was reported as repeated");
+    record_receipt(stream, index, *receipt);
   } else if (receipt.error().code != BulkErrorCode::kUnavailable && !is_repeated) {
     message.is_refused = true;
+    message.is_post_pending = false;
+  } else if (!stream.has_keys) {
+    message.is_post_pending = false;
+    stream.is_expired_count_exact = false;
   }
 }
 
-bool DeliveryChecker::read_message(std::size_t stream_index) {
+void DeliveryChecker::record_receipt(Stream& stream, std::size_t index, const PostReceipt& receipt) {
+  Message& message = stream.messages[index];
+  if (message.id && message.id != receipt.id && !message.is_lost_by_sender) {
+    add_violation(stream, index, "a repeated key got a new id");
+  }
+  if (message.id != receipt.id) message.is_in_snapshot = message.is_reported_acknowledged = false;
+  message.id = receipt.id;
+  message.confirmed_ids.insert(receipt.id);
+  message.is_post_pending = false;
+  message.is_lost_by_sender &= !message.is_in_snapshot && receipt.is_duplicate;
+}
+
+void DeliveryChecker::repeat_post(std::size_t stream_index, std::size_t choice, bool changes_body) {
+  Stream& stream = streams_[stream_index];
+  if (!network_.get_node(stream.source).core || stream.messages.empty() || !stream.has_keys) return;
+  const std::size_t index = choice % stream.messages.size();
+  const Message& message = stream.messages[index];
+  if (!message.id || (changes_body && message.is_lost_by_sender)) return;
+  const auto receipt = send_post(stream, index, message.size + (changes_body ? 1 : 0));
+  if (!receipt) return;
+  if (changes_body) return add_violation(stream, index, "a repeated key with another body was accepted");
+  record_receipt(stream, index, *receipt);
+}
+
+bool DeliveryChecker::read_message(std::size_t stream_index, InboxAccess access) {
   Stream& stream = streams_[stream_index];
   if (!network_.get_node(stream.destination).core) return false;
   BulkCore& core = network_.get_core(stream.destination);
   const TimePoint now = network_.get_time(stream.destination);
   if (!stream.unacknowledged_id) {
-    const auto result = core.read_inbox(stream.inbox, now);
+    const auto result = core.read_inbox(stream.inbox, now, kMaxMessageBytes, access);
     if (!result || !*result) return false;
-    check_delivery(stream, **result);
+    check_delivery(stream, **result, access);
     stream.unacknowledged_id = (*result)->id;
   }
   if (!core.acknowledge_message(stream.inbox, *stream.unacknowledged_id, now)) return false;
@@ -61,29 +103,48 @@ bool DeliveryChecker::read_message(std::size_t stream_index) {
   return true;
 }
 
-void DeliveryChecker::check_delivery(Stream& stream, const InboxMessage& received) {
+void DeliveryChecker::check_delivery(Stream& stream, const InboxMessage& received, InboxAccess access) {
   const std::size_t index = ByteReader(received.payload).read_integer(kIndexBytes);
   if (index >= stream.messages.size() || received.payload != make_message(index, stream.messages[index].size)) {
     return add_violation(stream, index, "the payload is corrupt");
   }
   Message& message = stream.messages[index];
   if (message.is_refused) add_violation(stream, index, "a refused message arrived");
-  const bool is_first_arrival = message.received_ids.empty();
-  const bool is_repeated_id = !message.received_ids.insert(received.id).second;
-  std::set<MessageId> ids = message.received_ids;
-  if (message.id) ids.insert(*message.id);
-  const std::size_t max_id_count = message.second_id_stage == SecondIdStage::kRestored ? 2 : 1;
-  if (ids.size() > max_id_count) add_violation(stream, index, "the id changed");
+  if (message.id && !message.confirmed_ids.contains(received.id) && !message.has_sender_lost_disk) {
+    add_violation(stream, index, "the id changed");
+  }
   if (received.follows_gap && stream.is_expired_count_exact) add_violation(stream, index, "a false gap was reported");
+  if (message.received_id) {
+    check_repeat(stream, index, received, access);
+  } else {
+    check_order(stream, index, received, access);
+  }
+  stream.next_index = std::max(stream.next_index, index + 1);
+  message.received_id = received.id;
+  message.is_acknowledgement_lost = message.is_acknowledgement_unrecorded = false;
+}
 
-  const bool may_repeat = message.has_receiver_lost_disk || (message.has_sender_lost_disk && message.is_retried);
-  if (is_repeated_id && !may_repeat) add_violation(stream, index, "the message arrived twice");
-  if (!is_first_arrival) return;
+void DeliveryChecker::check_repeat(const Stream& stream, std::size_t index, const InboxMessage& received,
+                                   InboxAccess access) {
+  const Message& message = stream.messages[index];
+  // With both disks lost, nothing can tell a repeated post from a new one.
+  if (message.is_acknowledgement_lost && message.has_sender_lost_disk) return;
+  const bool has_cause = message.is_repeat_requested || message.is_acknowledgement_unrecorded ||
+                         (message.is_acknowledgement_lost && access == InboxAccess::kAllowRepeats);
+  if (!has_cause) add_violation(stream, index, "the message arrived twice");
+  if (!received.is_possible_repeat) add_violation(stream, index, "a repeat was not marked");
+}
+
+void DeliveryChecker::check_order(Stream& stream, std::size_t index, const InboxMessage& received, InboxAccess access) {
+  const Message& message = stream.messages[index];
+  if (message.retry_number != 0 && !message.has_sender_lost_disk && !message.has_receiver_lost_disk) {
+    const std::size_t previous_index = std::exchange(stream.last_retried_indexes[message.retry_number], index);
+    if (index < previous_index) add_violation(stream, index, "one retry changed the order");
+  }
   if (index < stream.next_index) {
-    // An old disk can bring back a message that was skipped or lost in the meantime.
-    const bool may_be_late = message.is_retried || message.has_sender_lost_disk ||
-                             (message.has_receiver_lost_disk && network_.get_elapsed_time() - message.post_time >=
-                                                                    network_.get_node(stream.source).settings.lifetime);
+    const bool may_be_late =
+        message.is_retried || message.has_sender_lost_disk ||
+        (access == InboxAccess::kAllowRepeats && message.has_receiver_lost_disk && received.is_possible_repeat);
     if (!may_be_late) add_violation(stream, index, "the message arrived out of order");
     return;
   }
@@ -93,7 +154,6 @@ void DeliveryChecker::check_delivery(Stream& stream, const InboxMessage& receive
     add_violation(stream, index,
                   fmt::format("expired_count is {}, expected {}", received.expired_count, expired_count));
   }
-  stream.next_index = index + 1;
 }
 
 void DeliveryChecker::retry_expired_messages(std::size_t stream_index) {
@@ -106,33 +166,47 @@ void DeliveryChecker::retry_expired_messages(std::size_t stream_index) {
   const auto page = core.list_messages(filter, {}, now);
   if (!page || page->messages.empty()) return;
   stream.is_expired_count_exact = false;
+  // A failure leaves the messages expired, and a later call finds them.
+  const std::size_t retry_number = core.retry_messages(filter, {}, now) ? ++stream.retry_count : 0;
   for (std::size_t index = 0; index < stream.messages.size(); ++index) {
     Message& message = stream.messages[index];
-    if (message.id && std::ranges::count(page->messages, *message.id, &MessageInfo::id) == 0) continue;
+    const auto info = std::ranges::find_if(
+        page->messages, [&](const MessageInfo& other) { return message.confirmed_ids.contains(other.id); });
+    message.is_retried |= !message.id;
+    if (info == page->messages.end()) continue;
     message.is_retried = true;
-    if (message.id &&
-        network_.get_elapsed_time() - message.post_time < network_.get_node(stream.source).settings.lifetime) {
+    // A first copy that may have arrived keeps its earlier position.
+    message.retry_number = info->may_have_arrived ? 0 : retry_number;
+    message.is_repeat_requested |=
+        info->may_have_arrived && (message.has_sender_lost_disk || message.has_receiver_lost_disk);
+    const bool is_forgotten = info->may_have_arrived && message.has_sender_lost_disk;
+    if (!may_have_expired(stream, message) && !is_forgotten) {
       add_violation(stream, index, "the message expired early");
     }
   }
-  // A failure leaves the messages expired, and a later call finds them.
-  std::ignore = core.retry_messages(filter, {}, now);
+}
+
+void DeliveryChecker::check_states(std::size_t stream_index) {
+  Stream& stream = streams_[stream_index];
+  if (!network_.get_node(stream.source).core) return;
+  for (std::size_t index = 0; index < stream.messages.size(); ++index) {
+    Message& message = stream.messages[index];
+    if (!message.id || message.is_reported_acknowledged) continue;
+    const auto info =
+        network_.get_core(stream.source).get_message_info(stream.outbox, *message.id, network_.get_time(stream.source));
+    if (!info && info.error().code != BulkErrorCode::kNotFound) return;
+    if (!info && !message.is_lost_by_sender) add_violation(stream, index, "the sender has no record of the message");
+    message.is_reported_acknowledged = info && info->is_acknowledged;
+    if (message.is_reported_acknowledged && !message.received_id) {
+      add_violation(stream, index, "an unread message was reported as acknowledged");
+    }
+  }
 }
 
 void DeliveryChecker::record_snapshot(std::size_t node) {
   for (Stream& stream : streams_) {
     if (stream.source != node) continue;
-    for (Message& message : stream.messages) {
-      if (message.second_id_stage != SecondIdStage::kRestored) message.second_id_stage = SecondIdStage::kNone;
-    }
-    if (is_post_pending(stream)) stream.messages.back().second_id_stage = SecondIdStage::kCopied;
-  }
-}
-
-void DeliveryChecker::record_write_loss(std::size_t node) {
-  for (Stream& stream : streams_) {
-    if (stream.source != node || !is_post_pending(stream)) continue;
-    stream.messages.back().advance_stage(SecondIdStage::kCopied, SecondIdStage::kWriteLost);
+    for (Message& message : stream.messages) message.is_in_snapshot = message.id && !message.is_lost_by_sender;
   }
 }
 
@@ -140,10 +214,28 @@ void DeliveryChecker::record_disk_loss(std::size_t node, bool is_wiped) {
   for (Stream& stream : streams_) {
     stream.is_expired_count_exact &= stream.source != node && stream.destination != node;
     for (Message& message : stream.messages) {
-      if (stream.source == node && !is_wiped) message.advance_stage(SecondIdStage::kReposted, SecondIdStage::kRestored);
-      message.has_sender_lost_disk |= stream.source == node;
-      message.has_receiver_lost_disk |= stream.destination == node;
+      if (stream.source == node) {
+        message.has_sender_lost_disk = true;
+        message.is_lost_by_sender |= is_wiped || !message.is_in_snapshot;
+        message.is_reported_acknowledged = false;
+      }
+      if (stream.destination != node) continue;
+      message.has_receiver_lost_disk = true;
+      message.is_acknowledgement_lost = message.received_id.has_value();
+      message.is_acknowledgement_unrecorded = message.is_acknowledgement_lost && !message.is_reported_acknowledged;
     }
+    // The reader's position is that of the last acknowledgement that a disk still records.
+    while (stream.destination == node && stream.next_index > 0 &&
+           !stream.messages[stream.next_index - 1].is_reported_acknowledged) {
+      --stream.next_index;
+    }
+  }
+}
+
+void DeliveryChecker::record_clock_jump(std::size_t node, Duration jump) {
+  for (Stream& stream : streams_) {
+    if (stream.source != node) continue;
+    stream.clock_advance += std::max(jump, Duration{});
   }
 }
 
@@ -168,7 +260,7 @@ void DeliveryChecker::drain_streams() {
   for (const Stream& stream : streams_) {
     for (std::size_t index = 0; index < stream.messages.size(); ++index) {
       const Message& message = stream.messages[index];
-      if (message.id && message.received_ids.empty() && !message.has_sender_lost_disk) {
+      if (message.id && !message.received_id && !message.is_lost_by_sender) {
         add_violation(stream, index, "a confirmed message was lost");
       }
     }

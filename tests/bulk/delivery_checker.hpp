@@ -1,4 +1,12 @@
 // Acts as the writer and the reader of streams in a TestNetwork, and records every violation of the guarantees.
+//
+// A confirmed message may be missing only if its sender returned with a disk that lacks it. A message may repeat only
+// if the reader is told so with is_possible_repeat, and in one of these cases:
+// - The reader asked for messages before the inbox had caught up.
+// - The writer retried it although it was reported as possibly arrived, after a disk was lost.
+// - No disk has a record of the acknowledgement: the receiver lost its disk, and the sender had not yet recorded the
+//   acknowledgement or lost its own disk too.
+// Order is checked from the last acknowledgement that a disk records.
 #pragma once
 
 #include "test_network.hpp"
@@ -11,41 +19,50 @@ class DeliveryChecker {
 
   [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
   [[nodiscard]] std::size_t get_stream_count() const { return streams_.size(); }
-  void add_stream(std::size_t source, std::size_t destination, const std::string& name);
+  void add_stream(std::size_t source, std::size_t destination, const std::string& name, bool has_keys = true);
 
   // Posts a new message, or repeats the last one if its outcome is unknown.
   void post_message(std::size_t stream_index, std::size_t size);
+  // Posts a confirmed message again with its key. `choice` selects the message.
+  void repeat_post(std::size_t stream_index, std::size_t choice, bool changes_body);
   // Reads and acknowledges a message, or repeats an acknowledgement that failed. Returns whether it made progress.
-  bool read_message(std::size_t stream_index);
+  bool read_message(std::size_t stream_index, InboxAccess access = InboxAccess::kAfterCatchUp);
   void retry_expired_messages(std::size_t stream_index);
+  // Asks the sender for the state of each message that it has not reported as acknowledged.
+  void check_states(std::size_t stream_index);
+
   // A copy of the node's disk has replaced the previous copy.
   void record_snapshot(std::size_t node);
-  // The node's disk may have lost writes that were not synced.
-  void record_write_loss(std::size_t node);
-  // The node has been wiped, or rolled back to its last copy.
+  // The node has been wiped, or rolled back to its last copy. Its messages' states must have been checked just before.
   void record_disk_loss(std::size_t node, bool is_wiped);
+  // The node's wall clock has advanced by `jump` more than the real time. Lifetimes may end that much earlier.
+  void record_clock_jump(std::size_t node, Duration jump);
 
   // Requires a healthy network. Reads and retries until every store is empty, then checks that nothing is lost.
   void drain_streams();
 
  private:
-  // The only events, in order, that give a message a second id. The first two occur while its post is unconfirmed.
-  enum class SecondIdStage : std::uint8_t { kNone, kCopied, kWriteLost, kReposted, kRestored };
-
   struct Message {
     std::size_t size = 0;
     Duration post_time{};
-    std::optional<MessageId> id;
+    Duration clock_advance{};  // The stream's, at post_time.
+    bool is_post_pending = true;
     bool is_refused = false;
-    bool is_retried = false;
-    std::set<MessageId> received_ids;
-    SecondIdStage second_id_stage = SecondIdStage::kNone;
+    std::optional<MessageId> id;  // The last one confirmed.
+    std::set<MessageId> confirmed_ids;
+
+    bool is_in_snapshot = false;     // The sender's copy was taken after the confirmation.
+    bool is_lost_by_sender = false;  // The sender has returned with a disk that may lack the message.
     bool has_sender_lost_disk = false;
     bool has_receiver_lost_disk = false;
+    bool is_reported_acknowledged = false;
 
-    void advance_stage(SecondIdStage previous_stage, SecondIdStage next_stage) {
-      if (second_id_stage == previous_stage) second_id_stage = next_stage;
-    }
+    bool is_retried = false;
+    std::size_t retry_number = 0;  // Of the stream's last successful retry that listed it.
+    bool is_repeat_requested = false;
+    bool is_acknowledgement_lost = false;        // By the receiver.
+    bool is_acknowledgement_unrecorded = false;  // By the sender, when the receiver lost it.
+    std::optional<MessageId> received_id;
   };
 
   struct Stream {
@@ -53,14 +70,23 @@ class DeliveryChecker {
     std::size_t destination = 0;
     StreamAddress outbox;
     StreamAddress inbox;
+    bool has_keys = true;
     std::vector<Message> messages;
     std::optional<MessageId> unacknowledged_id;
     std::size_t next_index = 0;  // After the newest message received.
     bool is_expired_count_exact = true;
+    std::size_t retry_count = 0;
+    Duration clock_advance{};  // The sum of the forward jumps of the sender's wall clock.
+    std::map<std::size_t, std::size_t> last_retried_indexes;  // Of the last message received, by retry number.
   };
 
   [[nodiscard]] static bool is_post_pending(const Stream& stream);
-  void check_delivery(Stream& stream, const InboxMessage& received);
+  bool may_have_expired(const Stream& stream, const Message& message);
+  BulkResult<PostReceipt> send_post(const Stream& stream, std::size_t index, std::size_t size);
+  void record_receipt(Stream& stream, std::size_t index, const PostReceipt& receipt);
+  void check_delivery(Stream& stream, const InboxMessage& received, InboxAccess access);
+  void check_repeat(const Stream& stream, std::size_t index, const InboxMessage& received, InboxAccess access);
+  void check_order(Stream& stream, std::size_t index, const InboxMessage& received, InboxAccess access);
   void add_violation(const Stream& stream, std::size_t index, std::string_view description);
 
   TestNetwork& network_;

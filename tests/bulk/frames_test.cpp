@@ -18,15 +18,15 @@ TEST(BulkFrameTest, EveryTypeRoundTrips) {
   const Bytes payload(32'000, 7);
   const std::vector<BulkFrame> frames = {HelloFrame{3},
                                          SyncEndFrame{},
-                                         SyncReplyFrame{},
+                                         SyncReplyFrame{77},
                                          EpochFrame{UINT64_MAX, 9, 8, 7, {5, 6}, "log"},
                                          ForgetFrame{1},
                                          SelectFrame{2},
-                                         BeginFrame{300, 4000, 256, 1'000'000, {1, 2}},
+                                         BeginFrame{300, 4000, 256, 1'000'000, {1, 2}, 9, {3, UINT64_MAX, 5}},
                                          DataFrame{true, payload},
                                          DataFrame{true, {}},
                                          SkipFrame{5},
-                                         AckFrame{4, 10, 2, 512, {{1, 2}, {5, 10}}},
+                                         AckFrame{4, 10, 2, 512, {{1, 2}, {5, 10}}, 3},
                                          CreditFrame{1 << 24, UINT64_MAX}};
   for (const BulkFrame& frame : frames) {
     const Bytes bytes = encode_frame(frame);
@@ -36,7 +36,7 @@ TEST(BulkFrameTest, EveryTypeRoundTrips) {
 }
 
 TEST(BulkFrameTest, MatchesTheDocumentedEncoding) {
-  EXPECT_EQ(encode_frame(BeginFrame{.sequence = 1, .size = 300}), (Bytes{7, 6, 1, 0xac, 0x02, 0, 0, 0}));
+  EXPECT_EQ(encode_frame(BeginFrame{.sequence = 1, .size = 300}), (Bytes{9, 6, 1, 0xac, 0x02, 0, 0, 0, 0, 0}));
 }
 
 TEST(BulkFrameTest, RejectsSkippedRangesThatAreNotAscendingOrResolved) {

@@ -26,10 +26,12 @@ class FaultSimulation {
         failure_(seed % 8 >= 4 ? DiskOutcome::kFailAndMarkClean : DiskOutcome::kFail) {
     for (const char* name : {"a", "b", "c", "d"}) {
       const auto [source, destination] = draw_node_pair();
-      checker_.add_stream(source, destination, name);
+      checker_.add_stream(source, destination, name, *name != 'd');
     }
     for (std::size_t node = 0; node < faults_.size(); ++node) {
-      network_.get_node(node).volume.set_fault_injector([&fault = faults_[node], this](DiskOperation) {
+      network_.get_node(node).volume.set_fault_injector([&fault = faults_[node], this](DiskOperation operation) {
+        if (operation == DiskOperation::kRead && draw_chance(fault.read_error_ratio)) return DiskOutcome::kFail;
+        if (operation == DiskOperation::kRead && !fault.fails_reads) return DiskOutcome::kSucceed;
         fault.is_failing |= fault.countdown == 1;
         if (fault.countdown > 0) --fault.countdown;
         return fault.is_failing ? failure_ : DiskOutcome::kSucceed;
@@ -41,8 +43,11 @@ class FaultSimulation {
     for (int step = 0; step < 300; ++step) {
       const std::size_t stream = draw_index(checker_.get_stream_count());
       if (draw_chance(0.4)) checker_.post_message(stream, draw_index(draw_chance(0.1) ? 100'000 : 2000));
-      for (int count = 0; count < 3 && !slow_streams_.contains(stream); ++count) checker_.read_message(stream);
-      if (draw_chance(0.15)) inject_fault(stream);
+      if (draw_chance(0.1)) checker_.repeat_post(stream, draw_index(1000), draw_chance(0.2));
+      const InboxAccess access = draw_chance(0.05) ? InboxAccess::kAllowRepeats : InboxAccess::kAfterCatchUp;
+      for (int count = 0; count < 3 && !slow_streams_.contains(stream); ++count) checker_.read_message(stream, access);
+      if (draw_chance(0.1)) checker_.check_states(stream);
+      if (draw_chance(0.2)) inject_fault(stream);
       network_.advance_time(100ms);
       for (std::size_t node = 0; node < faults_.size(); ++node) recover_node(node);
     }
@@ -53,8 +58,9 @@ class FaultSimulation {
       for (const std::string& line : network_.get_node(node).log) {
         const bool is_protocol_error =
             line.find("restarting") != std::string::npos && line.find("no space") == std::string::npos;
-        const bool is_store_error =
-            line.find("moved to") != std::string::npos || line.find("readonly") != std::string::npos;
+        const bool is_store_error = line.find("moved to") != std::string::npos ||
+                                    line.find("erased") != std::string::npos ||
+                                    line.find("readonly") != std::string::npos;
         if (is_protocol_error || is_store_error) violations.push_back(line);
       }
     }
@@ -65,6 +71,8 @@ class FaultSimulation {
   struct NodeFault {
     std::size_t countdown = 0;  // Disk operations until the disk fails.
     bool is_failing = false;
+    bool fails_reads = false;
+    double read_error_ratio = 0;
     MemoryVolume::Snapshot snapshot;
   };
 
@@ -80,13 +88,14 @@ class FaultSimulation {
   void inject_fault(std::size_t stream) {
     const auto [index, other] = draw_node_pair();
     TestNode& node = network_.get_node(index);
-    switch (draw_index(13)) {
+    switch (draw_index(16)) {
       case 0:
         return network_.kill_node(index);
       case 1:
         return cut_power(index);
       case 2:
         faults_[index].countdown = 1 + draw_index(40);
+        faults_[index].fails_reads = draw_chance(0.5);
         return;
       case 3:
       case 4:
@@ -107,25 +116,36 @@ class FaultSimulation {
       case 9:
         return node.volume.set_capacity(draw_chance(0.3) ? draw_index(small_capacity_) : kAmpleBytes);
       case 10:
-        if (draw_chance(0.3)) checker_.retry_expired_messages(stream);
-        return;
+        return checker_.retry_expired_messages(stream);
       case 11:
         faults_[index].snapshot = node.volume.take_snapshot();
         checker_.record_snapshot(index);
-        // The copy includes writes that a failed sync has left only in the page cache.
-        if (failure_ == DiskOutcome::kFailAndMarkClean) checker_.record_write_loss(index);
         return;
+      case 12:
+        faults_[index].read_error_ratio = draw_chance(0.5) ? std::pow(10, -3 * random_.draw_uniform()) : 0;
+        return;
+      case 13:
+        return step_wall_clock(index);
       default:
-        if (!has_disk_loss_) return;
-        const bool is_wiped = draw_chance(0.4);
-        network_.restart_node(index, is_wiped ? MemoryVolume::Snapshot{} : faults_[index].snapshot);
-        checker_.record_disk_loss(index, is_wiped);
+        if (has_disk_loss_) replace_disk(index, draw_chance(0.3));
     }
   }
 
-  void cut_power(std::size_t node) {
-    network_.cut_power(node, random_.draw_uniform());
-    checker_.record_write_loss(node);
+  void cut_power(std::size_t node) { network_.cut_power(node, random_.draw_uniform()); }
+
+  // Only a step between two boots can affect a lifetime.
+  void step_wall_clock(std::size_t index) {
+    const Duration step = from_seconds(std::pow(10, 7 * random_.draw_uniform())) * (draw_chance(0.6) ? 1 : -1);
+    network_.get_node(index).wall_offset += step;
+    checker_.record_clock_jump(index, step);
+    cut_power(index);
+  }
+
+  void replace_disk(std::size_t index, bool is_wiped) {
+    for (std::size_t stream = 0; stream < checker_.get_stream_count(); ++stream) checker_.check_states(stream);
+    if (draw_chance(0.5)) cut_power(index);
+    network_.restart_node(index, is_wiped ? MemoryVolume::Snapshot{} : faults_[index].snapshot);
+    checker_.record_disk_loss(index, is_wiped);
   }
 
   // A failing disk is followed by a power loss, a kill, or the disk's recovery.

@@ -23,8 +23,14 @@ class BulkServiceTest : public testing::Test {
     return root_.get_path() / std::to_string(node) / "bulk";
   }
 
+  [[nodiscard]] std::filesystem::path get_counter_path(std::uint32_t node) const {
+    return root_.get_path() / fmt::format("{}.commit", node);
+  }
+
   std::unique_ptr<BulkService> start_service(std::uint32_t node) {
-    return BulkService::start(make_service_options(get_directory(node), node, 2)).value();
+    BulkServiceOptions options = make_service_options(get_directory(node), node, 2);
+    options.commit_counter_path = get_counter_path(node);
+    return BulkService::start(std::move(options)).value();
   }
 
   static void consume_messages(BulkService& receiver, const std::string& stream, std::size_t count, std::size_t size) {
@@ -118,6 +124,43 @@ TEST_F(BulkServiceTest, MovesEachCorruptStoreToANewName) {
   EXPECT_EQ(std::filesystem::file_size(get_directory(0) / "corrupt-2.db"), 2000);
 }
 
+TEST_F(BulkServiceTest, ConfirmsNothingToDeletedFilesAndReportsTheLoss) {
+  for (const auto& [name, lost_count] : {std::pair("", 1), {kDatabaseName, 1}, {kLogName, 0}, {kPayloadFileName, 0}}) {
+    std::filesystem::remove_all(get_directory(0));
+    auto service = start_service(0);
+    ASSERT_TRUE(service->post_message({"node-1", "log"}, Bytes(10)));
+    std::filesystem::remove_all(get_directory(0) / name);
+    BulkResult<PostReceipt> receipt;
+    ASSERT_TRUE(wait_until([&] {
+      receipt = service->post_message({"node-1", "log"}, Bytes(20), "key");
+      return receipt.has_value();
+    }));
+    service.reset();
+    service = start_service(0);
+    EXPECT_TRUE(service->get_message_info({"node-1", "log"}, receipt->id)) << name;
+    EXPECT_EQ(service->get_status().lost_count, lost_count) << name;
+    EXPECT_EQ(service->get_status().usage.stored.count, 2 - lost_count) << name;
+  }
+}
+
+TEST_F(BulkServiceTest, CommitCounterOpensTheInboxOfOnlyTheCurrentStore) {
+  const std::filesystem::path copy_directory = root_.get_path() / "copy";
+  const auto has_message = [&] { return start_service(1)->read_inbox({"node-0", "log"}, 0s).value().has_value(); };
+  {
+    const auto sender = start_service(0);
+    const auto receiver = start_service(1);
+    const ServiceNetwork network({sender.get(), receiver.get()});
+    ASSERT_TRUE(sender->post_message({"node-1", "log"}, {}));
+    ASSERT_TRUE(receiver->read_inbox({"node-0", "log"}, kTestTimeout).value());
+  }
+  std::filesystem::copy(get_directory(1), copy_directory);
+  EXPECT_TRUE(has_message());
+  std::filesystem::remove_all(get_directory(1));
+  std::filesystem::copy(copy_directory, get_directory(1));
+  EXPECT_FALSE(has_message());
+  EXPECT_FALSE(has_message());
+}
+
 // The parameter is the node whose store is on a small tmpfs.
 class BulkFullDiskTest : public BulkServiceTest, public testing::WithParamInterface<std::uint32_t> {
  protected:
@@ -183,6 +226,33 @@ TEST_P(BulkFullDiskTest, StartsOnAFullFileSystemAndRecovers) {
   EXPECT_TRUE(service->get_status().is_disk_full);
   std::filesystem::remove(get_mount_point() / "filler");
   EXPECT_TRUE(wait_until([&] { return service->post_message(address, {}).has_value(); }));
+}
+
+TEST_P(BulkFullDiskTest, RefusesWithoutAnInodeForItsDirectory) {
+  ASSERT_EQ(mount(nullptr, get_mount_point().c_str(), nullptr, MS_REMOUNT, "nr_inodes=1"), 0);
+  const auto service = start_service(GetParam());
+  const StreamAddress address{fmt::format("node-{}", 1 - GetParam()), "log"};
+  EXPECT_EQ(service->post_message(address, {}).error().code, BulkErrorCode::kStorageFull);
+  ASSERT_EQ(mount(nullptr, get_mount_point().c_str(), nullptr, MS_REMOUNT, "nr_inodes=100"), 0);
+  EXPECT_TRUE(wait_until([&] { return service->post_message(address, {}).has_value(); }));
+}
+
+TEST_P(BulkFullDiskTest, DeliversFromAReadOnlyMountAndWritesAgainAfterARemount) {
+  std::array services = {start_service(0), start_service(1)};
+  ASSERT_TRUE(services[1]->list_streams());
+  const std::size_t count = post_messages(*services[0]);
+  std::unique_ptr<BulkService>& read_only_node = services.at(GetParam());
+  read_only_node.reset();
+  ASSERT_EQ(mount(nullptr, get_mount_point().c_str(), nullptr, MS_REMOUNT | MS_RDONLY, nullptr), 0);
+  read_only_node = start_service(GetParam());
+  const ServiceNetwork network({services[0].get(), services[1].get()});
+  EXPECT_EQ(read_only_node->list_streams().error().code, BulkErrorCode::kUnavailable);
+  if (GetParam() == 0) consume_messages(*services[1], "log", count, kMessageBytes);
+
+  ASSERT_EQ(mount(nullptr, get_mount_point().c_str(), nullptr, MS_REMOUNT, nullptr), 0);
+  EXPECT_TRUE(wait_until([&] { return read_only_node->get_status().is_available; }));
+  if (GetParam() == 1) consume_messages(*services[1], "log", count, kMessageBytes);
+  EXPECT_TRUE(wait_until([&] { return services[0]->get_status().used_bytes == 0; }));
 }
 
 TEST_P(BulkFullDiskTest, DeliversInOrderWhileAnotherProgramTakesAllFreedSpace) {

@@ -40,6 +40,8 @@ void TestNetwork::start_node(std::size_t index) {
       node.settings, list_peers(index), node.volume, random_,
       BulkEnvironment{.boot_id = std::to_string(node.boot_count),
                       .read_wall_time = [this, &node] { return elapsed_time_ + node.wall_offset; },
+                      .commit_number = node.commit_number,
+                      .save_commit_number = [&node](std::uint64_t number) { node.commit_number = number; },
                       .notify_channel_readable = [&node](PeerId peer) { node.readable_peers.insert(peer); },
                       .log_event = [&node](std::string_view line) { node.log.emplace_back(line); }});
 }
@@ -58,6 +60,7 @@ void TestNetwork::cut_power(std::size_t index, double survival_probability) {
   TestNode& node = nodes_[index];
   node.volume.drop_unsynced_writes(random_, survival_probability);
   ++node.boot_count;
+  node.commit_number.reset();
   node.monotonic_offset = -elapsed_time_;
   for (std::size_t other = 0; other < nodes_.size(); ++other) get_channel(index, other).in_flight.clear();
 }

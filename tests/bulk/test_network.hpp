@@ -1,11 +1,13 @@
 // Bulk cores in virtual time, joined by channels that keep the contract of bulk/channel.hpp.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <deque>
 #include <set>
 
 #include "bulk/core.hpp"
-#include "bulk/memory_volume.hpp"
+#include "storage/memory_volume.hpp"
 
 namespace kestrel {
 
@@ -18,6 +20,7 @@ struct TestNode {
   MemoryVolume volume;
   std::unique_ptr<BulkCore> core;  // Null while the node is down.
   int boot_count = 0;
+  std::optional<std::uint64_t> commit_number;  // A reboot erases it.
   Duration monotonic_offset{};
   Duration wall_offset{};
   std::set<PeerId> readable_peers;

@@ -44,6 +44,11 @@ class BulkTransferTest : public testing::Test {
     return ids;
   }
 
+  void reboot_node(std::size_t node) {
+    network_.cut_power(node);
+    network_.start_node(node);
+  }
+
   std::uint64_t retry_messages() {
     return network_.get_core(0).retry_messages({}, {}, network_.get_time(0))->message_count;
   }

@@ -29,6 +29,26 @@ TEST_F(BulkTransferTest, StateFollowsTheMessage) {
   EXPECT_EQ(get_status(0).counters.delivered, (MessageTotals{1, 1000}));
 }
 
+TEST(BulkFleetTest, OnlyPairsWithMessagesExchangeBytes) {
+  TestNetwork network(30);
+  network.run_for(2s);
+  const MessageId id =
+      network.get_core(0).post_message({"node-1", "log"}, make_payload(1, 100), {}, network.get_time(0)).value().id;
+  network.run_for(1s);
+  for (const bool has_rebooted : {false, true}) {
+    const auto message = network.get_core(1).read_inbox({"node-0", "log"}, network.get_time(1)).value();
+    ASSERT_TRUE(message);
+    EXPECT_EQ(message->id, id);
+    if (!has_rebooted) {
+      EXPECT_FALSE(message->is_possible_repeat);
+    }
+    network.cut_power(1);
+    network.start_node(1);
+    network.run_for(2s);
+  }
+  EXPECT_EQ(network.get_channel(1, 2).sent_bytes + network.get_channel(2, 1).sent_bytes, 0);
+}
+
 TEST_F(BulkTransferTest, CarriesEmptyAndLargestMessages) {
   const std::vector ids = {post_message(0), post_message(kMaxMessageBytes), post_message(0)};
   network_.run_for(2s);
@@ -92,6 +112,19 @@ TEST_F(BulkTransferTest, FillsAChannelWithALongRoundTrip) {
   for (int count = 0; count < 200; ++count) post_message(250'000);
   network_.run_for(13s);
   EXPECT_EQ(consume_inbox().size(), 200);
+}
+
+TEST_F(BulkTransferTest, AcknowledgementOvertakesAnUploadWhoseRateHasFallen) {
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_TRUE(network_.get_core(1).post_message({"node-0", "upload"}, make_payload(4'000'000, index), {},
+                                                  network_.get_time(1)));
+  }
+  network_.get_channel(1, 0).rate = 2e6;
+  network_.run_for(4s);
+  network_.get_channel(1, 0).rate = 10'000;
+  const MessageId id = post_message(100);
+  network_.run_for(5s);
+  EXPECT_EQ(get_info(id).state, MessageState::kDelivered);
 }
 
 TEST_F(BulkTransferTest, ReportsExpiryAtBothEndsAndRetriesWithTheSameId) {
@@ -161,37 +194,6 @@ TEST_F(BulkTransferTest, LifetimeContinuesAcrossRestartsRebootsAndClockSteps) {
   // A wall clock that restarts in the past hides the time without power, but not the running time.
   network_.run_for(100s, 1s);
   EXPECT_EQ(stop_sender(true, -5000h), 100s);
-}
-
-TEST_F(BulkTransferTest, WipedReceiverGetsUnacknowledgedMessagesAgainAfterTheirLifetime) {
-  post_message(10);
-  network_.run_for(1s);
-  consume_inbox();
-  const MessageId id = post_message(20);
-  network_.run_for(700s, 1s);
-  network_.restart_node(1, {});
-  network_.run_for(1s);
-  EXPECT_THAT(consume_inbox(), ElementsAre(id));
-}
-
-TEST_F(BulkTransferTest, RolledBackReceiverDoesNotServeWhatTheSenderKnowsToBeAcknowledged) {
-  post_message(10);
-  network_.run_for(1s);
-  const auto snapshot = get_volume(1).take_snapshot();
-  consume_inbox();
-  network_.run_for(1s);
-  network_.restart_node(1, snapshot);
-  for (int step = 0; step < 100; ++step, network_.advance_time(100ms)) ASSERT_FALSE(read_inbox());
-  EXPECT_EQ(get_status(1).used_bytes, 0);
-}
-
-TEST_F(BulkTransferTest, RestartedReceiverServesItsInboxIfThePeerIsAway) {
-  const MessageId id = post_message(10);
-  network_.run_for(1s);
-  network_.kill_node(0);
-  network_.restart_node(1);
-  network_.run_for(6s);
-  EXPECT_THAT(consume_inbox(), ElementsAre(id));
 }
 
 TEST_F(BulkTransferTest, ReportsAGapOnlyAfterTheSenderLosesItsStore) {
@@ -302,6 +304,7 @@ TEST_F(BulkTransferTest, LimitsUnfinishedStreamsButNotFinishedOnes) {
     const std::size_t first_index = stream_count;
     while (try_post(1, std::to_string(stream_count))) ++stream_count;
     ASSERT_EQ(stream_count - first_index, 1024);
+    EXPECT_TRUE(get_status(0).peers.at(0).is_at_stream_limit);
     network_.run_for(1s);
     for (std::size_t index = first_index; index < stream_count; ++index) {
       ASSERT_EQ(consume_inbox(std::to_string(index)).size(), 1) << "stream " << index;
@@ -334,6 +337,27 @@ TEST_F(BulkTransferTest, IdleStoreShrinksAndStopsItsTimers) {
   for (const std::size_t node : {0, 1}) EXPECT_EQ(network_.get_core(node).get_next_timeout(), kNever);
 }
 
+TEST_F(BulkTransferTest, WritesALargePayloadOnceOnEachSideAlsoFromSmallFragments) {
+  network_.get_channel(0, 1).rate = 30'000;
+  const MessageId id = post_message(960'000);
+  network_.run_for(40s, 50ms);
+  for (const std::size_t node : {0, 1}) {
+    EXPECT_GE(get_volume(node).take_snapshot().at(kPayloadFileName).size(), 900'000) << "node " << node;
+    EXPECT_LE(get_volume(node).take_snapshot().at(kDatabaseName).size(), 200'000) << "node " << node;
+  }
+  EXPECT_THAT(consume_inbox(), ElementsAre(id));
+}
+
+TEST_F(BulkTransferTest, ReturnsTheSpaceAroundAMessageThatStays) {
+  for (int count = 0; count < 10; ++count) post_message(1'000'000);
+  const MessageId id = post_message(64'000, "unread");
+  network_.run_for(3s);
+  EXPECT_EQ(consume_inbox().size(), 10);
+  network_.run_for(20s, 1s);
+  for (const std::size_t node : {0, 1}) EXPECT_LT(get_volume(node).get_used_bytes(), 2'500'000);
+  EXPECT_THAT(consume_inbox("unread"), ElementsAre(id));
+}
+
 TEST_F(BulkTransferTest, RefusesDuringIoErrorsAndRecovers) {
   const MessageId first_id = post_message(10);
   get_volume(0).set_fault_injector([](DiskOperation) { return DiskOutcome::kFail; });
@@ -348,43 +372,13 @@ TEST_F(BulkTransferTest, RefusesDuringIoErrorsAndRecovers) {
   EXPECT_THAT(consume_inbox(), ElementsAre(first_id, second_id));
 }
 
-TEST_F(BulkTransferTest, MovesACorruptStoreAsideAndGetsItsMessagesAgain) {
-  const MessageId id = post_message(1000);
-  network_.run_for(20s, 100ms);
-  const auto healthy = get_volume(1).take_snapshot();
-  const Bytes& database = healthy.at("store.db");
-  const auto find_offset = [&](const Bytes& pattern) {
-    return std::ranges::search(database, pattern).begin() - database.begin();
-  };
-
-  // The file header, an epoch, and a payload.
-  for (const auto offset :
-       {std::ptrdiff_t{0}, find_offset({'n', 'o', 'd', 'e', '-', '0'}), find_offset(make_payload(1000, 100))}) {
-    auto snapshot = healthy;
-    snapshot.at("store.db").at(offset) ^= 1;
-    network_.restart_node(1, snapshot);
-    network_.run_for(2s);
-    const auto result = network_.get_core(1).read_inbox({"node-0", "log"}, network_.get_time(1));
-    EXPECT_TRUE(!result || get_status(1).counters.corrupt_store_count == 1);
-    network_.run_for(3s);
-    EXPECT_EQ(get_status(1).counters.corrupt_store_count, 1) << "offset " << offset;
-    // The store runs until it reads the damaged part, so its header may have changed.
-    const auto [name, contents] = *get_volume(1).take_snapshot().begin();
-    EXPECT_THAT(name, HasSubstr("corrupt-"));
-    EXPECT_EQ(contents.size(), database.size());
-    EXPECT_EQ(contents.at(offset), snapshot.at("store.db").at(offset));
-    EXPECT_EQ(read_inbox().value().payload, make_payload(1000, 1000));
-    EXPECT_EQ(read_inbox().value().id, id);
-  }
-}
-
 TEST_F(BulkTransferTest, LeavesAStoreOfANewerFormatInPlace) {
   network_.run_for(20s, 1s);
   auto snapshot = get_volume(0).take_snapshot();
   constexpr std::size_t kUserVersionOffset = 63;
-  snapshot.at("store.db").at(kUserVersionOffset) = 2;
+  snapshot.at("store.db").at(kUserVersionOffset) = 3;
   network_.restart_node(0, snapshot);
-  EXPECT_THAT(try_post(10).error().message, HasSubstr("format version 2"));
+  EXPECT_THAT(try_post(10).error().message, HasSubstr("format version 3"));
   EXPECT_EQ(get_volume(0).take_snapshot(), snapshot);
 }
 

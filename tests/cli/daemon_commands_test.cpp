@@ -32,13 +32,16 @@ TEST_F(DaemonCommandTest, StatusOfLargeFleetHasOneRowForEachPeerAndProblemsFirst
   const std::string text = run_command({"status"}).output;
   EXPECT_THAT(text, HasSubstr("post-1: 50 of 52 peers connected"));
   EXPECT_THAT(text, HasSubstr("drone-3: P1 cannot hold: only the satellite is alive"));
-  EXPECT_THAT(text, HasSubstr("drone-2: video is being shed: the links carry 2.4 of 4 Mbit/s"));
-  EXPECT_THAT(text, ContainsRegex("serial\ndrone-3 +P1 fails[^\n]*\nengine-7 +lost 42 s[^\n]*\nengine-9 +never "
-                                  "heard[^\n]*\ndrone-2 +shedding"));
+  EXPECT_THAT(text, HasSubstr("40%: the usable links are slower than the stream"));
+  EXPECT_THAT(
+      text,
+      ContainsRegex(
+          "serial\ndrone-3 +P1 fails[^\n]*\ndrone-4 +video stopped[^\n]*\nengine-7 +lost 42 s[^\n]*\nengine-9 +never "
+          "heard[^\n]*\ndrone-2 +shedding"));
   EXPECT_THAT(text, ContainsRegex(
                         "satellite +command, video +too slow for the deadline +drone-1, drone-2, drone-3 and 47 more"));
-  EXPECT_THAT(text, HasSubstr("Video has arrived from drone-4. If it freezes"));
-  EXPECT_LT(std::ranges::count(text, '\n'), 100);
+  EXPECT_THAT(text, HasSubstr("drone-4: video has stopped"));
+  EXPECT_LT(std::ranges::count(text, '\n'), 110);
   EXPECT_THAT(run_command({"status", "--paths"}).output, ContainsRegex("engine-40 +radio-engine-40 +alive"));
   EXPECT_EQ(Json::parse(run_command({"status", "--json"}).output).at("peers").size(), 52);
 }
@@ -47,6 +50,27 @@ TEST_F(DaemonCommandTest, StatusOfOnePeerGivesReasons) {
   EXPECT_THAT(run_command({"status", "drone-2"}).output,
               ContainsRegex("satellite +alive[^\n]*command, video: too slow for the deadline"));
   EXPECT_EQ(run_command({"status", "absent"}).error, "no peer is named \"absent\"\n");
+}
+
+TEST_F(DaemonCommandTest, FleetCommandsShowAndSteer) {
+  node.receive_summary("drone-4", make_drone_summary());
+  EXPECT_THAT(
+      run_command({"video"}).output,
+      ContainsRegex("drone-4 +post-1:5600 +stopped +4 Mbit/s +900 kbit/s +0 kbit/s +the usable links are slower"));
+  EXPECT_THAT(run_command({"allowance"}).output, ContainsRegex("drone-4 +lte +900 kB +1 MB +over 80%"));
+  EXPECT_THAT(run_command({"events", "engine-7"}).output,
+              ContainsRegex("^2027-01-1[45] [0-9:]{8} .* engine-7  peer lost"));
+  EXPECT_EQ(run_command({"video", "focus", "drone-7"}).output, "Focus: drone-7. Shares: equal.\n");
+  EXPECT_EQ(run_command({"video", "share", "drone-1=2.5"}).output, "Focus: drone-7. Shares: drone-1=2.5, others 1.\n");
+  for (const std::vector<std::string>& arguments : {std::vector<std::string>{"video", "focus"},
+                                                    {"video", "focus", "drone-77"},
+                                                    {"video", "share", "drone-1"},
+                                                    {"video", "share", "drone-1=nan"},
+                                                    {"video", "share", "drone-1=2", "--equal"}}) {
+    EXPECT_EQ(run_command(arguments).exit_status, kExitFailure) << arguments.back();
+  }
+  EXPECT_EQ(run_command({"video", "focus", "--clear"}).exit_status, 0);
+  EXPECT_EQ(run_command({"video", "share", "--equal"}).output, "Focus: none. Shares: equal.\n");
 }
 
 TEST_F(DaemonCommandTest, ControlCharactersNeverReachTerminal) {
@@ -59,6 +83,8 @@ TEST_F(DaemonCommandTest, ControlCharactersNeverReachTerminal) {
                                                     {"status", "--json"},
                                                     {"status", "--paths"},
                                                     {"status", text},
+                                                    {"events"},
+                                                    {"video"},
                                                     {"doctor", text},
                                                     {text},
                                                     {"completion", "--words", "--", "kestrel", "ping"}}) {
@@ -79,16 +105,6 @@ TEST_F(DaemonCommandTest, PingSucceedsOnlyWithReplies) {
   EXPECT_THAT(run_command({"ping", "absent"}).error, HasSubstr("no peer is named"));
 }
 
-TEST_F(DaemonCommandTest, SendAcceptsPeerNameWhoseUrlEncodingExceedsNameMax) {
-  bulk_peer_name.assign(128, '+');
-  start_server();
-  node.modify_status([&](EngineStatus& engine) { engine.peers[2].name = bulk_peer_name; });
-  // No receiver runs, so a transfer that starts ends with the timeout.
-  const std::string path = directory.write_file("log", "text");
-  EXPECT_THAT(run_command({"send", "--to", bulk_peer_name, "--timeout", "0.01", path}).error,
-              HasSubstr("did not finish in 0.01 s"));
-}
-
 TEST_F(DaemonCommandTest, WaitNamesWhatIsPending) {
   EXPECT_EQ(run_command({"wait", "drone-1", "--bulk"}).exit_status, 0);
   EXPECT_THAT(run_command({"wait", "--all", "--timeout", "0.01"}).error,
@@ -103,6 +119,13 @@ TEST_F(DaemonCommandTest, WaitNamesWhatIsPending) {
     start_server();
   });
   EXPECT_EQ(run_command({"wait"}).output, "ready\n");
+}
+
+TEST_F(DaemonCommandTest, WaitFailsAfterTheStoreLosesAMessage) {
+  send_request("POST", "/v1/outbox/drone-1/logs");
+  std::filesystem::remove_all(directory.get_path("bulk"));
+  std::ignore = bulk->list_streams();
+  EXPECT_THAT(run_command({"wait", "--bulk", "--timeout", "30"}).error, HasSubstr("at least 1 message lost"));
 }
 
 TEST_F(DaemonCommandTest, PurgeNeedsForceForUnexpiredMessages) {
@@ -156,6 +179,28 @@ TEST_F(DaemonCommandTest, DoctorFindsStrictFilterAndDivertedRoute) {
   EXPECT_EQ(diagnose_routes(config).at(0).state, "ok");
   config.node.addresses = {*parse_prefix("10.99.0.1/16")};
   EXPECT_THAT(diagnose_routes(config).at(0).message, HasSubstr("not routed to kestrel0: 127.0.5.0/24"));
+}
+
+TEST_F(DaemonCommandTest, DoctorAcceptsStandbyAddressAndLan) {
+  Config config = load_config(write_config("")).value();
+  config.node.addresses = {*parse_prefix("10.99.0.1/16")};
+  config.engine.peers.push_back({.allowed_ips = {*parse_prefix("127.0.0.1/32"), *parse_prefix("127.0.0.0/8")}});
+  const Findings findings = diagnose_routes(config);
+  EXPECT_EQ(std::ranges::count(findings, "ok", &Finding::state), std::ssize(findings));
+  EXPECT_THAT(findings.back().message, HasSubstr("also serves 127.0.0.1/32"));
+}
+
+TEST_F(DaemonCommandTest, DoctorFindsDisabledForwardingAndIgnoredRoutes) {
+  const Config config = load_config(write_config("groups = \"239.2.3.1\"\nlan = \"eth0\"")).value();
+  const auto get_state = [&](const std::string& check, const std::string& sysctl, const std::string& value) {
+    directory.write_file("sys/net/" + sysctl, value);
+    const Findings findings = diagnose_host(config, directory.get_path("sys"));
+    return std::ranges::find(findings, check, &Finding::check)->state;
+  };
+  EXPECT_EQ(get_state("forwarding", "ipv4/ip_forward", "0\n"), "warning");
+  EXPECT_EQ(get_state("forwarding", "ipv4/ip_forward", "1\n"), "ok");
+  EXPECT_EQ(get_state("leaks", "ipv6/conf/kestrel0/ignore_routes_with_linkdown", "0\n"), "ok");
+  EXPECT_EQ(get_state("leaks", "ipv6/conf/kestrel0/ignore_routes_with_linkdown", "1\n"), "failing");
 }
 
 TEST_F(DaemonCommandTest, DoctorFindsDirectoryThatDaemonUserCannotWrite) {

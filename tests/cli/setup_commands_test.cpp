@@ -155,7 +155,7 @@ TEST_F(SetupTest, AddingAndRemovingVehicleKeepsKeys) {
   std::filesystem::remove(directory.get_path("nodes/engine-7/private.key"));  // As if moved to the vehicle.
   Json summary = Json::parse(run_fleet(fmt::format("{}{}", kFleetFile, kDroneTable)).output);
   EXPECT_EQ(summary["new_keys"], Json::array({"drone-1"}));
-  EXPECT_EQ(summary["changed"], Json::array({"post-1", "drone-1"}));
+  EXPECT_EQ(summary["changed"], Json::array({"drone-1"}));
   EXPECT_EQ(load_node("post-1").engine.private_key, post.engine.private_key);
   EXPECT_EQ(load_node("post-1").engine.peers.at(0), post.engine.peers.at(0));
 
@@ -175,7 +175,7 @@ TEST_F(SetupTest, InvalidFleetNamesItsLineAndWritesNothing) {
       {"[[node]]\nname = \"a\"\naddress = \"10.99.0.7\"",
        "fleet.toml:33: node.address: \"10.99.0.7\" is already used on line 23"},
       {"[[node]]\nname = \"a\"\naddress = \"10.99.0.8\"\nlinks = [{ name = \"mesh\", endpoint = \"1.2.3\" }]",
-       "fleet.toml:34: peer.paths.endpoint: "},
+       "fleet.toml:34: node.links.endpoint: "},
   };
   for (const auto& [text, expected_message] : cases) {
     EXPECT_THAT(run_fleet(fmt::format("{}{}", kFleetFile, text)).error, HasSubstr(expected_message));
@@ -190,6 +190,16 @@ TEST_F(SetupTest, FleetKeepsFilesThatItDidNotWrite) {
   EXPECT_THAT(run_fleet(kFleetFile).error, HasSubstr("private.key"));
   EXPECT_EQ(directory.read_file("nodes/post-1/kestrel.toml") + directory.read_file("nodes/post-1/private.key"),
             "# Mine\ndamaged");
+}
+
+TEST_F(SetupTest, GenkeyWarnsOnlyAboutWorldReadableOutputFile) {
+  const auto run_genkey = [&](const std::string& mask) {
+    return run_external_program(
+               {"sh", "-c", R"(umask $1; "$0" genkey 2>&1 >"$2")", KESTREL_PROGRAM, mask, directory.get_path(mask)})
+        .output;
+  };
+  EXPECT_THAT(run_genkey("022"), HasSubstr("mode 644"));
+  EXPECT_EQ(run_genkey("077"), "");
 }
 
 }  // namespace

@@ -72,6 +72,7 @@ TEST_F(ConfigTest, ReadsEveryKey) {
     relay = false
     groups = "239.2.3.1"
     min_delay_fraction = 0
+    clock_error_ms = 2
     rekey_interval_s = 30
     congestion_control = false
     [[link]]
@@ -129,12 +130,13 @@ TEST_F(ConfigTest, ReadsEveryKey) {
                                      directory.get_path("private.key"),
                                      "/srv/state",
                                      "/srv/control.sock",
-                                     parse_endpoint("[::1]:7471")}));
+                                     parse_endpoint("[::1]:7471"),
+                                     /*is_watching=*/true}));
   const EngineSettings& engine = config.engine;
   EXPECT_EQ(engine.name, "Löschzug 7");
   EXPECT_FALSE(engine.relays_traffic || engine.controls_congestion);
-  EXPECT_EQ(engine.min_delay_fraction, 0);
   EXPECT_EQ(engine.rekey_interval, 30s);
+  EXPECT_EQ(engine.clock_error, 2ms);
   EXPECT_THAT(engine.groups, ElementsAre(GroupSettings{*parse_address("239.2.3.1")}));
   EXPECT_THAT(
       config.links,
@@ -173,6 +175,8 @@ TEST_F(ConfigTest, ReportsLineKeyAndRemedy) {
   const std::pair<std::string, std::string> cases[] = {
       {"interfce = \"a\"", ":5: node.interfce: unknown key; did you mean \"interface\"?"},
       {"zzz = 1", ":5: node.zzz: unknown key; use one of name, "},
+      {"[[peer]]\nname = \"a\"\nallowed_ips = []\npublic_key = \"" + encode_key({}) + "\"",
+       ":8: peer.public_key: is a low-order point"},
       {"[[links]]", ":5: links: unknown key; did you mean \"link\"?"},
       {"\"\\u001b[2J\" = 1", R"(:5: node."\x1b[2J": unknown key)"},
       {"interface = kestrel0", ":5: interface: "},
@@ -182,6 +186,7 @@ TEST_F(ConfigTest, ReportsLineKeyAndRemedy) {
       {"mtu = 1400.5", ":5: node.mtu: is a decimal number"},
       {"mtu = true", ":5: node.mtu: is a boolean"},
       {"relay = \"no\"", ":5: node.relay: is a string; write true or false"},
+      {"clock_error_ms = 0", ":5: node.clock_error_ms: 0 is out of range"},
       {"min_delay_fraction = nan", ":5: node.min_delay_fraction: nan is out of range"},
       {"lan = \"eth0\"", ":5: node.lan: forwards only multicast groups"},
       {"groups = [\n\"10.0.0.1\"]", ":6: node.groups: \"10.0.0.1\" is not a multicast address"},
@@ -306,6 +311,33 @@ RC_GTEST_FIXTURE_PROP(ConfigTest, DamagedFileLoadsOrNamesItself, ()) {
                *rc::gen::element<std::string>("", "\n", "\"", "[", "=", "\xff", "0", "."));
   const auto config = load_text(text);
   if (!config) RC_ASSERT(config.error().message.starts_with(directory.get_path("node.toml") + ":"));
+}
+
+std::string repeat_text(std::string_view text, std::size_t count) {
+  std::string result;
+  for (; count > 0; --count) result += text;
+  return result;
+}
+
+TEST_F(ConfigTest, RefusesStructuresThatWouldExhaustTheParser) {
+  const std::string deep_key = repeat_text("a.", 100'000) + "a";
+  for (const std::string& text : {deep_key + " = 1", "[" + deep_key + "]", repeat_text("'a' . ", 100'000) + "a = 1",
+                                  R"(x = {y = """a"""", z = '\', )" + deep_key + " = 1}"}) {
+    EXPECT_THAT(load_after_node(text).error().message, HasSubstr(":5: a key has more than 16 dotted parts"));
+  }
+  for (const std::string& text : {"groups = [" + repeat_text("1,", 2'000'000) + "]", repeat_text("[[a]]\n", 200'001)}) {
+    EXPECT_THAT(load_after_node(text).error().message, HasSubstr("the file has more than"));
+  }
+  EXPECT_THAT(load_after_node("groups = [" + repeat_text("1,", 5000) + "]").error().message,
+              HasSubstr("and at least 980 more errors"));
+}
+
+TEST_F(ConfigTest, AppliesNoLimitToStringsAndComments) {
+  const std::string dots = repeat_text("a.", 40);
+  EXPECT_TRUE(
+      load_after_node(fmt::format("# it's {0}\nstate_directory = \"\\\"{0}\" # {0}\n[bulk]\n"
+                                  "inbox_directory = '''\nb'{0}'''",
+                                  dots)));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "crypto/x25519.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -33,6 +35,23 @@ TEST(Keys, RejectsOtherText) {
                                   prefix + "==", prefix + "!=", kPublicKey + "=", std::string(44, '\xff')}) {
     EXPECT_FALSE(decode_key(text)) << text;
   }
+}
+
+TEST(Keys, RejectsExactlyThePublicKeysThatKeyAgreementRejects) {
+  const KeyPair key_pair(decode_key(kPrivateKey).value());
+  int rejected_count = 0;
+  for (const char* text :
+       {"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=", "4Ot6fDtBuK4WVuP68Z/EatoJjeucMrH9hmIFFl9JuAA=",
+        "X5yVvKNQjCSx0LFVnIPvWwREXMRYHI6G2CJO3dCfEVc=", "7P///////////////////////////////////////38="}) {
+    for (int variant = 0; variant < 8; ++variant) {
+      Key key = decode_key(text).value();
+      key.front() += variant / 2;
+      key.back() |= variant % 2 << 7;
+      EXPECT_EQ(is_valid_public_key(key), key_pair.compute_shared_secret(key).has_value()) << encode_key(key);
+      rejected_count += !is_valid_public_key(key);
+    }
+  }
+  EXPECT_EQ(rejected_count, 14);
 }
 
 }  // namespace

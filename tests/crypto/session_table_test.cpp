@@ -200,13 +200,19 @@ TEST_F(SessionTableTest, RejectsOtherVersionsAndOutOfRangeClocks) {
   const auto send_payload = [&](const Bytes& payload) {
     NoiseInitiator noise(to_bytes("kestrel"), KeyPair(make_private_key(1)), KeyPair(make_private_key(3)), server_key_);
     const Bytes message = noise.write_initiation(payload).value();
-    return server_.handle_message(encode_handshake_message({kInitiationType, 0, message}, server_key_)).kind;
+    return server_.handle_message(encode_handshake_message({kInitiationType, 0, message}, server_key_));
   };
   Bytes payload = encode_handshake_payload({});
-  EXPECT_EQ(send_payload(payload), Kind::kReply);
-  ++payload[0];
-  EXPECT_EQ(send_payload(payload), Kind::kMalformed);
-  EXPECT_EQ(send_payload(encode_handshake_payload({.clock = TimePoint::max()})), Kind::kMalformed);
+  EXPECT_EQ(send_payload(payload).kind, Kind::kReply);
+  EXPECT_EQ(payload[0], 2);
+  for (const std::uint8_t version : {1, 3}) {
+    payload[0] = version;
+    const HandshakeResult result = send_payload(payload);
+    EXPECT_EQ(result.kind, Kind::kOtherVersion);
+    EXPECT_EQ(result.protocol_version, version);
+    EXPECT_TRUE(result.reply.empty());
+  }
+  EXPECT_EQ(send_payload(encode_handshake_payload({.clock = TimePoint::max()})).kind, Kind::kMalformed);
 }
 
 TEST_F(SessionTableTest, LowOrderPeerKeyYieldsNoInitiation) {

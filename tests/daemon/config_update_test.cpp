@@ -2,26 +2,49 @@
 
 #include <gmock/gmock.h>
 
+#include "../platform/network_namespace.hpp"
+
 namespace kestrel {
 namespace {
 
-TEST(CheckReload, AcceptsNewPeersAndNamesAKeyThatNeedsARestart) {
-  const Config current;
-  Config next;
-  next.engine.peers.emplace_back();
-  next.node.mtu = 1300;
-  EXPECT_TRUE(check_reload(current, next));
-  next.node.interface = "other0";
-  EXPECT_THAT(check_reload(current, next).error().message, testing::HasSubstr("node.interface"));
+using ResolveConfigTest = NetworkNamespaceTest;
+
+TEST(KeepRestartKeys, RestoresAndNamesOnlyKeysThatNeedARestart) {
+  const Config current{.inbox_directory = "/var/lib/kestrel/inbox"};
+  Config next{.node = {.interface = "other0", .mtu = 1300, .state_directory = "/srv"}, .inbox_directory = "/srv/inbox"};
+  EXPECT_THAT(keep_restart_keys(current, next), testing::ElementsAre("node.interface", "node.state_directory"));
+  EXPECT_EQ(next.node, NodeConfig{.mtu = 1300});
+  EXPECT_EQ(next.inbox_directory, current.inbox_directory);
 }
 
-TEST(InsertResolvedEndpoints, LeavesUnresolvedNamesWithoutAnEndpoint) {
-  Config config;
-  config.engine.peers.push_back({.paths = {{"lte"}, {"satellite"}}});
-  config.dns_endpoints = {{0, 0, "a.example", 1}, {0, 1, "b.example", 2}};
-  const Config result = insert_resolved_endpoints(config, {{"b.example", *parse_address("192.0.2.1")}});
-  EXPECT_EQ(result.engine.peers[0].paths[0].endpoint, std::nullopt);
-  EXPECT_EQ(result.engine.peers[0].paths[1].endpoint, parse_endpoint("192.0.2.1:2"));
+TEST_F(ResolveConfigTest, GivesEachLinkAnAddressOfItsOwnFamily) {
+  run_command(
+      "set -e; ip link add four type veth peer name six; ip link set four up; ip link set six up;"
+      "ip address add 10.4.0.2/24 dev four; ip route add default via 10.4.0.1;"
+      "ip address add fd06::2/64 dev six nodad; ip route add default via fd06::1");
+  Config config{.links = {{.name = "a", .interface = "four"}, {.name = "b", .interface = "six"}, {.name = "c"}},
+                .dns_endpoints = {{0, 0, "post.example", 1}, {0, 1, "post.example", 2}, {0, 2, "other.example", 3}}};
+  config.engine.links.resize(config.links.size());
+  config.engine.peers.push_back({.paths = {{"a"}, {"b"}, {"c"}}});
+  const IpAddress ipv4 = *parse_address("192.0.2.1");
+  const IpAddress ipv6 = *parse_address("2001:db8::1");
+  for (const std::vector<IpAddress>& addresses : {std::vector{ipv4, ipv6}, std::vector{ipv6, ipv4}}) {
+    const auto paths = resolve_config(config, {{"post.example", addresses}}).engine.peers[0].paths;
+    EXPECT_EQ(paths[0].endpoint, (Endpoint{ipv4, 1}));
+    EXPECT_EQ(paths[1].endpoint, (Endpoint{ipv6, 2}));
+    EXPECT_EQ(paths[2].endpoint, std::nullopt);
+  }
+}
+
+TEST_F(ResolveConfigTest, DefaultsToTheBroadcastAddressOfTheLinksSubnet) {
+  run_command(
+      "set -e; ip link add mesh type veth peer name lte; ip address add 10.4.5.2/22 dev mesh;"
+      "ip address add 10.8.0.2/32 dev lte");
+  Config config{.links = {{.interface = "mesh", .port = 9}, {.interface = "mesh"}, {.interface = "lte"}, {}}};
+  config.engine.links = {{}, {.broadcast_endpoint = parse_endpoint("239.1.1.1:7")}, {}, {}};
+  const std::vector<LinkSettings> links = resolve_config(config, {}).engine.links;
+  EXPECT_EQ(links[0].broadcast_endpoint, parse_endpoint("10.4.7.255:9"));
+  for (const std::size_t index : {1, 2, 3}) EXPECT_EQ(links[index], config.engine.links[index]);
 }
 
 }  // namespace

@@ -13,14 +13,14 @@ TEST(DnsResolver, ReportsOnlyChangesAndKeepsTheAddressThroughFailures) {
   const IpAddress first = *parse_address("192.0.2.1");
   const IpAddress second = *parse_address("192.0.2.2");
   const IpAddress third = *parse_address("2001:db8::3");
-  const std::vector<std::vector<IpAddress>> answers = {{}, {first}, {}, {second, first}, {third}};
-  std::vector<IpAddress> reported;
+  const std::vector<std::vector<IpAddress>> answers = {{}, {first}, {}, {second, first}, {second, first}, {third}};
+  std::vector<std::vector<IpAddress>> reported;
   std::promise<void> completion;
   DnsResolver resolver(
-      {.handle_address =
-           [&](const std::string&, const IpAddress& address) {
-             reported.push_back(address);
-             if (address == third) completion.set_value();
+      {.handle_addresses =
+           [&](const std::string&, const std::vector<IpAddress>& addresses) {
+             reported.push_back(addresses);
+             if (addresses.at(0) == third) completion.set_value();
            },
        .look_up = [answers, index = std::size_t{0}](
                       const std::string&) mutable { return answers[std::min(index++, answers.size() - 1)]; },
@@ -28,14 +28,14 @@ TEST(DnsResolver, ReportsOnlyChangesAndKeepsTheAddressThroughFailures) {
        .retry_interval = 1ms});
   resolver.set_hosts({"post.example"});
   ASSERT_EQ(completion.get_future().wait_for(kTestTimeout), std::future_status::ready);
-  EXPECT_EQ(reported, (std::vector{first, third}));
+  EXPECT_EQ(reported, (std::vector<std::vector<IpAddress>>{{first}, {first, second}, {third}}));
 }
 
 TEST(DnsResolver, IsDestroyedWithoutWaitingForALookup) {
   const auto start = std::make_shared<std::promise<void>>();
   std::promise<void> release;
   {
-    DnsResolver resolver({.handle_address = [](const std::string&, const IpAddress&) { ADD_FAILURE(); },
+    DnsResolver resolver({.handle_addresses = [](const std::string&, const std::vector<IpAddress>&) { ADD_FAILURE(); },
                           .look_up =
                               [start, future = release.get_future().share()](const std::string&) {
                                 start->set_value();

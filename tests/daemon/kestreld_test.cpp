@@ -10,9 +10,10 @@
 #include <fstream>
 
 #include "../platform/network_namespace.hpp"
+#include "../support/shard_count.hpp"
 #include "../support/temporary_directory.hpp"
 #include "crypto/keys.hpp"
-#include "platform/udp_socket.hpp"
+#include "platform/socket_options.hpp"
 
 namespace kestrel {
 namespace {
@@ -75,6 +76,13 @@ class KestreldTest : public NetworkNamespaceTest {
     return generate_private_key(random);
   }
 
+  // The spare peer takes the primary shard, so that the other node is on another one.
+  static std::string format_shard_keys() {
+    if (get_test_shard_count() == 1) return "";
+    return fmt::format("shards = {}\n[[peer]]\nname = 'spare'\npublic_key = '{}'\nallowed_ips = '10.99.0.200/32'",
+                       get_test_shard_count(), encode_key(derive_public_key(get_private_key(200))));
+  }
+
   std::string write_config(int node, std::string_view link_keys, std::string_view endpoint,
                            std::string_view more_allowed_ips = "") const {
     const std::string stem = fmt::format("{}/{}", directory_, node);
@@ -89,6 +97,7 @@ address = "10.99.0.{0}/24"
 state_directory = "{1}.state"
 control_socket = "{1}.sock"
 {7}
+{8}
 [[link]]
 name = "mesh"
 type = "udp"
@@ -105,7 +114,7 @@ ports = "14550"
 )",
                                                  node, stem, link_keys, 3 - node,
                                                  encode_key(derive_public_key(get_private_key(3 - node))),
-                                                 more_allowed_ips, endpoint, node_keys_);
+                                                 more_allowed_ips, endpoint, node_keys_, format_shard_keys());
     return stem + ".toml";
   }
 
@@ -218,6 +227,51 @@ TEST_F(KestreldPairTest, RefusesABadReloadAndAppliesAGoodOne) {
   EXPECT_TRUE(wait_for_delivery(3));
 }
 
+TEST_F(KestreldPairTest, RevokesAPeerInAReloadThatAlsoNeedsARestart) {
+  run_command(
+      fmt::format(R"(sed -i 's/node-2/node-3/; s/^public_key = ".*/public_key = "{1}"/; s/1.sock/x.sock/' {0}/1.toml)",
+                  directory_, std::string(43, 'Q') + "="));
+  sender_->send_signal(SIGHUP);
+  ASSERT_TRUE(sender_->wait_for_log("reloaded"));
+  EXPECT_THAT(sender_->read_log(), HasSubstr("node.control_socket keeps its previous value"));
+  EXPECT_THAT(run_command(fmt::format("curl -sSf --unix-socket '{}/1.sock' http://localhost/v1/status", directory_)),
+              AllOf(HasSubstr("node-3"), Not(HasSubstr("node-2"))));
+}
+
+TEST_F(KestreldPairTest, TakesANewPrivateKeyInAReload) {
+  std::ofstream(directory_ + "/1.key") << encode_key(get_private_key(3));
+  run_command(fmt::format(R"(sed -i 's|^public_key = ".*|public_key = "{1}"|' {0}/2.toml)", directory_,
+                          encode_key(derive_public_key(get_private_key(3)))));
+  for (const DaemonProcess* process : {&*receiver_, &*sender_}) {
+    process->send_signal(SIGHUP);
+    ASSERT_TRUE(process->wait_for_log("reloaded"));
+  }
+  EXPECT_TRUE(wait_for_delivery(2));
+}
+
+TEST_F(KestreldPairTest, KeepsTheOverlayOffTheDefaultRouteWhileKilled) {
+  run_command("ip route add default via 192.168.0.2");
+  sender_->send_signal(SIGKILL);
+  sender_->wait_for_exit();
+  EXPECT_THAT(run_command("ip route get 10.99.0.2"), HasSubstr("dev kestrel0"));
+  sender_socket_->send_datagram("10.99.0.2:14550", {99});
+  sender_.emplace(directory_ + "/1.toml", get_log_path());
+  EXPECT_TRUE(wait_for_delivery(2));
+  EXPECT_FALSE(received_values_.contains(99));
+}
+
+TEST_F(KestreldPairTest, RestoresTheTunnelAfterAnotherProgramFlushesIt) {
+  run_command("ip address flush dev kestrel0; ip link set kestrel0 down");
+  EXPECT_TRUE(wait_until([] { return run_command("ip route").find("10.99.0.2 dev kestrel0") != std::string::npos; }));
+  EXPECT_TRUE(wait_for_delivery(2));
+}
+
+TEST_F(KestreldTest, CreatesAndRemovesTheInterfaceWithoutRunning) {
+  const std::string command = fmt::format("'{}' --config '{}'", KESTRELD_PATH, write_config(1, "", "127.0.0.1:9"));
+  EXPECT_THAT(run_command(command + " --create-interface && ip route"), HasSubstr("10.99.0.2 dev kestrel0"));
+  EXPECT_THAT(run_command(command + " --remove-interface && ip link"), Not(HasSubstr("kestrel0")));
+}
+
 TEST_F(KestreldPairTest, RefusesASecondDaemonWithoutHarmingTheFirst) {
   DaemonProcess second(directory_ + "/1.toml", get_log_path());
   EXPECT_EQ(second.wait_for_exit(), 1);
@@ -253,6 +307,11 @@ TEST_F(KestreldTest, SendsAHandshakeToAResolvedName) {
 TEST_F(KestreldTest, ReportsItsOwnDatagramsRoutedIntoTheTunnel) {
   const DaemonProcess process(write_config(1, "", "10.99.0.200:7470"), get_log_path());
   EXPECT_TRUE(process.wait_for_log("own datagrams"));
+}
+
+TEST_F(KestreldTest, LogsASendError) {
+  const DaemonProcess process(write_config(1, "", "192.0.2.1:7470"), get_log_path());
+  EXPECT_TRUE(process.wait_for_log("link mesh: cannot send: Network is unreachable"));
 }
 
 TEST_F(KestreldTest, ExitsWithAnErrorIfItsDeviceIsDeleted) {

@@ -92,8 +92,26 @@ TEST_F(LinkManagerTest, RestoresAndRemovesTheGatewayRoute) {
   EXPECT_EQ(run_command("ip rule | grep -c lte0"), "1\n");
   EXPECT_THAT(run_command("ip route get 10.1.0.9 oif lte0"), Not(HasSubstr("via")));
 
+  run_command("ip rule delete priority 32800; ip rule delete priority 32800");
+  ASSERT_FALSE(has_route());
+  ASSERT_TRUE(run_until(has_route));
+
   set_links({});
-  EXPECT_THAT(run_command("ip rule; ip route show table all"), AllOf(Not(HasSubstr("oif")), Not(HasSubstr("via"))));
+  EXPECT_THAT(run_command("ip rule; ip route show table all"), AllOf(Not(HasSubstr("32800")), Not(HasSubstr("via"))));
+}
+
+TEST_F(LinkManagerTest, PassesTheLooseReversePathFilterWithoutADefaultRoute) {
+  run_command("echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter");
+  const auto accepts_packets = [](const std::string& local) {
+    return run_command("ip route get " + local + " from 198.51.100.1 iif lte0 2>&1 || true").starts_with("local");
+  };
+  create_interface(1, 1500);
+  ASSERT_FALSE(accepts_packets("10.1.0.2"));
+  set_links({{.name = "lte", .interface = "lte0", .gateway = parse_address("10.1.0.1")}});
+  ASSERT_TRUE(run_until([&] { return accepts_packets("10.1.0.2"); }));
+  run_command("ip address flush dev lte0; ip address add 10.1.0.3/24 dev lte0");
+  ASSERT_TRUE(run_until([&] { return accepts_packets("10.1.0.3"); }));
+  EXPECT_THAT(run_command("ip rule"), Not(HasSubstr("10.1.0.2")));
 }
 
 TEST_F(LinkManagerTest, KeepsUnchangedLinksInAReloadAndWaitsForABusyPort) {

@@ -22,13 +22,12 @@ TEST_F(TunRoutesTest, FollowsTheConfiguration) {
   run_command("ip link add lan type veth peer name far; ip link set lan up; ip link set far up");
   run_command("ip address add 192.168.1.1/24 dev lan; ip route add default via 192.168.1.2");
   const auto tun = TunDevice::open_device("tun0", 1400).value();
-  TunRoutes routes(tun->get_interface_index());
   Config config;
   config.node.addresses = parse_prefixes({"10.99.0.7/16", "fd99::7/64"});
   config.engine.peers = {{.allowed_ips = parse_prefixes({"10.5.0.9/24", "fd05::/64", "192.168.1.0/24"})},
                          {.allowed_ips = parse_prefixes({"10.5.0.0/24"})}};
   config.engine.groups = {{*parse_address("239.2.3.1")}, {*parse_address("ff05::5")}};
-  ASSERT_TRUE(routes.update_config(config));
+  ASSERT_TRUE(configure_tunnel(tun->get_interface_index(), config));
   for (const std::string address : {"10.5.0.1", "fd05::1", "239.2.3.1", "ff05::5"}) {
     EXPECT_THAT(run_command("ip route get " + address), HasSubstr("dev tun0"));
   }
@@ -36,11 +35,41 @@ TEST_F(TunRoutesTest, FollowsTheConfiguration) {
 
   config.node = {.addresses = parse_prefixes({"10.99.0.8/16"}), .mtu = 1300};
   config.engine.peers = {{.allowed_ips = parse_prefixes({"0.0.0.0/0"})}};
-  ASSERT_TRUE(routes.update_config(config));
+  ASSERT_TRUE(configure_tunnel(tun->get_interface_index(), config, parse_prefixes({"10.99.0.7/16", "fd99::7/64"})));
   EXPECT_THAT(run_command("ip route; ip -6 route"), AllOf(Not(HasSubstr("10.5.0.0")), Not(HasSubstr("fd05"))));
   EXPECT_THAT(run_command("ip address show tun0"), AllOf(HasSubstr("mtu 1300"), Not(HasSubstr("10.99.0.7"))));
   EXPECT_THAT(run_command("ip route get 198.51.100.1"), HasSubstr("dev tun0 src 10.99.0.8"));
   EXPECT_THAT(run_command("ip route get 198.51.100.1 oif lan"), HasSubstr("via 192.168.1.2"));
+}
+
+TEST_F(TunRoutesTest, OutlivesTheDaemonAndReplacesWhatAnEarlierOneLeft) {
+  run_command(
+      "set -e; ip link add wan type veth peer name far; ip link set wan up; ip link set far up;"
+      "ip address add 192.168.1.1/24 dev wan; ip route add default via 192.168.1.2;"
+      "ip address add fd01::1/64 dev wan nodad; ip route add default via fd01::2");
+  Config config{.node = {.addresses = parse_prefixes({"10.99.0.7/16", "fd99::7/64"})}};
+  config.engine.peers = {{.allowed_ips = parse_prefixes({"10.5.0.0/24", "fd05::/64"})}};
+  ASSERT_TRUE(open_tunnel(config, "/a.toml"));
+  for (const std::string address : {"10.99.3.3", "fd99::3", "10.5.0.1", "fd05::1"}) {
+    EXPECT_THAT(run_command("ip route get " + address), HasSubstr("dev kestrel0"));
+  }
+  EXPECT_THAT(run_command("ip -details link show kestrel0"), HasSubstr("user root"));
+
+  config.node.addresses = parse_prefixes({"10.99.0.8/16"});
+  config.engine.peers = {{.allowed_ips = parse_prefixes({"10.6.0.0/24"})}};
+  ASSERT_TRUE(open_tunnel(config, "/a.toml"));
+  EXPECT_THAT(run_command("ip route show table all"),
+              AllOf(HasSubstr("10.6.0.0/24"), Not(testing::ContainsRegex("10.5.0.0|fd05|fd99|10.99.0.7"))));
+
+  config.node.interface = "renamed0";
+  auto tun = open_tunnel(config, "/a.toml").value();
+  EXPECT_THAT(run_command("ip link"), Not(HasSubstr("kestrel0")));
+  ASSERT_TRUE(remove_unused_tunnels("/a.toml"));
+  tun.reset();
+  ASSERT_TRUE(remove_unused_tunnels("/b.toml"));
+  EXPECT_THAT(run_command("ip link"), HasSubstr("renamed0"));
+  ASSERT_TRUE(remove_unused_tunnels("/a.toml"));
+  EXPECT_THAT(run_command("ip route get 10.6.0.1"), HasSubstr("dev wan"));
 }
 
 }  // namespace

@@ -14,6 +14,8 @@ constexpr Duration kDiscoveryTime = 1s;
 constexpr Duration kMinOutage = 320ms;
 // New packets inherit the stretched deadline for this long after a silent path returns.
 constexpr Duration kGracePeriod = 500ms;
+// Above this round trip, a fast direction cannot be told from a slow one without a slower medium to compare it with.
+constexpr Duration kMaxUnambiguousRoundTrip = 450ms;
 
 }  // namespace
 
@@ -106,15 +108,17 @@ void EngineNetwork::record_outages(Duration end) {
     const auto uses_medium = [&](const TestHost& host) {
       return std::ranges::count(host.settings.links, medium.name, &LinkSettings::name) > 0;
     };
-    std::vector<Interval>& outages = outages_[index];
-    // A paused engine cannot find a path that has just appeared.
-    const Duration return_time = std::max(outages.empty() ? 0us : outages.back().end, start_time);
-    if (medium.is_up[0] && medium.is_up[1] && medium.hold_end <= time_ && std::ranges::all_of(hosts_, uses_medium) &&
-        (time_ > return_time + kDiscoveryTime || std::ranges::none_of(hosts_, &TestHost::is_paused))) {
-      continue;
+    for (const std::size_t direction : {0, 1}) {
+      std::vector<Interval>& outages = outages_[index][direction];
+      // A paused engine cannot find a path that has just appeared.
+      const Duration return_time = std::max(outages.empty() ? 0us : outages.back().end, start_time);
+      if (medium.is_up[direction] && medium.hold_end <= time_ && std::ranges::all_of(hosts_, uses_medium) &&
+          (time_ > return_time + kDiscoveryTime || std::ranges::none_of(hosts_, &TestHost::is_paused))) {
+        continue;
+      }
+      if (outages.empty() || outages.back().end != time_) outages.push_back({time_, end});
+      outages.back().end = end;
     }
-    if (outages.empty() || outages.back().end != time_) outages.push_back({time_, end});
-    outages.back().end = end;
   }
 }
 
@@ -130,7 +134,7 @@ Bytes EngineNetwork::make_payload(std::size_t size) {
 
 void EngineNetwork::send_packet(std::size_t host, const Bytes& packet) {
   checker.add_sent_packet(packet, time_);
-  hosts_[host].submit_input([packet, ingress_time = hosts_[host].get_time()](Engine& engine, TimePoint now) {
+  hosts_[host].submit_input([packet, ingress_time = hosts_[host].get_time()](ShardedEngine& engine, TimePoint now) {
     engine.handle_host_packet(packet, ingress_time, now);
   });
 }
@@ -192,7 +196,7 @@ void EngineNetwork::inject_frame(const WireFrame& frame) {
   }
   log.arrival_time = time_;
   TestHost& host = hosts_[frame.destination];
-  host.submit_input([this, frame, receive_time = host.get_time()](Engine& engine, TimePoint now) {
+  host.submit_input([this, frame, receive_time = host.get_time()](ShardedEngine& engine, TimePoint now) {
     const std::optional<LinkId> link = engine.find_link(media[frame.medium].name);
     if (!link) return;
     if (media[frame.medium].type == LinkType::kSerial) return engine.handle_serial_bytes(*link, frame.bytes, now);
@@ -210,24 +214,42 @@ bool EngineNetwork::is_silenced_by_overflow(const ArrivalLog& log, Duration dead
          (log.has_overflowed && stretches_deadline({log.arrival_time, time_}));
 }
 
+std::optional<Duration> EngineNetwork::find_working_delay(std::size_t medium, std::size_t source, std::size_t host,
+                                                          Duration deadline, Duration send_time) const {
+  const TestMedium& settings = media[medium];
+  const bool is_reverse = host < source;
+  const auto overlaps = [&](Interval outage) {
+    return outage.end > send_time - kDiscoveryTime - 2 * settings.delay &&
+           outage.start < send_time + deadline + kMinOutage;
+  };
+  if ((settings.type == LinkType::kSerial && hosts_.size() != 2) ||
+      std::ranges::any_of(outages_[medium][is_reverse ? 1 : 0], overlaps)) {
+    return std::nullopt;
+  }
+  return scale_duration(settings.delay, is_reverse ? settings.asymmetry : 1) + settings.jitter;
+}
+
 bool EngineNetwork::has_fast_medium(std::size_t source, std::size_t host, TrafficClass traffic_class,
                                     Duration send_time) const {
   const Duration deadline = hosts_[host].settings.classes[to_index(traffic_class)].deadline;
+  const Duration max_fast_delay = deadline * 3 / 4;
+  std::vector<Duration> delays;
+  std::vector<Duration> return_delays;
   for (std::size_t index = 0; index < media.size(); ++index) {
-    const TestMedium& medium = media[index];
-    const auto overlaps = [&](Interval outage) {
-      return outage.end > send_time - kDiscoveryTime - 2 * medium.delay &&
-             outage.start < send_time + deadline + kMinOutage;
-    };
+    if (const auto delay = find_working_delay(index, host, source, deadline, send_time)) {
+      return_delays.push_back(*delay);
+    }
     const auto log = arrival_logs_.find({index, source, host});
     if (log != arrival_logs_.end() && is_silenced_by_overflow(log->second, deadline, send_time)) continue;
-    if (scale_duration(medium.delay, (1 + medium.asymmetry) / 2) + medium.jitter <= deadline * 3 / 4 &&
-        (medium.type != LinkType::kSerial || (traffic_class == TrafficClass::kCommand && hosts_.size() == 2)) &&
-        std::ranges::none_of(outages_[index], overlaps)) {
-      return true;
-    }
+    if (media[index].type == LinkType::kSerial && traffic_class != TrafficClass::kCommand) continue;
+    if (const auto delay = find_working_delay(index, source, host, deadline, send_time)) delays.push_back(*delay);
   }
-  return false;
+  if (delays.empty() || return_delays.empty()) return false;
+  const auto [min_delay, max_delay] = std::ranges::minmax(delays);
+  const Duration round_trip = min_delay + std::ranges::min(return_delays);
+  const bool is_ambiguous =
+      round_trip > std::max(kMaxUnambiguousRoundTrip, 2 * max_fast_delay) && max_delay <= max_fast_delay;
+  return min_delay <= max_fast_delay && !is_ambiguous;
 }
 
 void EngineNetwork::check_delivery(std::size_t host, ByteView packet) {
@@ -241,7 +263,13 @@ void EngineNetwork::check_delivery(std::size_t host, ByteView packet) {
   std::size_t source = 0;
   while (source < hosts_.size() && key.source != get_node_address(source, key.source.is_ipv6)) ++source;
   const Duration age = time_ - *send_time;
-  if (age > settings.max_deadline ||
+  // max_deadline limits the age as estimated from a round trip, which understates the slower direction of a medium.
+  Duration max_age = settings.max_deadline;
+  for (const TestMedium& medium : media) {
+    const double excess = host < source ? medium.asymmetry - 1 : 1 - medium.asymmetry;
+    max_age = std::max(max_age, settings.max_deadline + scale_duration(medium.delay, excess / 2));
+  }
+  if (age > max_age ||
       (age > settings.deadline && has_fast_medium(source, host, static_cast<TrafficClass>(class_index), *send_time))) {
     checker.add_violation(
         fmt::format("late: {} sent at {} us is {} us old", format_flow(key), send_time->count(), age.count()));

@@ -116,14 +116,19 @@ class EngineNetwork {
   void transmit_frame(WireFrame frame);
   void record_outages(Duration end);
   [[nodiscard]] bool is_silenced_by_overflow(const ArrivalLog& log, Duration deadline, Duration send_time) const;
+  // The delay plus jitter, or nothing unless the medium worked in this direction from 1 s before `send_time` until the
+  // deadline.
+  [[nodiscard]] std::optional<Duration> find_working_delay(std::size_t medium, std::size_t source, std::size_t host,
+                                                           Duration deadline, Duration send_time) const;
+  // Whether a medium was fast in the packet's direction, and any medium worked in the other.
   [[nodiscard]] bool has_fast_medium(std::size_t source, std::size_t host, TrafficClass traffic_class,
                                      Duration send_time) const;
 
   Duration time_{};
   std::multimap<Duration, std::function<void()>> actions_;
   std::map<std::pair<std::size_t, std::size_t>, Duration> busy_times_;  // By medium and sender.
-  std::vector<std::vector<Interval>> outages_;                          // By medium.
-  std::map<std::array<std::size_t, 3>, ArrivalLog> arrival_logs_;       // By medium, source and destination.
+  std::vector<std::array<std::vector<Interval>, 2>> outages_;  // By medium, and by direction as in TestMedium::is_up.
+  std::map<std::array<std::size_t, 3>, ArrivalLog> arrival_logs_;  // By medium, source and destination.
   std::uint64_t payload_count_ = 0;
   std::deque<TestHost> hosts_;
 };

@@ -2,7 +2,7 @@
 #include "../traffic/packet_builder.hpp"
 #include "crypto/keys.hpp"
 #include "engine/multicast/group_message.hpp"
-#include "engine/node_context.hpp"
+#include "engine/node/node_context.hpp"
 #include "engine/relay/relay_message.hpp"
 #include "faulty_peer.hpp"
 
@@ -35,6 +35,10 @@ class Script {
     if (code < 232) return std::max<std::uint64_t>(typical + code % 8, 3) - 3;
     return (code % 2 == 0 ? typical : 0) + (std::uint64_t{1} << read_index(49)) - code / 2 % 2;
   }
+
+  double read_rate() { return std::exp2(static_cast<double>(read_index(44))) - 1; }
+  std::uint8_t read_path_id() { return read_index(read_chance(4) ? kPathIdCount : 3); }
+  Duration read_duration() { return kCoarseTick * read_index(read_chance(4) ? 65536 : 256); }
 
   Bytes read_bytes() {
     if (!read_chance(3)) {
@@ -97,7 +101,10 @@ class Script {
 
   GroupPacket read_group_packet(TrafficClass traffic_class, Bytes& storage) {
     storage = make_udp_packet(read_udp_template(), read_bytes());
-    return {traffic_class, read_index(3), read_number(++group_sequence_), storage};
+    GroupPacket packet{traffic_class, read_index(3), read_number(++group_sequence_), storage};
+    packet.requests_repeat = read_chance(4);
+    if (read_chance(8)) packet.origin = {NodeTag{}, peer_.get_time()};
+    return packet;
   }
 
   Bytes read_payload(FlowId flow) {
@@ -110,11 +117,15 @@ class Script {
         return concatenate_bytes({encode_integer(read_index(3), 1), Bytes(8), encode_integer(read_number(), 8)});
       case Service::kSubscription:
         return encode_subscription({read_number(), std::vector(read_index(3), get_group_address()), 0,
-                                    read_chance(2) ? std::optional(static_cast<LinkId>(read_index(4))) : std::nullopt});
+                                    read_chance(2) ? std::optional(static_cast<LinkId>(read_index(4))) : std::nullopt,
+                                    read_chance(2), read_chance(2)});
       case Service::kKeyGrant:
-        return encode_key_grant({.version = read_number(2),
-                                 .key_id = static_cast<std::uint32_t>(kGroupKeyId + read_index(8) / 7),
-                                 .counter = read_number()});
+        return encode_grant({.version = read_number(2),
+                             .key_set_id = static_cast<std::uint32_t>(kGroupKeyId + read_index(8) / 7),
+                             .counter = read_number(),
+                             .seeds = {KeySeed{}},
+                             .target_version = read_index(3),
+                             .targets = std::vector(read_index(3), NodeTag{})});
       default:
         return encode_group_packet(read_group_packet(get_flow_class(flow), storage));
     }
@@ -127,7 +138,7 @@ class Script {
     record.sequence = read_number(sequences_[record.flow]++);
     record.floor = record.sequence - std::min(record.sequence, read_number());
     record.age = read_number() << read_index(4) * 2;
-    record.is_stretched = (flags & 0x06) == 0x06;
+    record.is_deferrable = (flags & 0x06) == 0x06;
     record.is_unordered = (flags & 0x18) == 0x18;
     record.is_uncompressed = (flags & 0xe0) == 0xe0;
     const Bytes payload = read_payload(record.flow);
@@ -147,7 +158,7 @@ class Script {
     record.floor = record.first_sequence - std::min(record.first_sequence, read_number());
     record.count = read_number(4);
     record.row = read_number();
-    record.is_stretched = read_chance(4);
+    record.is_deferrable = read_chance(4);
     const Bytes bytes = read_bytes();
     record.bytes = bytes;
     if (!read_chance(4)) return append_record(records, record);
@@ -158,15 +169,28 @@ class Script {
   }
 
   void append_ack(Bytes& records) {
-    AckRecord record{.path_id = static_cast<std::uint8_t>(read_index(read_chance(4) ? kPathIdCount : 3))};
+    AckRecord record{.path_id = read_path_id()};
     record.largest = read_number(peer_.largest_received[record.path_id]);
     record.delay = kFineTick * static_cast<std::int64_t>(read_number() << read_index(3) * 5 & UINT32_MAX);
-    record.seconds_per_byte = 1e-9 * static_cast<double>(read_number() << read_index(26) % 16);
     Bytes bitmap(std::min(1 + read_number(), std::min(kMaxAckBitmapSize, record.largest / 8 + 1)), reader_.read_byte());
     bitmap.back() |= 1U << record.largest % 8;
     record.bitmap = bitmap;
-    if (read_chance(4)) record.elastic_limit = std::exp2(static_cast<double>(read_index(44)));
+    if (read_chance(4)) record.lease = Lease{read_rate(), read_rate()};
     append_record(records, record);
+  }
+
+  void append_demand(Bytes& records) {
+    append_record(records, DemandRecord{.flow = read_video_flow(),
+                                        .path_id = read_path_id(),
+                                        .rate = read_rate(),
+                                        .standby_rate = read_rate(),
+                                        .path_capacity = read_rate(),
+                                        .time_to_group = read_duration(),
+                                        .group_duration = read_duration(),
+                                        .priority = static_cast<int>(read_index(8)) - 3,
+                                        .weight = std::exp2(static_cast<double>(read_index(17)) - 8),
+                                        .is_running = read_chance(2),
+                                        .is_starved = read_chance(2)});
   }
 
   HopList read_hops() {
@@ -206,9 +230,7 @@ class Script {
       case 1:
         return append_record(records, ChallengeRecord{read_chance(2), read_chance(4) ? 0 : peer_.challenge_token});
       case 2:
-        return append_record(
-            records, PhaseRecord{static_cast<std::uint32_t>(read_number()), static_cast<std::uint8_t>(read_number()),
-                                 kCoarseTick * read_index(65536)});
+        return append_record(records, UsageRecord{read_path_id(), read_rate()});
       case 3:
         return append_announcement(records,
                                    read_chance(2) ? read_flow() : make_flow_id(read_class(5), read_index(65536)));
@@ -222,15 +244,10 @@ class Script {
       case 9:
         return append_relay_message(records);
       case 10:
-        return append_record(records, StreamRequestRecord{read_video_flow(), static_cast<double>(read_index(256)) / 255,
-                                                          16ms * read_index(256), static_cast<int>(read_index(8)) - 3,
-                                                          read_chance(2), read_chance(2), read_chance(2)});
+        return append_demand(records);
       case 11:
-        if (read_chance(2)) {
-          return append_record(records, HeadroomRecord{static_cast<double>(read_index(128)) / 8, read_chance(2)});
-        }
-        return append_record(records,
-                             StreamVerdictRecord{read_video_flow(), static_cast<StreamVerdict>(read_index(3))});
+        return append_record(
+            records, GrantRecord{read_video_flow(), read_path_id(), read_chance(2), read_chance(2), read_rate()});
       case 12:
         // Arbitrary bytes, which are a compact record if the first has its high bit.
         return void(std::ranges::copy(read_bytes(), std::back_inserter(records)));
@@ -251,13 +268,14 @@ class Script {
   }
 
   void send_group_frame() {
-    GroupFrame frame{kGroupKeyId, read_number(++group_sequence_), static_cast<LinkId>(read_index(2)), read_chance(2)};
+    GroupFrame frame{kGroupKeyId, read_number(++group_sequence_), static_cast<LinkId>(read_index(2)),
+                     100ms * read_index(8)};
     Bytes storage;
     const TimePoint time = peer_.get_time() + kCoarseTick * static_cast<std::int64_t>(read_number());
     frame.entries.push_back(
         {read_group_packet(static_cast<TrafficClass>(1 + read_index(2)), storage), time - 8ms * read_index(32)});
-    Aead cipher(CipherKind::kDatagram, SecretKey{});
-    peer_.send_bytes(0, seal_group_frame(frame, time, cipher));
+    GroupKey key(KeySeed{});
+    peer_.send_bytes(0, seal_group_frame(frame, time, key));
   }
 
   // Gives the victim's senders something that the faulty acknowledgements can refer to.
@@ -267,7 +285,7 @@ class Script {
     const Bytes packet = make_udp_packet(udp_template, read_bytes());
     for (std::size_t count = 1 + read_number() % 80; count > 0; --count) {
       peer_.get_victim().submit_input(
-          [&](Engine& engine, TimePoint now) { engine.handle_host_packet(packet, now, now); });
+          [&](ShardedEngine& engine, TimePoint now) { engine.handle_host_packet(packet, now, now); });
     }
   }
 
@@ -279,7 +297,7 @@ class Script {
       case 1:
         return victim.reload_settings();
       default:
-        victim.submit_input([&](Engine& engine, TimePoint now) {
+        victim.submit_input([&](ShardedEngine& engine, TimePoint now) {
           engine.send_ping(*engine.find_peer(get_node_name(FaultyPeer::kIndex)), read_class(kClassCount), std::nullopt,
                            0, now);
         });

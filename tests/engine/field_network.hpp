@@ -11,7 +11,7 @@
 
 #include "../traffic/packet_builder.hpp"
 #include "crypto/keys.hpp"
-#include "engine/engine.hpp"
+#include "sharded_engine.hpp"
 
 namespace kestrel {
 
@@ -44,13 +44,15 @@ class FieldNetwork {
     std::size_t size = 0;
   };
 
-  struct Host final : EngineOutput {
+  struct Host final : ShardedOutput {
     Host(FieldNetwork& owner, std::size_t host_index) : network(owner), index(host_index), random(host_index + 1) {}
 
-    void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram) override {
+    void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram,
+                       TrafficClass /*traffic_class*/) override {
       network.transmit_datagram(index, to_index(link), kPort, destination, datagram);
     }
-    void send_alternate_datagram(LinkId link, const Endpoint& destination, ByteView datagram) override {
+    void send_alternate_datagram(LinkId link, const Endpoint& destination, ByteView datagram,
+                                 TrafficClass /*traffic_class*/) override {
       network.transmit_datagram(index, to_index(link), kAlternatePort, destination, datagram);
     }
     bool send_serial_frame(LinkId /*link*/, ByteView /*frame*/) override { return false; }
@@ -65,7 +67,7 @@ class FieldNetwork {
     std::size_t index;
     SeededRandom random;
     EngineSettings settings;
-    std::optional<Engine> engine;
+    std::optional<ShardedEngine> engine;
     std::vector<Arrival> arrivals;
   };
 

@@ -1,7 +1,7 @@
 // Rekeying, restarts, pauses, reloads and long outages.
 #include <set>
 
-#include "engine/flow_sender.hpp"
+#include "engine/flow/flow_sender.hpp"
 #include "faulty_peer.hpp"
 #include "network_assertions.hpp"
 

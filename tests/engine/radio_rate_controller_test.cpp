@@ -1,4 +1,4 @@
-#include "engine/radio_rate_controller.hpp"
+#include "engine/link/radio_rate_controller.hpp"
 
 #include <gtest/gtest.h>
 
@@ -21,7 +21,7 @@ class RadioRateControllerTest : public testing::Test {
       const Duration queue_delay = std::max(0us, busy_time_ - now_);
       busy_time_ = now_ + queue_delay + from_seconds(kFrameSize / radio_rate_);
       if (++frame_count_ % 10 != 0) continue;
-      controller_.add_queue_sample(make_sample_(queue_delay), kConfiguredRate, pacer_, now_);
+      controller_.add_queue_sample(make_sample_(queue_delay), kConfiguredRate, 0ms, pacer_, now_);
       min_rate_ = std::min(min_rate_, pacer_.get_rate());
     }
   }
@@ -61,12 +61,24 @@ TEST_F(RadioRateControllerTest, FollowsTheRadioDownAndUp) {
   EXPECT_EQ(pacer_.get_rate(), kConfiguredRate);
 }
 
+TEST_F(RadioRateControllerTest, OnlyARiseThatExplainsTheQueueRestoresTheRate) {
+  for (const Duration rise : {100ms, 5ms}) {
+    make_sample_ = [&](Duration queue_delay) { return RadioQueueSample{PeerId{0}, now_, queue_delay + 100ms}; };
+    run_for(1s);
+    ASSERT_LT(pacer_.get_rate(), kUnsteadyRate);
+    controller_.handle_delay_rise(rise, pacer_);
+    make_sample_ = [&](Duration queue_delay) { return RadioQueueSample{PeerId{0}, now_, queue_delay}; };
+    run_for(1s);
+    EXPECT_EQ(pacer_.get_rate() == kUnsteadyRate, rise == 100ms);
+  }
+}
+
 // On a half-duplex radio, each frame waits for a time slot.
 TEST_F(RadioRateControllerTest, WaitsOfSparseFramesAreNoBacklog) {
   for (const Duration interval : {1200ms, 100ms, 20ms}) {
     for (int count = 0; count < 100; ++count, now_ += interval) {
       controller_.add_frame(kFrameSize, now_);
-      controller_.add_queue_sample(make_sample_(9ms), kConfiguredRate, pacer_, now_);
+      controller_.add_queue_sample(make_sample_(9ms), kConfiguredRate, 0ms, pacer_, now_);
       ASSERT_GE(pacer_.get_rate(), kUnsteadyRate);
     }
   }

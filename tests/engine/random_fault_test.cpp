@@ -23,6 +23,7 @@ class RandomRun {
     }
     // Every fault ends by itself, and every channel must then complete.
     for (int second = 0; second < 20 || (second < 600 && !are_channels_complete()); ++second) network_.run_for(1s);
+    check_every_class_flows();
     EXPECT_THAT(network_.checker.get_violations(), testing::IsEmpty()) << describe_run();
     EXPECT_TRUE(are_channels_complete()) << describe_run();
   }
@@ -55,8 +56,12 @@ class RandomRun {
     return media;
   }
 
+  [[nodiscard]] bool has_udp_medium() const {
+    return std::ranges::count(network_.media, LinkType::kUdp, &TestMedium::type) > 0;
+  }
+
   void configure_hosts() {
-    const bool has_udp = std::ranges::count(network_.media, LinkType::kUdp, &TestMedium::type) > 0;
+    const bool has_udp = has_udp_medium();
     channel_size_ = has_udp ? draw_value({0, 20'000, 300'000}) : draw_value({0, 5000});
     connected_count_ = has_udp ? network_.get_host_count() : 2;
     has_group_ = network_.media[0].type == LinkType::kUdp && draw_index(3) == 0;
@@ -132,6 +137,36 @@ class RandomRun {
       host.reload_settings();
     });
     host.remove_link(name);
+  }
+
+  // A light flow of each class between each connected pair must deliver nine tenths of its packets if no medium loses
+  // any. Otherwise a third, which even a policy without repairs far exceeds.
+  void check_every_class_flows() {
+    constexpr std::size_t kPacketCount = 40;
+    constexpr Duration kInterval = 250ms;
+    std::vector<TestFlow> flows;
+    for (std::size_t source = 0; source < connected_count_; ++source) {
+      for (std::size_t destination = 0; destination < connected_count_; ++destination) {
+        for (std::size_t index = 0; index <= kRealTimeClassCount && source != destination; ++index) {
+          if (index == to_index(TrafficClass::kVideo) && !has_udp_medium()) continue;  // No radio carries video.
+          flows.push_back({source, destination, static_cast<TrafficClass>(index), ++port_});
+        }
+      }
+    }
+    std::map<std::uint16_t, std::size_t> delivered_counts;  // By source port.
+    network_.observe_delivery = [&](ByteView packet) {
+      ++delivered_counts[parse_ip_packet(packet).value().key.source_port];
+    };
+    network_.run_traffic(flows, 20, kInterval, kPacketCount * kInterval);
+    network_.run_for(3s);
+    network_.observe_delivery = [](ByteView) {};
+    const bool is_lossless = std::ranges::max(network_.media, {}, &TestMedium::loss).loss == 0;
+    for (const TestFlow& flow : flows) {
+      EXPECT_GE(delivered_counts[flow.source_port], is_lossless ? kPacketCount * 9 / 10 : kPacketCount / 3)
+          << kClassNames[to_index(flow.traffic_class)] << " from node " << flow.source << " to " << flow.destination
+          << '\n'
+          << describe_run();
+    }
   }
 
   bool are_channels_complete() {

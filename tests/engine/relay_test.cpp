@@ -130,17 +130,38 @@ TEST(RelayTest, PrefersARelayToASlowDirectPath) {
   network.expect_arrivals(2, 100, 80ms);
 }
 
+// Each stall is shorter than the time that confirms a delay, so the route stays fast.
 TEST(RelayTest, DeliversNothingLateWhenAHopHoldsFrames) {
   FieldNetwork network(3);
   network.get_delay = connect_chain;
   network.start_nodes();
-  SeededRandom random(1);
+  for (const Duration stall : {70ms, 150ms, 300ms}) {
+    network.get_delay = [&](const Datagram& datagram) {
+      const Duration phase = network.hosts[1].get_now().time_since_epoch() % 1500ms;
+      return delay_if(connect_chain(datagram).has_value(),
+                      10ms + (datagram.source == 1 ? std::max(0us, stall - phase) : 0us));
+    };
+    network.send_stream(0, FieldNetwork::get_address(2), kCommandPort, 300);
+    network.expect_arrivals(2, 100, 80ms);
+  }
+}
+
+TEST(RelayTest, DoesNotRelayOverALinkWhoseQueueDelaysTheDirectPath) {
+  FieldNetwork network(3);
+  Duration queue_delay{};
+  std::size_t relayed_count = 0;
   network.get_delay = [&](const Datagram& datagram) {
-    return delay_if(connect_chain(datagram).has_value(),
-                    datagram.source == 1 ? 10ms + scale_duration(400ms, random.draw_uniform()) : 10ms);
+    if (datagram.source == 1 && datagram.destination == 2 && datagram.link == 0) ++relayed_count;
+    return delay_if(datagram.link == 0, 5ms + (datagram.source == 0 ? queue_delay : 0ms));
   };
-  network.send_stream(0, FieldNetwork::get_address(2), kCommandPort, 300);
-  network.expect_arrivals(2, 30, 80ms);
+  network.start_nodes();
+  relayed_count = 0;
+  for (int index = 0; index < 300; ++index) {
+    queue_delay = index % 100 < 50 ? queue_delay + 30ms : std::max<Duration>(0ms, queue_delay - 20ms);
+    network.send_packet(0, FieldNetwork::get_address(2), kCommandPort);
+    network.run_for(20ms);
+  }
+  EXPECT_LT(relayed_count, 50U);
 }
 
 TEST(RelayTest, RecoversFromARestartOfEitherEnd) {

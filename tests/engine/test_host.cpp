@@ -17,6 +17,10 @@ std::uint8_t get_stream_byte(std::size_t source, std::uint64_t offset) {
 TestHost::TestHost(EngineNetwork& network, std::size_t index, std::uint64_t seed)
     : network_(network), index_(index), random_(seed) {}
 
+std::optional<Duration> TestHost::read_wall_clock_offset() {
+  return 1'800'000'000s + network_.get_time() + wall_clock_error - get_time().time_since_epoch();
+}
+
 TimePoint TestHost::get_time() const {
   return TimePoint{clock_offset_ + network_.get_time() + scale_duration(network_.get_time(), drift)};
 }
@@ -24,15 +28,17 @@ TimePoint TestHost::get_time() const {
 Duration TestHost::get_next_timeout() const {
   if (!engine_ || is_paused_) return Duration::max();
   const Duration wait = engine_->get_next_timeout() - get_time();
-  return network_.get_time() + (wait > 0us ? std::max(1us, scale_duration(wait, 1 / (1 + drift))) : 0us);
+  const Duration timeout =
+      network_.get_time() + (wait > 0us ? std::max(1us, scale_duration(wait, 1 / (1 + drift))) : 0us);
+  return pass_interval > 0us ? (timeout + pass_interval - 1us) / pass_interval * pass_interval : timeout;
 }
 
 void TestHost::start_engine() {
   stop_engine();
   start_time_ = network_.get_time();
   clock_offset_ = Duration{random_.draw_integer() % Duration{1000h}.count()};
-  engine_ = std::make_unique<Engine>(settings, static_cast<EngineOutput&>(*this), static_cast<ChannelHandler*>(this),
-                                     random_, get_time());
+  engine_ = std::make_unique<ShardedEngine>(settings, static_cast<ShardedOutput&>(*this),
+                                            static_cast<ChannelHandler*>(this), random_, get_time());
   attach_engine();
 }
 
@@ -49,7 +55,7 @@ void TestHost::resume_engine() {
 }
 
 void TestHost::reload_settings() {
-  submit_input([this](Engine& engine, TimePoint now) {
+  submit_input([this](ShardedEngine& engine, TimePoint now) {
     engine.update_settings(settings, now);
     attach_engine();
   });
@@ -93,7 +99,8 @@ std::uint64_t TestHost::get_rejected_count(FrameError error) const {
   return engine_->get_node_status().rejected_frames[to_index(error)];
 }
 
-void TestHost::send_datagram(LinkId link, const Endpoint& destination, ByteView datagram) {
+void TestHost::send_datagram(LinkId link, const Endpoint& destination, ByteView datagram,
+                             TrafficClass /*traffic_class*/) {
   network_.send_datagram(medium_indexes_.at(link), index_, destination, datagram);
 }
 
@@ -108,7 +115,7 @@ void TestHost::deliver_packet(ByteView packet, TimePoint expiry_time) {
 
 void TestHost::set_channel_size(std::uint64_t byte_count) {
   channel_size_ = byte_count;
-  submit_input([](Engine& engine, TimePoint now) {
+  submit_input([](ShardedEngine& engine, TimePoint now) {
     for (const PeerId peer : engine.list_peers()) engine.notify_channel_readable(peer, now);
   });
 }

@@ -4,15 +4,15 @@
 #include <functional>
 #include <map>
 
-#include "engine/engine.hpp"
+#include "sharded_engine.hpp"
 
 namespace kestrel {
 
 class EngineNetwork;
 
-class TestHost final : private EngineOutput, private ChannelHandler {
+class TestHost final : private ShardedOutput, private ChannelHandler {
  public:
-  using Input = std::function<void(Engine&, TimePoint)>;
+  using Input = std::function<void(ShardedEngine&, TimePoint)>;
 
   // The byte counts of the current channel to one peer.
   struct Channel {
@@ -36,7 +36,7 @@ class TestHost final : private EngineOutput, private ChannelHandler {
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // On the network's clock.
   [[nodiscard]] Duration get_start_time() const { return start_time_; }
-  [[nodiscard]] Engine& get_engine() { return *engine_; }
+  [[nodiscard]] ShardedEngine& get_engine() { return *engine_; }
   [[nodiscard]] TimePoint get_time() const;
   [[nodiscard]] PeerStatus get_peer_status(std::size_t peer) const;
   [[nodiscard]] std::uint64_t get_drop_count(TrafficClass traffic_class, DropReason reason) const;
@@ -44,21 +44,31 @@ class TestHost final : private EngineOutput, private ChannelHandler {
 
   // On the network's clock.
   [[nodiscard]] Duration get_next_timeout() const;
-  void process_timeouts() { engine_->process_timeouts(get_time()); }
+  void process_timeouts() {
+    engine_->process_timeouts(get_time(),
+                              {.pass_interval = pass_interval, .next_pass_time = get_time() + pass_interval});
+  }
 
   // Each channel from this host, present or future, carries `byte_count` bytes in all.
   void set_channel_size(std::uint64_t byte_count);
 
   EngineSettings settings;
   double drift = 0;  // Set only while the engine is stopped, or at time zero.
+  bool has_busy_links = false;
+  Duration pass_interval{};  // If positive, timers run only at its multiples.
+  Duration wall_clock_error{};
   std::map<std::size_t, Channel> channels;
   std::vector<PingReply> ping_replies;
+  std::size_t message_count = 0;
 
  private:
-  void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram) override;
+  void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram, TrafficClass traffic_class) override;
+  [[nodiscard]] bool is_link_busy(LinkId /*link*/) const override { return has_busy_links; }
   bool send_serial_frame(LinkId link, ByteView frame) override;
   void deliver_packet(ByteView packet, TimePoint expiry_time) override;
+  std::optional<Duration> read_wall_clock_offset() override;
   void handle_ping_reply(const PingReply& reply) override { ping_replies.push_back(reply); }
+  void handle_message(PeerId /*peer*/, ByteView /*message*/) override { ++message_count; }
 
   void handle_channel_open(PeerId peer, TimePoint now) override;
   std::size_t read_channel_bytes(PeerId peer, MutableByteView output, TimePoint now) override;
@@ -77,7 +87,7 @@ class TestHost final : private EngineOutput, private ChannelHandler {
   std::uint64_t channel_size_ = 0;
   std::map<LinkId, std::size_t> medium_indexes_;
   std::map<PeerId, std::size_t> peer_indexes_;
-  std::unique_ptr<Engine> engine_;
+  std::unique_ptr<ShardedEngine> engine_;
 };
 
 }  // namespace kestrel

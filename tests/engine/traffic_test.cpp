@@ -113,6 +113,20 @@ TEST(TrafficTest, ChannelFindsABlackHoleThatAlsoFailsThePath) {
   }
 }
 
+TEST(TrafficTest, OnlyBulkWaitsForABusyInterface) {
+  EngineNetwork network(2, {make_mesh()});
+  network.start_engines();
+  network.get_host(0).has_busy_links = true;
+  network.get_host(0).set_channel_size(300'000);
+  network.run_traffic({{0, 1, kCommand}}, 100, 20ms, 1s);
+  network.run_for(100ms);
+  expect_delivery(network, 1);
+  EXPECT_EQ(network.get_host(1).channels[0].received_bytes, 0);
+  network.get_host(0).has_busy_links = false;
+  network.run_for(3s);
+  EXPECT_EQ(network.get_host(1).channels[0].received_bytes, 300'000);
+}
+
 TEST(TrafficTest, AnyOneOfEightLinksSuffices) {
   std::vector<TestMedium> media;
   media.reserve(8);
@@ -142,7 +156,7 @@ TEST(TrafficTest, CarriesThousandsOfFlowsAndRetiresThem) {
   expect_delivery(network, 1);
 }
 
-TEST(TrafficTest, NewerPositionReplacesAQueuedOne) {
+TEST(TrafficTest, ChatOvertakesTracksAndANewerTrackReplacesAQueuedOne) {
   EngineNetwork network(2, {make_mesh()});
   network.start_engines();
   std::vector<std::string> delivered;
@@ -154,7 +168,7 @@ TEST(TrafficTest, NewerPositionReplacesAQueuedOne) {
     network.send_packet(0, make_udp_packet(TestFlow{0, 1, kPosition}.make_template(), encode_text(event)));
   }
   network.run_for(100ms);
-  EXPECT_THAT(delivered, testing::ElementsAre(events[1], events[2], events[3]));
+  EXPECT_THAT(delivered, testing::ElementsAre(events[2], events[3], events[1]));
   EXPECT_EQ(network.get_host(0).get_drop_count(kPosition, DropReason::kSuperseded), 1);
 }
 

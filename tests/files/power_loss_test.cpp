@@ -12,7 +12,7 @@ namespace {
 
 struct DiskImage {
   FileContents contents;
-  std::size_t acknowledged_count = 0;  // The store delivers the later requests again.
+  std::size_t acknowledged_count = 0;  // The sender repeats the later requests.
 };
 
 // As in a journaling file system, the sync of one directory makes the entries of all durable.

@@ -24,8 +24,10 @@ const FileRequest kRequest{300,
 TEST(ProtocolTest, EncodesARecordAsDocumented) {
   FileRecord record = make_data_record(0xaa, "n", "xyz", 1, 1);
   record.modification_time_ns = 128;
-  EXPECT_EQ(format_hexadecimal(pack_body(encode_request({7, {record}}))).substr(0, 4), "0100");
-  EXPECT_EQ(format_hexadecimal(encode_request({7, {record}})), "0701aa" + std::string(30, '0') + "03016e8001010179");
+  EXPECT_EQ(format_hexadecimal(pack_body(encode_request({7, {record}}))),
+            format_hexadecimal(encode_request({7, {record}})) + "0002");
+  EXPECT_EQ(format_hexadecimal(encode_request({7, {record}})),
+            "0701aa" + std::string(30, '0') + "0300016e800100010179");
 }
 
 TEST(ProtocolTest, DecodesEveryRecordType) {
@@ -63,28 +65,25 @@ TEST(ProtocolTest, RefusesTooManyRecords) {
 TEST(ProtocolTest, CompressesOnlyWhereItPays) {
   const std::string text(100'000, 'a');
   const std::string noise = make_random_text(100'000);
-  EXPECT_LT(pack_body(to_bytes(text)).size(), 100U);
-  EXPECT_EQ(pack_body(to_bytes(noise)).size(), noise.size() + 2);
+  EXPECT_LT(pack_body({text.begin(), text.end()}).size(), 100U);
+  EXPECT_EQ(pack_body({noise.begin(), noise.end()}).size(), noise.size() + 2);
   for (const std::string& body : {text, noise, std::string()}) {
-    EXPECT_EQ(unpack_body(pack_body(to_bytes(body))).value(), Bytes(body.begin(), body.end()));
+    EXPECT_EQ(unpack_body(pack_body({body.begin(), body.end()})).value(), Bytes(body.begin(), body.end()));
   }
 }
 
 TEST(ProtocolTest, RefusesInvalidEnvelopes) {
   EXPECT_FALSE(unpack_body(pack_body(Bytes(2 * kMaxRequestBytes))));
   Bytes truncated = pack_body(Bytes(1000));
-  truncated.pop_back();
-  for (const Bytes& payload : {Bytes{}, Bytes{2, 0, 1}, Bytes{1, 2, 1}, Bytes{1, 1, 1}, truncated}) {
+  truncated.erase(truncated.end() - 3);
+  for (const Bytes& payload : {Bytes{}, Bytes{1, 0, 1}, Bytes{1, 2, 2}, Bytes{1, 1, 2}, truncated}) {
     EXPECT_FALSE(unpack_body(payload));
   }
 }
 
-TEST(ProtocolTest, RecognizesOnlyItsStreams) {
-  EXPECT_EQ(find_request_slot(get_request_stream(kMaxFileSlot)), kMaxFileSlot);
-  EXPECT_EQ(find_reply_slot(get_reply_stream(0)), 0U);
-  for (const std::string& stream : {get_request_stream(kMaxFileSlot + 1), get_reply_stream(1), std::string("logs")}) {
-    EXPECT_FALSE(find_request_slot(stream));
-  }
+TEST(ProtocolTest, TheLargestReplyFitsAPayload) {
+  const RecordResult result{RecordStatus::kComplete, 0, {}, std::string(1000, 'a')};
+  EXPECT_LT(encode_reply({UINT64_MAX, UINT64_MAX, std::vector(kMaxRecordCount, result)}).size() + 2, kMaxPayloadBytes);
 }
 
 }  // namespace

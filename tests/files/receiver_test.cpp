@@ -59,6 +59,48 @@ TEST_F(ReceiverTest, ReportsItsOffsetAfterAGapAndARestart) {
   EXPECT_EQ(apply_record(make_data_record(1, "a", "hello", 2)).status, RecordStatus::kComplete);
 }
 
+TEST_F(ReceiverTest, IgnoresBytesThatWereNeverSynced) {
+  apply_record(make_data_record(1, "a", {"he\0\0\0", 5}, 0, 2));
+  std::ofstream(fs::directory_iterator(partials_)->path(), std::ios::app) << "torn bytes";
+  receiver_.emplace(inbox_);
+  EXPECT_EQ(apply_record({.id = {1}, .size = 5}), (RecordResult{RecordStatus::kPartial, 2}));
+  apply_record(make_data_record(1, "a", {"he\0\0\0", 5}, 2));
+  EXPECT_EQ(read_tree(files_), (FileContents{{"a", {"he\0\0\0", 5}}}));
+}
+
+TEST_F(ReceiverTest, AppliesConsecutiveRecordsOfAFileTogether) {
+  const FileRecord records[] = {make_data_record(1, "a", "hello", 0, 2), make_data_record(1, "a", "hello", 2, 1),
+                                make_data_record(1, "a", "hello", 3)};
+  EXPECT_EQ(receiver_->apply_records("drone", records).back().status, RecordStatus::kComplete);
+  EXPECT_EQ(read_tree(files_), (FileContents{{"a", "hello"}}));
+}
+
+// File 1 is published, file 2 is unfinished, and file 3 is verified but not yet renamed.
+TEST_F(ReceiverTest, MigratesAnInboxOfFormatVersion1AlsoAfterAFailedSync) {
+  for (int failed_index = 0; failed_index < 8; ++failed_index) {
+    receiver_.emplace(inbox_);
+    fs::remove_all(inbox_);
+    write_test_file(partials_ / format_hexadecimal(FileId{2}), "he");
+    write_test_file(partials_ / format_hexadecimal(FileId{3}), "hello");
+    Database(inbox_ / ".kestrel/.ledger.db", nullptr)
+        .execute_script(
+            fmt::format("PRAGMA journal_mode = WAL; PRAGMA user_version = 1;"
+                        "CREATE TABLE files (peer TEXT, id BLOB, sequence INTEGER, hash BLOB, PRIMARY KEY (peer, id)) "
+                        "WITHOUT ROWID;"
+                        "CREATE INDEX files_by_age ON files (peer, sequence);"
+                        "INSERT INTO files VALUES ('drone', x'{0}', 1, x'{2}'), ('drone', x'{1}', 2, x'{2}')",
+                        format_hexadecimal(FileId{1}), format_hexadecimal(FileId{3}),
+                        format_hexadecimal(compute_hash(to_bytes("hello")))));
+    handle_sync = [&, index = 0](int) mutable { return index++ == failed_index ? EIO : 0; };
+    apply_record({.id = {1}, .size = 5});
+    handle_sync = {};
+    EXPECT_EQ(apply_record({.id = {1}, .size = 5}).status, RecordStatus::kDuplicate);
+    EXPECT_EQ(apply_record(make_data_record(2, "b", "hello", 2)).status, RecordStatus::kComplete);
+    EXPECT_EQ(apply_record(make_data_record(3, "c", "hello", 5)).status, RecordStatus::kComplete);
+    EXPECT_EQ(read_tree(files_), (FileContents{{"b", "hello"}, {"c", "hello"}}));
+  }
+}
+
 TEST_F(ReceiverTest, DoesNotRepeatAFileThatWasConsumed) {
   apply_record(make_data_record(1, "a", "hello"));
   fs::remove(files_ / "a");
@@ -85,12 +127,41 @@ TEST_F(ReceiverTest, NeverOverwrites) {
   write_test_file(files_ / "a.log", "local");
   EXPECT_EQ(apply_record(make_data_record(1, "a.log", "hello")).text, "a.2cf24dba.log");
   EXPECT_EQ(apply_record(make_data_record(2, "a.log", "hello")).text, "a.2cf24dba.log");
-  EXPECT_EQ(apply_record(make_data_record(3, "a.log", "local")).text, "");
   EXPECT_EQ(read_tree(files_), (FileContents{{"a.log", "local"}, {"a.2cf24dba.log", "hello"}}));
 
   const std::string long_name(kMaxNameComponentBytes, 'n');
   write_test_file(files_ / long_name, "local");
   EXPECT_EQ(read_test_file(files_ / apply_record(make_data_record(4, long_name, "hello")).text), "hello");
+}
+
+TEST_F(ReceiverTest, AddsNoCopyOnlyForTheSameContentAndTime) {
+  FileRecord record = make_data_record(1, "a.log", "hello");
+  apply_record(record);
+  record.id = {2};
+  EXPECT_EQ(apply_record(record).text, "");
+  record.id = {3};
+  record.modification_time_ns = 5'000'000'000;
+  EXPECT_EQ(apply_record(record).text, "a.2cf24dba.log");
+}
+
+TEST_F(ReceiverTest, AddsAFileForEachMovedFile) {
+  FileRecord record = make_data_record(0, "a.log", "hello");
+  record.is_moved = true;
+  for (std::uint8_t id = 1; id <= 20; ++id) {
+    record.id = {id};
+    EXPECT_EQ(apply_record(record).status, RecordStatus::kComplete);
+    EXPECT_EQ(apply_record(record).status, RecordStatus::kDuplicate);
+  }
+  const FileContents files = read_tree(files_);
+  EXPECT_EQ(files.size(), 20U);
+  for (const auto& [name, content] : files) EXPECT_TRUE(name.ends_with(".log") && content == "hello") << name;
+}
+
+TEST_F(ReceiverTest, AcceptsASparseFileLargerThanTheFreeSpace) {
+  FileRecord query{.id = {1}, .size = std::uint64_t{1} << 60};
+  EXPECT_EQ(apply_record(query).status, RecordStatus::kDeferred);
+  query.hole_size = query.size - 4096;
+  EXPECT_EQ(apply_record(query).status, RecordStatus::kPartial);
 }
 
 TEST_F(ReceiverTest, RefusesNamesOutsideThePeersDirectory) {
@@ -128,7 +199,9 @@ TEST_F(ReceiverTest, FollowsNoSymbolicLink) {
 
 TEST_F(ReceiverTest, LimitsThePartialFilesOfEachPeer) {
   apply_record(make_data_record(1, "a", "hello", 0, 2), "engine");
-  for (std::uint8_t id = 0; id < 100; ++id) apply_record(make_data_record(id, "a", "hello", 0, 2));
+  std::vector records(FileReceiver::kMaxPartialsPerPeer + 10, make_data_record(0, "a", "hello", 0, 2));
+  for (std::size_t index = 0; index < records.size(); ++index) ByteWriter(records[index].id).write_integer(index, 2);
+  receiver_->apply_records("drone", records);
   EXPECT_EQ(read_tree(partials_).size(), FileReceiver::kMaxPartialsPerPeer);
   EXPECT_EQ(apply_record({.id = {1}, .size = 5}, "engine").offset, 2U);
 }
@@ -172,7 +245,8 @@ TEST_F(ReceiverTest, SharesSyncsBetweenSmallFiles) {
 
 TEST(SpaceBudgetTest, KeepsAReserveAndAsMuchForOtherPeers) {
   const struct statvfs status{.f_frsize = 1000, .f_blocks = 100, .f_bavail = 20, .f_files = 100, .f_favail = 16};
-  SpaceBudget budget(status);
+  PeerUsage usage({});
+  SpaceBudget budget(status, usage, {});
   EXPECT_THROW(budget.check_space(9001, 1), FileError);
   EXPECT_THROW(budget.check_space(0, 7), FileError);
   budget.consume_space(9000, 1);
@@ -183,17 +257,31 @@ TEST(SpaceBudgetTest, LeavesTheLastSpaceToPeersThatUseLittle) {
   const TemporaryDirectory inbox;
   write_test_file(inbox.get_path() / "drone/logs/large", std::string(5000, 'x'));
   const struct statvfs status{.f_frsize = 1000, .f_blocks = 100, .f_bavail = 10};
-  EXPECT_THROW(SpaceBudget(status, std::array{inbox.get_path() / "drone"}).check_space(1, 0), FileError);
-  const SpaceBudget other_budget(status, std::array{inbox.get_path() / "engine"});
+  PeerUsage usage({inbox.get_path() / "drone"});
+  EXPECT_THROW(SpaceBudget(status, usage, {}).check_space(1, 0), FileError);
+  PeerUsage other_usage({inbox.get_path() / "engine"});
+  const SpaceBudget other_budget(status, other_usage, {});
   EXPECT_NO_THROW(other_budget.check_space(2500, 0));
   EXPECT_THROW(other_budget.check_space(2501, 0), FileError);
 }
 
+TEST(PeerUsageTest, CountsAgainAfterATimeProportionalToTheFiles) {
+  const TemporaryDirectory inbox;
+  for (int index = 0; index < 100; ++index) write_test_file(inbox.get_path() / std::to_string(index), "");
+  const DiskUsage limit{UINT64_MAX, UINT64_MAX};
+  PeerUsage usage({inbox.get_path()});
+  EXPECT_EQ(usage.estimate_usage(limit, TimePoint{}).inode_count, 100U);
+  fs::remove_all(inbox.get_path());
+  usage.add_usage({0, 1});
+  EXPECT_EQ(usage.estimate_usage(limit, TimePoint{99ms}).inode_count, 101U);
+  EXPECT_EQ(usage.estimate_usage(limit, TimePoint{100ms}).inode_count, 0U);
+}
+
 TEST(LedgerTest, KeepsTheNewestEntriesOfEachPeer) {
   const TemporaryDirectory directory;
-  FileLedger ledger(directory.get_path() / "ledger", 2);
-  ledger.add_entries("engine", std::vector<LedgerEntry>{{{1}, {9}}});
-  for (std::uint8_t id = 1; id <= 3; ++id) ledger.add_entries("drone", std::vector<LedgerEntry>{{{id}, {id}}});
+  FileLedger ledger(directory.get_path() / "ledger", {}, 2);
+  ledger.record_progress("engine", std::vector<LedgerEntry>{{{1}, {9}}});
+  for (std::uint8_t id = 1; id <= 3; ++id) ledger.record_progress("drone", std::vector<LedgerEntry>{{{id}, {id}}});
   EXPECT_EQ(ledger.find_hash("drone", {1}), std::nullopt);
   EXPECT_EQ(ledger.find_hash("drone", {2}), FileHash{2});
   EXPECT_EQ(ledger.find_hash("engine", {1}), FileHash{9});
@@ -201,12 +289,12 @@ TEST(LedgerTest, KeepsTheNewestEntriesOfEachPeer) {
 
 TEST(LedgerTest, RewritesACommitWhoseSyncFailed) {
   const TemporaryDirectory directory;
-  std::optional<FileLedger> ledger(directory.get_path() / "ledger");
-  ledger->add_entries("drone", std::vector<LedgerEntry>{{{1}, {1}}});
+  std::optional<FileLedger> ledger(std::in_place, directory.get_path() / "ledger", nullptr);
+  ledger->record_progress("drone", std::vector<LedgerEntry>{{{1}, {1}}});
   handle_sync = [](int) { return EIO; };
-  EXPECT_THROW(ledger->add_entries("drone", std::vector<LedgerEntry>{{{2}, {2}}}), StoreError);
+  EXPECT_THROW(ledger->record_progress("drone", std::vector<LedgerEntry>{{{2}, {2}}}), StoreError);
   handle_sync = {};
-  ledger.emplace(directory.get_path() / "ledger");
+  ledger.emplace(directory.get_path() / "ledger", nullptr);
   EXPECT_EQ(fs::file_size(directory.get_path() / "ledger-wal"), 0U);
   EXPECT_EQ(ledger->find_hash("drone", {1}), FileHash{1});
 }
@@ -220,7 +308,7 @@ TEST(DiskVolumeTest, SyncsTheAncestorsOfANewStore) {
     synced_paths.insert(fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor)));
     return 0;
   };
-  EXPECT_TRUE(DiskVolume(directory.get_path() / "state/bulk").prepare_directory());
+  EXPECT_NO_THROW(DiskVolume(directory.get_path() / "state/bulk").prepare_directory());
   handle_sync = {};
   EXPECT_TRUE(synced_paths.contains(fs::canonical(directory.get_path() / "state")));
   EXPECT_TRUE(synced_paths.contains(fs::canonical(directory.get_path())));

@@ -12,6 +12,10 @@ namespace {
 
 constexpr std::size_t kLargeSize = 3'000'000;
 
+FileDescriptor open_source_file(const OutgoingFile& file) { return open_path(file.path, O_RDONLY); }
+
+OutgoingFile find_source_file(const std::string& path) { return TreeWalker({path}).read_entry()->file; }
+
 // Sends the directory "source" in virtual time.
 class Transfer {
  public:
@@ -21,15 +25,13 @@ class Transfer {
   }
 
   // A file that has an outcome is not added again.
-  void start_sender(std::uint64_t store_bytes = UINT64_MAX) {
-    sender.emplace(transport, FileSenderOptions{
-                                  .open_file = [](const OutgoingFile& file) { return open_path(file.path, O_RDONLY); },
-                                  .report_outcome =
-                                      [this](const FileOutcome& outcome) {
-                                        EXPECT_TRUE(outcomes.emplace(outcome.file.name, outcome).second);
-                                      },
-                                  .store_bytes = store_bytes,
-                                  .first_request_id = ++start_count_ << 32});
+  void start_sender() {
+    transport.requests.clear();
+    transport.replies.clear();
+    sender.emplace(transport, FileSenderOptions{.open_file = open_source_file,
+                                                .report_outcome = [this](const FileOutcome& outcome) {
+                                                  EXPECT_TRUE(outcomes.emplace(outcome.file.name, outcome).second);
+                                                }});
     const std::vector<std::string> paths = {source};
     for (TreeWalker walker(paths); const auto entry = walker.read_entry();) {
       if (!outcomes.contains(entry->file.name)) sender->add_file(entry->file);
@@ -59,9 +61,6 @@ class Transfer {
   std::optional<FileSender> sender;
   std::map<std::string, FileOutcome> outcomes;
   TimePoint now;
-
- private:
-  std::uint64_t start_count_ = 0;
 };
 
 class SenderTest : public testing::Test, public Transfer {
@@ -90,10 +89,10 @@ TEST_F(SenderTest, BatchesSmallFiles) {
 
 TEST_F(SenderTest, ResumesWithoutRepeatingBytes) {
   start_large_file();
-  const std::uint64_t posted_bytes = sender->get_progress().posted_bytes;
+  const std::uint64_t done_bytes = sender->get_progress().done_bytes;
   start_sender();
   expect_delivery();
-  EXPECT_LT(posted_bytes + sender->get_progress().posted_bytes, kLargeSize * 1.01);
+  EXPECT_LT(done_bytes + sender->get_progress().posted_bytes, kLargeSize * 1.01);
   EXPECT_EQ(sender->get_progress().done_bytes, kLargeSize);
 
   outcomes.clear();
@@ -103,9 +102,9 @@ TEST_F(SenderTest, ResumesWithoutRepeatingBytes) {
   EXPECT_LT(sender->get_progress().posted_bytes, 100U);
 }
 
-TEST_F(SenderTest, ReportsAReadOnlyStoreWhileRequestsAreUnanswered) {
+TEST_F(SenderTest, ReportsAnAbsentDaemonWhileRequestsAreUnanswered) {
   start_large_file();
-  transport.read_error = BulkErrorCode::kStorageFull;
+  transport.read_error = BulkErrorCode::kUnavailable;
   run_steps(100);
   EXPECT_EQ(sender->get_progress().wait_reason, "read failed");
   transport.read_error.reset();
@@ -113,9 +112,23 @@ TEST_F(SenderTest, ReportsAReadOnlyStoreWhileRequestsAreUnanswered) {
   EXPECT_EQ(sender->get_progress().wait_reason, "");
 }
 
-TEST_F(SenderTest, ContinuesAfterExpiry) {
+TEST_F(SenderTest, ReportsAnOutageAndASilentPeer) {
   start_large_file();
-  std::ignore = transport.purge_requests();
+  transport.is_reachable = false;
+  advance_sender();
+  EXPECT_EQ(sender->get_progress().wait_reason, "the peer is unreachable");
+  transport.is_reachable = true;
+  for (; transport.sent_bytes < 300; ++transport.sent_bytes) advance_sender();
+  EXPECT_EQ(sender->get_progress().wait_reason, "");
+  while (sender->get_progress().wait_reason.empty()) now = sender->advance_transfers(now).value();
+  EXPECT_EQ(sender->get_progress().wait_reason, "the peer has not answered");
+  expect_delivery();
+  EXPECT_EQ(sender->get_progress().wait_reason, "");
+}
+
+TEST_F(SenderTest, ContinuesAfterItsRequestsAreLost) {
+  start_large_file();
+  transport.requests.clear();
   expect_delivery();
 }
 
@@ -148,7 +161,7 @@ TEST_F(SenderTest, DistinguishesContentsWithOneVersion) {
   start_sender();
   advance_sender();
   // The receiver has other content under the same id.
-  const Bytes body = unpack_body(transport.requests.front().payload).value();
+  const Bytes body = unpack_body(transport.requests.front()).value();
   FileRecord record = make_data_record(0, "source/a", "jello");
   record.id = decode_request(body)->records.at(0).id;
   receiver->apply_records("drone", {&record, 1});
@@ -168,24 +181,17 @@ TEST_F(SenderTest, SendsASmallFileBeforeALargeOneEnds) {
   EXPECT_LT(sender->get_progress().done_bytes, kLargeSize);
 }
 
-TEST_F(SenderTest, FitsTheSmallerStore) {
-  add_source_file("large", make_random_text(500'000));
-  transport.peer_store_bytes = 100'000;
-  start_sender(1'000'000);
+TEST_F(SenderTest, KeepsToTheReceiversWindow) {
+  add_source_file("large", make_random_text(kLargeSize));
+  transport.peer_window_bytes = 200'000;
+  start_sender();
   std::uint64_t max_unanswered_bytes = 0;
   for (int count = 0; count < 100; ++count) {
     run_steps(1);
     const SendProgress& progress = sender->get_progress();
     max_unanswered_bytes = std::max(max_unanswered_bytes, progress.posted_bytes - progress.done_bytes);
   }
-  EXPECT_LT(max_unanswered_bytes, 50'000U);
-  expect_delivery();
-}
-
-TEST_F(SenderTest, ReducesRequestsThatTheStoreRefuses) {
-  add_source_file("a", make_random_text(100'000));
-  transport.max_queued_bytes = 3000;
-  start_sender();
+  EXPECT_LT(max_unanswered_bytes, 240'000U);
   expect_delivery();
 }
 
@@ -210,6 +216,37 @@ TEST_F(SenderTest, ReportsARefusalAndContinues) {
   EXPECT_EQ(outcomes.at("source/b").state, FileState::kDelivered);
 }
 
+TEST_F(SenderTest, KeepsHoles) {
+  std::string content(8'000'000, '\0');
+  for (const std::size_t offset : {4095, 7'000'001, 7'004'096}) content.replace(offset, 2, "ab");
+  add_source_file("sparse", content);
+  start_sender();
+  expect_delivery();
+  EXPECT_LT(get_allocated_bytes(read_file_status(open_path(inbox / "drone/source/sparse", O_RDONLY))), 500'000U);
+}
+
+TEST_F(SenderTest, SendsAGeneratedFileOnlyFromASnapshot) {
+  add_source_file("empty", "");
+  start_sender();
+  sender->add_file(find_source_file("/proc/version"));
+  finish_transfer();
+  EXPECT_EQ(outcomes.extract("version").mapped().error, "the file is longer than its reported size");
+
+  for (const fs::path path : {"/proc/version", "/sys/devices/system/cpu/possible"}) {
+    OutgoingFile file = find_source_file(path);
+    take_snapshot_if_generated(file, open_source_file);
+    contents[file.name] = read_test_file(path);
+    EXPECT_NE(contents[file.name], "");
+    sender->add_file(file);
+  }
+  expect_delivery();
+}
+
+TEST(SnapshotTest, RefusesAnEndlessFile) {
+  OutgoingFile file{.path = "/dev/zero"};
+  EXPECT_THROW(take_snapshot_if_generated(file, open_source_file), FileError);
+}
+
 TEST_F(SenderTest, FailsForAnUnknownPeer) {
   add_source_file("a", "hello");
   transport.post_error = BulkErrorCode::kUnknownPeer;
@@ -220,12 +257,12 @@ TEST_F(SenderTest, FailsForAnUnknownPeer) {
 void apply_random_fault(Transfer& transfer, std::uint64_t number) {
   FakeTransport& transport = transfer.transport;
   transport.post_error = number % 40 < 2 ? std::optional(BulkErrorCode::kUnavailable) : std::nullopt;
-  if (number % 40 == 2) transport.expire_request();
-  if (number % 40 == 3) std::ignore = transport.purge_requests();
+  if (number % 40 == 2 && !transport.requests.empty()) transport.requests.pop_front();
+  if (number % 40 == 3) transport.requests.clear();
   if (number % 40 == 4 && !transport.replies.empty()) transport.replies.pop_back();
-  if (number % 40 == 5) transport.deliver_request(*transfer.receiver, false);
+  if (number % 40 == 5) transport.deliver_request(*transfer.receiver);
   if (number % 40 == 6) transfer.receiver.emplace(transfer.inbox);
-  if (number % 40 == 7) transfer.start_sender(40'000);
+  if (number % 40 == 7) transfer.start_sender();
   if (number % 200 == 8) fs::remove_all(transfer.inbox / ".kestrel/drone");
 }
 
@@ -236,9 +273,10 @@ TEST(RandomFaultTest, EveryFileAppearsOnce) {
     Transfer transfer;
     for (int index = 0; index < 8; ++index) {
       transfer.add_source_file(std::to_string(index),
-                               make_random_text(random.draw_integer() % (1U << 2 * index), seed));
+                               make_random_text(random.draw_integer() % (16U << 2 * index), seed));
     }
-    transfer.start_sender(40'000);
+    transfer.transport.peer_window_bytes = kMinPeerWindowBytes;
+    transfer.start_sender();
     FileContents received;
     for (int step = 0; step < 20'000 && !transfer.sender->is_idle(); ++step) {
       apply_random_fault(transfer, random.draw_integer());

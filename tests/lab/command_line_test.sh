@@ -40,3 +40,21 @@ expect_status 0 sweep "$scenarios/load-sweep.toml" --duration 7 --set 'expect={}
   --svg sweep.svg --table sweep.md
 grep -q '^| naive  *|  *8 |' sweep.md
 grep -q '>kestrel<' sweep.svg
+
+"$lab" incident serial-radio --seed 3 >incident.toml
+short=(--duration 4 --set 'expect={}')
+expect_status 0 simulate incident.toml "${short[@]}" --json first.json
+expect_status 0 simulate serial-radio --seed 3 "${short[@]}" --json second.json
+cmp first.json second.json
+
+pair=(incident.toml "${short[@]}" --seeds 3 --jobs 2 --cache cache --baseline "$lab")
+expect_status 0 compare "${pair[@]}" --baseline-set medium.radio.loss=1 --json runs.json
+grep -q '^incident  *0 of 3 runs failed, baseline 0; .*better: command' output.txt
+cp output.txt uncached.txt
+expect_status 0 compare "${pair[@]}" --baseline-set medium.radio.loss=1
+cmp output.txt uncached.txt
+expect_status 1 compare serial-radio --duration 4 --seeds 2 --report --set medium.radio.loss=1
+grep -q 'FAIL control.max_gap_ms in 2 of 2, seeds 1000001 1000002' output.txt
+expect_status 2 compare serial-radio --set medium.radio.los=1
+expect_status 0 compare "${pair[@]}" --tolerance command.on_time_ratio=0
+expect_status 1 compare "${pair[@]}" --tolerance command.p50_ms=1 --baseline-set medium.radio.rate_kbit=1000

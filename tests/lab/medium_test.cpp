@@ -7,24 +7,6 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr NodeIndex kPost = 2;
-
-Endpoint get_endpoint(NodeIndex node) { return {get_link_address(0, node), kLinkPort}; }
-
-std::vector<double> list_times_ms(const ScriptedTestbed& testbed) {
-  std::vector<double> times;
-  times.reserve(testbed.deliveries.size());
-  for (const LinkDelivery& delivery : testbed.deliveries) times.push_back(to_milliseconds(delivery.time));
-  return times;
-}
-
-std::vector<int> list_identifications(const ScriptedTestbed& testbed) {
-  std::vector<int> values;
-  values.reserve(testbed.deliveries.size());
-  for (const LinkDelivery& delivery : testbed.deliveries) values.push_back(delivery.bytes[4] << 8 | delivery.bytes[5]);
-  return values;
-}
-
 TEST(SharedMedium, SendersShareOneQueue) {
   ScriptedTestbed testbed(
       make_scenario_text(R"(type = "shared", rate_kbit = 800, delay_ms = 20, buffer_bytes = 2000)"));

@@ -36,10 +36,12 @@ class ScriptedTestbed final : public Testbed {
   explicit ScriptedTestbed(const std::string& text)
       : topology(make_topology(text)), queue(-topology.scenario.settle), experiment(topology, queue, *this) {}
 
-  Metrics run_scenario() {
+  Metrics run_scenario() { return run_and_report().metrics; }
+
+  Report run_and_report() {
     experiment.start_scenario();
     while (!experiment.is_finished()) queue.run_until(queue.get_next_time());
-    return experiment.build_report().metrics;
+    return experiment.build_report();
   }
 
   void schedule_link_bytes(LabTime time, NodeIndex node, const Bytes& bytes) {
@@ -48,11 +50,11 @@ class ScriptedTestbed final : public Testbed {
 
   // Sends `count` IP packets of `size` bytes on medium 0, one each `interval`.
   void schedule_packets(LabTime time, NodeIndex source, const Endpoint& destination, std::size_t size, int count = 1,
-                        Duration interval = {}) {
+                        Duration interval = {}, std::uint8_t dscp = 0) {
     for (int index = 0; index < count; ++index) {
       schedule_link_bytes(time + index * interval, source,
                           make_udp_packet({get_link_address(0, source), kLinkPort}, destination,
-                                          Bytes(size - kIpv4HeaderBytes - kUdpHeaderBytes), index));
+                                          Bytes(size - kIpv4HeaderBytes - kUdpHeaderBytes), index, dscp));
     }
   }
 
@@ -64,7 +66,6 @@ class ScriptedTestbed final : public Testbed {
                          });
   }
 
-  LabTime read_clock() override { return queue.get_time(); }
   void deliver_link_bytes(NodeIndex node, LinkIndex /*link*/, ByteView bytes) override {
     deliveries.push_back({queue.get_time(), node, Bytes(bytes.begin(), bytes.end())});
     if (on_delivery) on_delivery(deliveries.back());
@@ -78,7 +79,11 @@ class ScriptedTestbed final : public Testbed {
   void apply_host_event(NodeIndex node, const EventSpec& event) override {
     host_calls.push_back(fmt::format("{} running {}", node, event.action == Action::kStart));
   }
-  void send_udp_payload(const Stream& stream, ByteView payload) override { on_payload(stream, payload); }
+  void send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) override {
+    experiment.handle_udp_send(stream, payload, position, queue.get_time());
+    on_payload(stream, payload);
+  }
+  void request_usable_video_rate(const Stream& stream) override { on_rate_request(stream); }
   void submit_bulk_message(const Stream& stream, const std::string& idempotency_key, Bytes body) override {
     on_message(stream, std::stoi(idempotency_key), body);
   }
@@ -91,7 +96,32 @@ class ScriptedTestbed final : public Testbed {
   std::vector<std::string> host_calls;
   std::function<void(const LinkDelivery&)> on_delivery;
   std::function<void(const Stream&, ByteView)> on_payload;
+  std::function<void(const Stream&)> on_rate_request;
   std::function<void(const Stream&, int index, const Bytes&)> on_message;
 };
+
+inline constexpr NodeIndex kPost = 2;
+
+inline Endpoint get_endpoint(NodeIndex node) { return {get_link_address(0, node), kLinkPort}; }
+
+inline std::vector<double> list_times_ms(const ScriptedTestbed& testbed) {
+  std::vector<double> times;
+  times.reserve(testbed.deliveries.size());
+  for (const LinkDelivery& delivery : testbed.deliveries) times.push_back(to_milliseconds(delivery.time));
+  return times;
+}
+
+inline std::vector<int> list_identifications(const ScriptedTestbed& testbed) {
+  std::vector<int> values;
+  values.reserve(testbed.deliveries.size());
+  for (const LinkDelivery& delivery : testbed.deliveries) values.push_back(delivery.bytes[4] << 8 | delivery.bytes[5]);
+  return values;
+}
+
+inline double count_packets_from(const ScriptedTestbed& testbed, NodeIndex source, LabTime end_time) {
+  return static_cast<double>(std::ranges::count_if(testbed.deliveries, [&](const LinkDelivery& delivery) {
+    return delivery.time <= end_time && parse_ipv4_packet(delivery.bytes)->source == get_endpoint(source);
+  }));
+}
 
 }  // namespace kestrel::lab

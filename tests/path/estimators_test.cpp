@@ -8,73 +8,6 @@
 namespace kestrel {
 namespace {
 
-RC_GTEST_PROP(ClockBoundTest, NeverUnderstatesThePeersClockUnderDriftAndAsymmetry,
-              (std::uint64_t seed, std::int32_t offset_ms)) {
-  const double local_drift = *rc::gen::element(-200e-6, 0.0, 200e-6);
-  const double peer_drift = *rc::gen::element(-200e-6, 0.0, 200e-6);
-  const Duration forward = *rc::gen::element(1ms, 10ms, 35ms, 300ms);
-  const Duration reverse = scale_duration(forward, *rc::gen::element(0.5, 1.0, 2.0));
-  const Duration max_queue = *rc::gen::element(0ms, 10ms, 500ms);
-  const auto get_local_time = [&](Duration time) { return TimePoint{time + scale_duration(time, local_drift)}; };
-  const auto get_peer_time = [&](Duration time) {
-    return TimePoint{1000h + 1ms * offset_ms + time + scale_duration(time, peer_drift)};
-  };
-  SeededRandom random(seed);
-  DelayEstimator estimator;
-  Duration time{};
-  for (int count = 0; count < 1000; ++count) {
-    // The assumed delay requires that the first round trip meets no queue.
-    const auto draw_queue = [&] { return count == 0 ? 0us : scale_duration(max_queue, random.draw_uniform()); };
-    const Duration arrival_time = time + forward + draw_queue();
-    const Duration reply_time = arrival_time + reverse + draw_queue();
-    const TimePoint now = get_local_time(reply_time);
-    estimator.add_reverse_sample(now - get_peer_time(arrival_time), now);
-    estimator.add_forward_sample(get_peer_time(arrival_time) - get_local_time(time), 0us, false, get_local_time(time),
-                                 now);
-    if (max_queue == 0us) RC_ASSERT(estimator.get_offset_bound(now) < get_peer_time(reply_time) - now + forward + 2ms);
-
-    time = reply_time + scale_duration(random.draw_uniform() < 0.01 ? 24h : Duration{100ms}, random.draw_uniform());
-    const Duration slack =
-        estimator.get_offset_bound(get_local_time(time)) - (get_peer_time(time) - get_local_time(time));
-    RC_ASSERT(slack > 0us && slack + 1ms > estimator.get_assumed_delay(1.0 / 3, 0us, 1h));
-  }
-}
-
-// Adds a round trip every 20 ms for 1 s. The reverse delay alternates between `min_reverse` and `max_reverse`.
-void add_round_trips(DelayEstimator& estimator, TimePoint& now, Duration forward, Duration min_reverse,
-                     Duration max_reverse) {
-  for (int count = 0; count < 50; ++count, now += 20ms) {
-    estimator.add_reverse_sample(count % 2 == 0 ? min_reverse : max_reverse, now);
-    estimator.add_forward_sample(forward, 0us, false, now, now);
-  }
-}
-
-TEST(DelayEstimatorTest, AssumesNoDelayUntilAStandingQueueHasDrained) {
-  DelayEstimator estimator;
-  TimePoint now{1h};
-  add_round_trips(estimator, now, 20ms, 80ms, 220ms);
-  EXPECT_GT(estimator.get_standing_queue(), 25ms);
-  EXPECT_EQ(estimator.get_assumed_delay(0.25, 0us, 25ms), 0us);
-
-  add_round_trips(estimator, now, 20ms, 20ms, 30ms);
-  EXPECT_EQ(estimator.get_assumed_delay(0.25, 0us, 25ms), 10ms);
-
-  // A later queue cannot be part of the lowest round trip.
-  add_round_trips(estimator, now, 20ms, 80ms, 220ms);
-  EXPECT_EQ(estimator.get_standing_queue(), 0us);
-  EXPECT_EQ(estimator.get_assumed_delay(0.25, 0us, 25ms), 10ms);
-}
-
-TEST(DelayEstimatorTest, AveragesDelaysAfterAClockJumpWithoutOverflow) {
-  constexpr Duration kClockJump{std::int64_t{1} << 57};
-  DelayEstimator estimator;
-  const TimePoint now{1h};
-  estimator.add_reverse_sample(0us, now);
-  for (int count = 0; count < 100; ++count) estimator.add_reverse_sample(kClockJump, now);
-  for (int count = 0; count < 4; ++count) estimator.add_forward_sample(20ms, 0us, false, now, now + 100ms);
-  EXPECT_NEAR(to_seconds(estimator.get_standing_queue()), to_seconds(kClockJump) * 100 / 101, 1);
-}
-
 TEST(LivenessTest, FailsOnlyAfterSeveralOverdueFramesAndRecoversOnProgress) {
   Liveness liveness;
   TimePoint now{1h};
@@ -115,6 +48,41 @@ TEST(MtuProberTest, FindsABlackHoleAndItsEndDespiteLoss) {
   }
 }
 
+TEST(DelayEstimatorTest, ClockDriftDuringASilenceIsNotAQueue) {
+  for (const Duration drift : {-900ms, -200ms, 200ms, 900ms}) {
+    DelayEstimator estimator;
+    TimePoint now{1h};
+    const auto exchange_frames = [&](Duration offset, Duration queue_delay) {
+      estimator.add_reverse_sample(20ms - offset, now += 50ms);
+      estimator.add_forward_sample(20ms + offset + queue_delay, 0us, now);
+    };
+    for (int index = 0; index < 20; ++index) exchange_frames(0ms, 0ms);
+    now += 10min;
+    exchange_frames(drift, 0ms);
+    EXPECT_LT(estimator.get_latest_queue_delay(), 2ms) << drift.count();
+    exchange_frames(drift, 30ms);
+    EXPECT_GT(estimator.get_latest_queue_delay(), 25ms) << drift.count();
+  }
+}
+
+TEST(DelayEstimatorTest, OnlyUnqueuedFramesShowALongerRoute) {
+  for (const bool is_queued : {false, true}) {
+    DelayEstimator estimator;
+    TimePoint now{1h};
+    for (int index = 0; index < 300; ++index) estimator.add_forward_sample(20ms, 0us, now += 10ms);
+    for (int index = 0; index < 250; ++index) estimator.add_forward_sample(40ms, 0us, now += 10ms, is_queued);
+    EXPECT_NEAR(to_milliseconds(estimator.get_forward_base(now)), is_queued ? 20 : 40, 2);
+  }
+}
+
+TEST(DelayEstimatorTest, TheTransferTimeOfLargeFramesIsNotALongerRoute) {
+  DelayEstimator estimator;
+  TimePoint now{1h};
+  for (int index = 0; index < 20; ++index) estimator.add_forward_sample(20ms, 0us, now += 100ms);
+  for (int index = 0; index < 60; ++index) estimator.add_forward_sample(80ms, 60ms, now += 100ms);
+  EXPECT_LT(estimator.get_forward_base(now), 23ms);
+}
+
 TEST(PacerTest, GrantsItsRateAndAtMostItsCreditAfterIdling) {
   Pacer pacer(1000, 100ms);
   int byte_count = 0;
@@ -124,17 +92,13 @@ TEST(PacerTest, GrantsItsRateAndAtMostItsCreditAfterIdling) {
   EXPECT_NEAR(byte_count, 10'100, 10);
 }
 
-TEST(DrainScheduleTest, FollowsTheLowestIdentifierAcrossClockOffsets) {
-  DrainSchedule leader(1);
-  DrainSchedule follower(2);
-  const TimePoint leader_time{12'345ms};
-  const TimePoint follower_time{777'777ms};
-  const TimePoint drain_end = leader.get_next_drain(leader_time).end;
-  leader.handle_record(follower.build_record(follower_time), leader_time, leader_time);
-  follower.handle_record(leader.build_record(leader_time), follower_time, follower_time);
-  EXPECT_EQ(leader.get_next_drain(leader_time).end, drain_end);
-  EXPECT_EQ(follower.get_next_drain(follower_time).end - follower_time, drain_end - leader_time);
-  EXPECT_EQ(follower.build_record(follower_time + 1min).leader, 2);
+TEST(IdleJitterSampleTest, CorrectsAJitterThatWasUnderestimated) {
+  DelayEstimator delay;
+  TimePoint now(1s);
+  for (int index = 0; index < 10; ++index) delay.add_forward_sample(20ms + index % 2 * 6ms, 0us, now += 70ms);
+  ASSERT_LT(delay.get_jitter(), 7ms);
+  for (int index = 0; index < 20; ++index) delay.add_idle_sample(30ms + index % 2 * 4ms);
+  EXPECT_NEAR(to_milliseconds(delay.get_jitter()), 12, 0.1);
 }
 
 }  // namespace

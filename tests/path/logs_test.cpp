@@ -33,7 +33,7 @@ RC_GTEST_PROP(ReceiveLogTest, AcceptsEachRecentNumberOnceAndReportsExactlyThose,
       RC_ASSERT(!log.is_replay(number));
     }
     if (log.is_replay(number)) continue;
-    log.add_frame({.packet_number = number}, 100, TimePoint{});
+    log.add_frame({.packet_number = number}, TimePoint{});
     received.insert(number);
     std::array<std::uint8_t, 8> storage{};
     const AckRecord ack = log.build_ack(0, TimePoint{}, storage);
@@ -76,7 +76,7 @@ RC_GTEST_PROP(SendLogTest, ResolvesEachFrameOnceUnderLossAndReordering, (std::ui
     }
   };
   const auto receive_frame = [&](std::uint64_t number) {
-    receiver.add_frame({.packet_number = number}, 1, now);
+    receiver.add_frame({.packet_number = number}, now);
     received.insert(number);
     const auto storage = std::make_shared<Bytes>(random.draw_uniform() < 0.5 ? 3 : kMaxAckBitmapSize);
     transmit([&, storage, ack = receiver.build_ack(0, now, *storage)] { sender.handle_ack(ack, recorder, now); });
@@ -104,6 +104,90 @@ RC_GTEST_PROP(SendLogTest, ResolvesEachFrameOnceUnderLossAndReordering, (std::ui
               (received.contains(number) && (outcome == "arrived " || outcome == "lost arrived ")));
     if (loss == 0 && jitter == 0us) RC_ASSERT(outcome == "arrived ");
   }
+}
+
+// Sends a frame each millisecond, of which every tenth is a command, and acknowledges every 15 ms.
+class SendLogReorderTest : public testing::Test, private SendLog::Observer {
+ protected:
+  // `get_delay` returns nothing for a frame that is lost.
+  void run_path(Duration duration, const std::function<std::optional<Duration>(const SentFrame&)>& get_delay) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      const std::uint64_t number = sender_.get_next_packet_number();
+      const SentFrame frame{.send_time = now_,
+                            .traffic_class = number % 10 == 0 ? TrafficClass::kCommand : TrafficClass::kBulk};
+      sender_.add_item({.sequence = number});
+      sender_.add_frame(frame);
+      if (const std::optional<Duration> delay = get_delay(frame)) arrivals_.emplace(now_ + *delay, number);
+      while (!arrivals_.empty() && arrivals_.begin()->first <= now_) {
+        receiver_.add_frame({.packet_number = arrivals_.extract(arrivals_.begin()).mapped()}, now_);
+      }
+      if (now_.time_since_epoch() % 15ms != 0ms || receiver_.get_largest() == 0) continue;
+      Bytes storage(kMaxAckBitmapSize);
+      sender_.handle_ack(receiver_.build_ack(0, now_, storage), *this, now_);
+      receiver_.mark_reported(now_);
+    }
+  }
+
+  // Loses one bulk frame on an orderly path, and returns how long the sender took to see it.
+  Duration measure_detection_time() {
+    if (sender_.get_next_packet_number() % 10 == 0) run_path(1ms, [](const SentFrame&) { return 0ms; });
+    const TimePoint loss_time = now_;
+    lost_numbers_.clear();
+    while (lost_numbers_.empty()) {
+      run_path(1ms, [&](const SentFrame& frame) {
+        return frame.send_time == loss_time ? std::nullopt : std::optional(0ms);
+      });
+    }
+    return now_ - loss_time;
+  }
+
+  std::set<std::uint64_t> lost_numbers_;  // Reported as lost, and not yet as arrived.
+  std::size_t loss_count_ = 0;
+  TimePoint now_;
+
+ private:
+  void handle_item_outcome(const SentItem& item, std::uint64_t /*packet_number*/, bool has_arrived) override {
+    loss_count_ += !has_arrived;
+    if (!has_arrived) lost_numbers_.insert(item.sequence);
+    if (has_arrived) lost_numbers_.erase(item.sequence);
+  }
+  void handle_frame_outcome(const SentFrame& /*frame*/, std::optional<bool> /*is_lost*/) override {}
+
+  SendLog sender_{1};
+  ReceiveLog receiver_;
+  std::multimap<TimePoint, std::uint64_t> arrivals_;
+};
+
+TEST_F(SendLogReorderTest, LearnsThatCommandsOvertakeAndStillFindsRealLosses) {
+  for (const Duration queue_delay : {5ms, 100ms, 300ms}) {
+    const auto get_delay = [&](const SentFrame& frame) {
+      return frame.traffic_class == TrafficClass::kCommand ? 0ms : queue_delay;
+    };
+    run_path(2s, get_delay);
+    EXPECT_TRUE(lost_numbers_.empty()) << queue_delay.count();
+    loss_count_ = 0;
+    run_path(20s, get_delay);
+    EXPECT_EQ(loss_count_, 0U) << queue_delay.count();
+  }
+  run_path(1s, [](const SentFrame&) { return 0ms; });
+  EXPECT_LE(measure_detection_time(), 17ms);
+}
+
+TEST_F(SendLogReorderTest, ForgetsAReorderingThatHasEnded) {
+  run_path(1s, [](const SentFrame& frame) { return frame.send_time.time_since_epoch() % 7ms == 0ms ? 35ms : 0ms; });
+  run_path(100ms, [](const SentFrame&) { return 0ms; });
+  EXPECT_GT(measure_detection_time(), 35ms);
+  run_path(40s, [](const SentFrame&) { return 0ms; });
+  EXPECT_LE(measure_detection_time(), 17ms);
+}
+
+TEST(SendLogTest, GivesProbesTheClassOfThePathsLowestData) {
+  SendLog log(1);
+  log.record_data_frame({.send_time = TimePoint{1s}, .traffic_class = TrafficClass::kCommand});
+  EXPECT_EQ(log.get_control_class(TimePoint{1s}), TrafficClass::kVideo);
+  log.record_data_frame({.send_time = TimePoint{1s}, .traffic_class = TrafficClass::kBulk});
+  EXPECT_EQ(log.get_control_class(TimePoint{1100ms}), TrafficClass::kDefault);
+  EXPECT_EQ(log.get_control_class(TimePoint{2s}), TrafficClass::kVideo);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 
 #include "../traffic/packet_builder.hpp"
 #include "network_namespace.hpp"
-#include "platform/udp_socket.hpp"
+#include "platform/socket_options.hpp"
 
 namespace kestrel {
 namespace {

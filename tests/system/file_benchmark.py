@@ -4,6 +4,7 @@ Fails if the files do not arrive once and identical, or if a daemon exceeds 64 M
 """
 
 import argparse
+import itertools
 import json
 import time
 
@@ -15,22 +16,22 @@ MAX_RSS_MIB = 64
 IS_SANITIZED = b"libasan.so" in (BIN_DIRECTORY / "kestreld").read_bytes()
 
 
-def cause_outage(fleet, lifetime_s):
+def cause_outage(fleet, events, duration_s):
     fleet.set_links("cut")
-    time.sleep(1.5 * lifetime_s)
-    status = json.loads(fleet.run_command("exec", SENDER, "kestrel", "status", "--json").stdout)
-    if status["bulk"]["counters"]["outbox_expired"] == 0:
-        raise AssertionError("no message expired in the outage")
+    end_time = time.monotonic() + duration_s
+    if not any(event.get("wait_reason") for event in itertools.islice(events, 60)):
+        raise AssertionError("no progress event had a wait_reason in the outage")
+    time.sleep(max(end_time - time.monotonic(), 0))
     fleet.set_links("restore")
 
 
-def send_with_faults(fleet, source, lifetime_s):
+def send_with_faults(fleet, source, outage_s):
     """Applies each fault at its share of the transfer. A fault of None ends `kestrel send` and runs it again."""
     faults = [
         (0.1, lambda: fleet.restart_daemon(RECEIVER)),
         (0.2, lambda: fleet.restart_daemon(SENDER)),
         (0.3, None),
-        (0.4, lambda: cause_outage(fleet, lifetime_s)),
+        (0.4, lambda: cause_outage(fleet, events, outage_s)),
         (0.5, lambda: fleet.restart_daemon(SENDER, "--wipe")),
         (0.6, lambda: (fleet.restart_daemon(SENDER), fleet.restart_daemon(RECEIVER))),
     ]
@@ -52,14 +53,14 @@ def send_with_faults(fleet, source, lifetime_s):
         raise AssertionError(f"kestrel send exited with {process.returncode}: {summary}")
 
 
-def measure_transfer(size, file_count=1, has_faults=False, lifetime_s=20):
-    with FileFleet(lifetime_s) as fleet:
+def measure_transfer(size, file_count=1, has_faults=False, outage_s=30):
+    with FileFleet() as fleet:
         source = fleet.files / "source"
         for index in range(file_count):
             write_random_file(source / f"{index // 1000}/{index}.bin", size, index)
         start_time = time.monotonic()
         if has_faults:
-            send_with_faults(fleet, source, lifetime_s)
+            send_with_faults(fleet, source, outage_s)
         else:
             fleet.send_files(source)
         duration_s = time.monotonic() - start_time
@@ -85,8 +86,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("size", type=float, help="bytes in each file, such as 5e9")
     parser.add_argument("--count", type=int, default=1, help="number of files")
-    parser.add_argument("--faults", action="store_true", help="add kills, a wipe and an outage of 1.5 lifetimes")
-    parser.add_argument("--lifetime", type=float, default=20, help="bulk.lifetime_s")
+    parser.add_argument("--faults", action="store_true", help="add kills, a wipe and an outage")
+    parser.add_argument("--outage", type=float, default=30, help="seconds of the outage")
     arguments = parser.parse_args()
     exit_if_unsupported()
-    print(json.dumps(measure_transfer(int(arguments.size), arguments.count, arguments.faults, arguments.lifetime)))
+    print(json.dumps(measure_transfer(int(arguments.size), arguments.count, arguments.faults, arguments.outage)))

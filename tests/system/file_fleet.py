@@ -39,11 +39,11 @@ def compute_tree_hashes(directory):
 class FileFleet(Fleet):
     """`files` is a directory for the files to send. `inbox` holds what the receiver has from the sender."""
 
-    def __init__(self, lifetime_s=600, store_bytes=1_000_000_000):
+    def __init__(self, store_bytes=1_000_000_000):
         super().__init__()
         self.files = Path(self.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
         self.scenario = self.files / "scenario.toml"
-        keys = f"count = 1, bulk_lifetime_s = {lifetime_s}, bulk_max_bytes = {store_bytes},"
+        keys = f"count = 1, bulk_max_bytes = {store_bytes},"
         self.scenario.write_text(SCENARIO_TEXT.replace("count = 1,", keys))
         self.peak_rss_mib = {SENDER: 0.0, RECEIVER: 0.0}
 

@@ -95,6 +95,9 @@ class Fleet(contextlib.ExitStack):
         )
         return process
 
+    def get_status(self, node):
+        return json.loads(self.run_command("exec", node, "kestrel", "status", "--json").stdout)
+
     def ping_post(self, *options, host="post-1"):
         """Returns once five replies have arrived, however many requests that takes."""
         return self.run_command("exec", "drone-1", "ping", "-c5", "-i0.1", f"-w{TIMEOUT_S}", *options, host)

@@ -25,9 +25,10 @@ OPUS_ENCODER = "-f lavfi -i anoisesrc=seed=1 -c:a libopus"
 @dataclasses.dataclass(frozen=True)
 class MediaFormat:
     encoder: str
-    port: int  # The built-in rules classify the stream by it.
+    port: int
     rtp_map: str | None  # None for MPEG-TS.
     is_audio: bool = False
+    packet_size: int | None = None  # None for ffmpeg's default of 1,472 bytes.
 
     @property
     def payload_type(self):
@@ -35,9 +36,11 @@ class MediaFormat:
 
 
 FORMATS = {
-    "h264-rtp": MediaFormat(H264_ENCODER, 5600, "H264/90000"),
-    "h265-rtp": MediaFormat(H265_ENCODER, 5602, "H265/90000"),
-    "mpeg-ts": MediaFormat(H264_ENCODER, 5604, None),
+    "h264-rtp": MediaFormat(H264_ENCODER, 5600, "H264/90000", packet_size=1200),
+    "h265-rtp": MediaFormat(H265_ENCODER, 5602, "H265/90000", packet_size=1200),
+    "mpeg-ts": MediaFormat(H264_ENCODER, 5604, None, packet_size=1316),
+    "default-ts": MediaFormat(H264_ENCODER, 1234, None),
+    "default-rtp": MediaFormat(H264_ENCODER, 41000, "H264/90000"),
     "opus-rtp": MediaFormat(OPUS_ENCODER, 5004, "opus/48000/2", is_audio=True),
 }
 
@@ -63,7 +66,8 @@ def read_hashes(path):
 def prepare_receiver(media_format, directory):
     """Returns ffmpeg's input options."""
     if media_format.rtp_map is None:
-        return ("-f", "mpegts", "-i", f"udp://0.0.0.0:{media_format.port}?timeout={RECEIVE_TIMEOUT_S * 1_000_000}")
+        url = f"udp://0.0.0.0:{media_format.port}?timeout={RECEIVE_TIMEOUT_S * 1_000_000}"
+        return ("-analyzeduration", 1_000_000, "-f", "mpegts", "-i", url)
     description = directory / "stream.sdp"
     description.write_text(
         "v=0\nc=IN IP4 0.0.0.0\n"
@@ -75,10 +79,12 @@ def prepare_receiver(media_format, directory):
 
 
 def get_sender_options(media_format):
+    target = f"post-1:{media_format.port}" + (
+        f"?pkt_size={media_format.packet_size}" if media_format.packet_size else ""
+    )
     if media_format.rtp_map is None:
-        return ("-f", "mpegts", f"udp://post-1:{media_format.port}?pkt_size=1316")
-    url = f"rtp://post-1:{media_format.port}?pkt_size=1200"
-    return ("-payload_type", media_format.payload_type, "-f", "rtp", url)
+        return ("-f", "mpegts", f"udp://{target}")
+    return ("-payload_type", media_format.payload_type, "-f", "rtp", f"rtp://{target}")
 
 
 def transfer_stream(fleet, name, duration_s, video_kbit, drain_timeout_s=TIMEOUT_S):
@@ -116,7 +122,7 @@ def main():
     exit_if_unsupported()
 
     has_passed = True
-    print(f"{'format':10} {'sent':>6} {'decoded':>8} {'identical':>10} {'of decoded':>11} {'of sent':>8}")
+    print(f"{'format':11} {'sent':>6} {'decoded':>8} {'identical':>10} {'of decoded':>11} {'of sent':>8}")
     with Fleet("--seed", arguments.seed, "--quiet") as fleet:
         for medium in ("radio", "mesh", "lte"):
             fleet.run_command("set", medium, f"loss={arguments.loss}")
@@ -125,7 +131,7 @@ def main():
             counts = transfer_stream(fleet, name, arguments.duration, arguments.video_kbit)
             decoded_ratio, sent_ratio = counts.identical / max(counts.decoded, 1), counts.identical / counts.sent
             print(
-                f"{name:10} {counts.sent:6} {counts.decoded:8} {counts.identical:10}"
+                f"{name:11} {counts.sent:6} {counts.decoded:8} {counts.identical:10}"
                 f" {decoded_ratio:11.2%} {sent_ratio:8.2%}",
                 flush=True,
             )

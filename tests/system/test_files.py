@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import unittest
+from pathlib import Path
 
 from file_benchmark import measure_transfer
 from file_fleet import RECEIVER, SENDER, FileFleet, compute_hash, compute_tree_hashes, write_random_file
@@ -17,9 +18,9 @@ def wait_for_partial_file(fleet):
 
 
 class FileFaultTest(unittest.TestCase):
-    def test_kills_and_expiry(self):
+    def test_kills_and_an_outage(self):
         """measure_transfer raises unless the file arrives once and identical."""
-        self.assertGreater(measure_transfer(120_000_000, has_faults=True, lifetime_s=4)["goodput_kbit"], 0)
+        self.assertGreater(measure_transfer(120_000_000, has_faults=True, outage_s=6)["goodput_kbit"], 0)
 
 
 class SendCommandTest(unittest.TestCase):
@@ -43,6 +44,9 @@ class SendCommandTest(unittest.TestCase):
             self.assertEqual(compute_tree_hashes(fleet.inbox), {})
             fleet.send_files("--again", log)
             self.assertEqual(compute_tree_hashes(fleet.inbox), {"a.log": compute_hash(log)})
+
+            fleet.send_files("/proc/version")
+            self.assertEqual((fleet.inbox / "version").read_text(), Path("/proc/version").read_text())
 
             fleet.set_links("cut")
             for arguments, expected_error in (
@@ -94,6 +98,16 @@ class OutboxTest(unittest.TestCase):
             fleet.restart_daemon(RECEIVER)
             wait_until(lambda: not any(names for _, _, names in os.walk(outbox)), "the outbox did not drain")
             self.assertEqual(compute_tree_hashes(fleet.inbox), expected_hashes)
+
+    def test_equal_lines_that_are_appended_all_arrive(self):
+        with FileFleet() as fleet:
+            path = self.enable_outbox(fleet) / "events.log"
+            for _ in range(3):
+                with path.open("a") as file:
+                    print("water drop", file=file, flush=True)
+                    os.utime(path, (0, 0))
+                wait_until(lambda: not path.exists(), "the file was not sent")
+            self.assertEqual([entry.read_text() for entry in fleet.inbox.iterdir()], ["water drop\n"] * 3)
 
     def test_leaves_unfinished_and_private_files(self):
         with FileFleet() as fleet:

@@ -37,6 +37,13 @@ class InstallTest(unittest.TestCase):
         unit = (self.prefix / "lib/systemd/system/kestrel.service").read_text()
         self.assertIn(f"ExecStart={self.prefix}/bin/kestreld ", unit)
 
+    def test_interface_unit_precedes_network_and_daemon(self):
+        units = self.prefix / "lib/systemd/system"
+        self.assertIn("\nWants=kestrel-interface.service\n", (units / "kestrel.service").read_text())
+        unit = (units / "kestrel-interface.service").read_text()
+        self.assertIn("\nBefore=network-pre.target\n", unit)
+        self.assertIn(f"ExecStart={self.prefix}/bin/kestreld ", unit)
+
 
 if __name__ == "__main__":
     run_tests()

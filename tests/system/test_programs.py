@@ -1,12 +1,20 @@
 """Unmodified programs work through the tunnel at 10% loss."""
 
+import collections
+import contextlib
 import json
 import random
 import sys
 import unittest
+from pathlib import Path
 
 from lab_driver import Fleet, run_tests
-from media import GOP_FRAME_COUNT, transfer_stream
+from media import FFMPEG, GOP_FRAME_COUNT, H264_ENCODER, transfer_stream
+
+# The kernel's own packets, such as router solicitations.
+MAX_HOST_PACKET_COUNT = 5
+# RTCP reports, and a TCP connection's segments before its first RTSP message.
+MAX_SIGNALING_PACKET_COUNT = 20
 
 
 class TunnelTest(unittest.TestCase):
@@ -47,6 +55,52 @@ class VideoTest(TunnelTest):
     def test_h264_rtp_stream_decodes(self):
         counts = transfer_stream(self.fleet, "h264-rtp", duration_s=8, video_kbit=500, drain_timeout_s=1)
         self.assertGreaterEqual(counts.identical, GOP_FRAME_COUNT, counts)
+
+
+class DefaultVideoTest(TunnelTest):
+    """With their default settings and on any port, the tools' streams are video from the first packet."""
+
+    def count_offered_packets(self):
+        classes = self.fleet.get_status("drone-1")["classes"]
+        return collections.Counter({name: counters["offered_packets"] for name, counters in classes.items()})
+
+    @contextlib.contextmanager
+    def expect_video_class(self, max_other_count):
+        initial_counts = self.count_offered_packets()
+        yield
+        counts = self.count_offered_packets() - initial_counts
+        self.assertGreater(counts.pop("video", 0), GOP_FRAME_COUNT, counts)
+        self.assertLessEqual(counts.total(), max_other_count, counts)
+
+    def count_decoded_frames(self, *input_options):
+        output_options = ("-frames:v", 2 * GOP_FRAME_COUNT, "-f", "framemd5", "-")
+        output = self.fleet.run_command("exec", "post-1", *FFMPEG, *input_options, *output_options).stdout
+        return sum(not line.startswith("#") for line in output.splitlines())
+
+    def test_unaligned_transport_stream(self):
+        with self.expect_video_class(MAX_HOST_PACKET_COUNT):
+            counts = transfer_stream(self.fleet, "default-ts", duration_s=5, video_kbit=1000, drain_timeout_s=1)
+        self.assertGreaterEqual(counts.identical, GOP_FRAME_COUNT, counts)
+
+    def test_rtp_on_another_port(self):
+        with self.expect_video_class(MAX_HOST_PACKET_COUNT + MAX_SIGNALING_PACKET_COUNT):
+            counts = transfer_stream(self.fleet, "default-rtp", duration_s=5, video_kbit=1000, drain_timeout_s=1)
+        self.assertGreaterEqual(counts.identical, GOP_FRAME_COUNT, counts)
+
+    def test_rtsp_camera(self):
+        self.fleet.start_server("drone-1", 7447, sys.executable, Path(__file__).with_name("rtsp_camera.py"), 7447)
+        for transport in ("udp", "tcp"):
+            with self.subTest(transport=transport), self.expect_video_class(MAX_SIGNALING_PACKET_COUNT):
+                frame_count = self.count_decoded_frames(
+                    "-rtsp_transport", transport, "-i", "rtsp://drone-1:7447/camera"
+                )
+                self.assertEqual(frame_count, 2 * GOP_FRAME_COUNT)
+
+    def test_srt(self):
+        source = ("-re", *H264_ENCODER.replace("1280x720", "640x360").split(), "-b:v", "1000k", "-f", "mpegts")
+        self.fleet.start_server("drone-1", 9000, *FFMPEG, *source, "srt://0.0.0.0:9000?mode=listener")
+        with self.expect_video_class(MAX_HOST_PACKET_COUNT):
+            self.assertEqual(self.count_decoded_frames("-i", "srt://drone-1:9000"), 2 * GOP_FRAME_COUNT)
 
 
 if __name__ == "__main__":

@@ -6,6 +6,8 @@ import os
 import random
 import re
 import signal
+import sys
+import time
 import tomllib
 import unittest
 from pathlib import Path
@@ -89,14 +91,34 @@ class RecipeTest(unittest.TestCase):
         path = self.directory / name
         return path.read_bytes() if path.exists() else b""
 
-    def has_decodable_video(self):
+    def has_decodable_video(self, name="video.h264"):
         options = ("-v", "quiet", "-count_frames", "-show_entries", "stream=nb_read_frames", "-of", "csv=p=0")
-        frame_count = run_program("ffprobe", *options, self.directory / "video.h264", check=False).stdout.strip()
+        frame_count = run_program("ffprobe", *options, self.directory / name, check=False).stdout.partition("\n")[0]
         return frame_count.isdigit() and int(frame_count) >= 30
 
     def test_mavlink_with_a_ground_station(self):
         heartbeat = bytes.fromhex(re.search(r"echo (\w+)", self.scripts["drone-1"])[1])
-        self.run_recipe(lambda: self.read_output("mavlink.bin").startswith(heartbeat), "command")
+        self.run_recipe(lambda: self.read_output("mavlink.bin").startswith(heartbeat), "position")
+
+    def test_serial_autopilot(self):
+        heartbeat = bytes.fromhex("FD090000000101000000000000000203510403E71E")
+        autopilot, device = os.openpty()
+        self.addCleanup(os.close, autopilot)
+        self.addCleanup(os.close, device)
+        self.fleet.environment["AUTOPILOT"] = os.ttyname(device)
+
+        def has_heartbeat():
+            for part in (heartbeat[:7], heartbeat[7:]):
+                os.write(autopilot, part)
+                time.sleep(0.01)
+            return heartbeat in self.read_output("mavlink.bin")
+
+        self.run_recipe(has_heartbeat, "position")
+
+    def test_rtsp_camera(self):
+        self.fleet.start_server("drone-1", 8554, sys.executable, Path(__file__).with_name("rtsp_camera.py"), 8554)
+        self.fleet.environment["CAMERA"] = "rtsp://127.0.0.1:8554/camera"
+        self.run_recipe(lambda: self.has_decodable_video("video.ts"), "video")
 
     def test_tak(self):
         self.run_recipe(lambda: b'uid="drone-1"' in self.read_output("positions.xml"), "position")

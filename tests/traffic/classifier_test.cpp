@@ -1,28 +1,11 @@
-#include "traffic/classifier.hpp"
-
-#include <gtest/gtest.h>
-
-#include "base/random.hpp"
-#include "packet_builder.hpp"
+#include "classifier_fixture.hpp"
 
 namespace kestrel {
 namespace {
 
 using enum TrafficClass;
 
-constexpr std::uint32_t kHeartbeat = 0;
-constexpr std::uint32_t kParamValue = 22;
-constexpr std::uint32_t kGlobalPosition = 33;
-constexpr std::uint32_t kManualControl = 69;
-constexpr std::uint32_t kLogData = 120;
-
-Bytes make_mavlink_frame(std::uint32_t message_id, bool is_signed = false, std::uint8_t system_id = 1) {
-  return concatenate_bytes({{0xfd, 9, is_signed, 0, 0, system_id, 1},
-                            encode_integer(message_id, 1),
-                            encode_integer(message_id >> 8, 1),
-                            {0},
-                            Bytes(9 + 2 + (is_signed ? 13 : 0))});
-}
+constexpr std::string_view kTakGroup = "239.2.3.1:6969";
 
 Bytes make_xml_event(const std::string& type, const std::string& uid, const std::string& detail = "") {
   return encode_text("<?xml version=\"1.0\"?>\n<event version='2.0' how=\"a>b\" type = '" + type + "'\n uid=\"" + uid +
@@ -40,31 +23,6 @@ Bytes make_protobuf_event(const std::string& type, const std::string& uid, const
                          send_time_and_latitude, make_protobuf_field(15, make_protobuf_field(1, encode_text(detail)))});
   return concatenate_bytes({{0xbf, 1, 0xbf}, make_protobuf_field(1, {8, 1}), make_protobuf_field(2, event)});
 }
-
-class ClassifierTest : public testing::Test {
- protected:
-  Classification classify_packet(const Bytes& packet) {
-    info = parse_ip_packet(packet).value();
-    return classifier.classify_packet(info, now);
-  }
-
-  Classification classify_udp(std::string_view destination, const Bytes& payload, std::uint8_t dscp = 0,
-                              std::string_view source = "10.0.0.1:1000") {
-    UdpTemplate udp_template = make_template(source, destination);
-    udp_template.traffic_class_byte = dscp << 2 | 1;
-    return classify_packet(make_udp_packet(udp_template, payload));
-  }
-
-  Classification classify_mavlink(const Bytes& payload) { return classify_udp("10.0.0.2:14550", payload); }
-  TrafficClass classify_signed(std::uint32_t id) {
-    return classify_mavlink(make_mavlink_frame(id, true)).traffic_class;
-  }
-  Classification classify_tak(const Bytes& payload) { return classify_udp("239.2.3.1:6969", payload); }
-
-  Classifier classifier{{}};
-  PacketInfo info;
-  TimePoint now;
-};
 
 TEST_F(ClassifierTest, AppliesFirstRuleWhoseFieldsAllMatch) {
   classifier = Classifier({{.traffic_class = kVideo,
@@ -96,111 +54,101 @@ TEST_F(ClassifierTest, KeepsTcpOutOfRealTimeClassesUnlessConfigured) {
   EXPECT_EQ(classify_packet(packet).traffic_class, kCommand);
 }
 
-TEST_F(ClassifierTest, ClassifiesMavlinkByMessageId) {
-  for (const auto& [id, expected] : {std::pair{kHeartbeat, kCommand},
-                                     {kManualControl, kCommand},
-                                     {77, kCommand},
-                                     {157, kCommand},
-                                     {284, kCommand},
-                                     {287, kCommand},
-                                     {420, kCommand},
-                                     {421, kCommand},
-                                     {kGlobalPosition, kPosition},
-                                     {kLogData, kDefault},
-                                     {kParamValue, kDefault},
-                                     {256 + kManualControl, kDefault}}) {
-    EXPECT_EQ(classify_mavlink(make_mavlink_frame(id)).traffic_class, expected) << "message " << id;
-  }
-  const Bytes version_1_command = {0xfe, 1, 0, 1, 1, 76, 0, 0, 0};
-  EXPECT_EQ(classify_mavlink(version_1_command).traffic_class, kCommand);
-  EXPECT_EQ(classify_udp("10.0.0.2:2000", version_1_command, 0, "10.0.0.1:14550").traffic_class, kCommand);
-  EXPECT_EQ(classify_udp("10.0.0.2:2000", version_1_command).traffic_class, kDefault);
-  EXPECT_EQ(classify_mavlink(concatenate_bytes({version_1_command, {0xfd}})).traffic_class, kDefault);
-}
-
-TEST_F(ClassifierTest, DoesNotInterpretMavlinkFrameWithUnknownIncompatibilityFlag) {
-  Bytes frame = make_mavlink_frame(kGlobalPosition);
-  frame[3] = 0x02;  // An unknown compatibility flag may be ignored.
-  EXPECT_EQ(classify_mavlink(frame).traffic_class, kPosition);
-  frame[2] = 0x02;
-  EXPECT_EQ(classify_mavlink(frame).traffic_class, kDefault);
-}
-
-TEST_F(ClassifierTest, ClassifiesMixedMavlinkDatagramByPrecedence) {
-  const auto classify_pair = [&](std::uint32_t first, std::uint32_t second) {
-    return classify_mavlink(concatenate_bytes({make_mavlink_frame(first), make_mavlink_frame(second)}));
-  };
-  EXPECT_EQ(classify_pair(kLogData, kManualControl).traffic_class, kCommand);
-  EXPECT_EQ(classify_pair(kHeartbeat, kLogData).traffic_class, kDefault);
-  EXPECT_EQ(classify_pair(kGlobalPosition, kHeartbeat).traffic_class, kCommand);
-  EXPECT_EQ(classify_pair(kParamValue, kGlobalPosition).traffic_class, kPosition);
-  EXPECT_EQ(classify_pair(kParamValue, kGlobalPosition).supersession_key, 0U);
-  EXPECT_EQ(classify_pair(kGlobalPosition, kParamValue).supersession_key, 0U);
-}
-
-TEST_F(ClassifierTest, SupersedesMavlinkPositionBySenderAndMessage) {
-  const std::uint64_t key = classify_mavlink(make_mavlink_frame(kGlobalPosition)).supersession_key;
-  EXPECT_NE(key, 0U);
-  Bytes newer = make_mavlink_frame(kGlobalPosition);
-  newer[4] = newer[12] = 99;
-  EXPECT_EQ(classify_mavlink(newer).supersession_key, key);
-  EXPECT_NE(classify_mavlink(make_mavlink_frame(kGlobalPosition, false, 2)).supersession_key, key);
-  EXPECT_NE(classify_mavlink(make_mavlink_frame(24)).supersession_key, key);
-}
-
-TEST_F(ClassifierTest, KeepsSignedControlFlowInCommandClass) {
-  for (const auto id : {kGlobalPosition, kParamValue, kManualControl, kLogData, kHeartbeat}) {
-    EXPECT_EQ(classify_signed(id), kCommand) << "message " << id;
-  }
-}
-
-TEST_F(ClassifierTest, MovesWholeSignedFlowToDefaultClassDuringLogDownload) {
-  for (const auto id : {kLogData, kHeartbeat, kGlobalPosition}) EXPECT_EQ(classify_signed(id), kDefault);
-  EXPECT_EQ(classify_udp("10.0.0.3:14550", make_mavlink_frame(kHeartbeat, true)).traffic_class, kCommand);
-  now += 1900ms;
-  EXPECT_EQ(classify_signed(kHeartbeat), kDefault);
-  now += 200ms;
-  EXPECT_EQ(classify_signed(kHeartbeat), kCommand);
-  EXPECT_EQ(classify_signed(kLogData), kDefault);
-  EXPECT_EQ(classify_signed(kManualControl), kCommand);
-}
-
 TEST_F(ClassifierTest, SupersedesOnlyTakPositionsOfTheSameUid) {
-  const std::uint64_t key = classify_tak(make_xml_event("a-f-G-U-C", "engine-7")).supersession_key;
+  const std::uint64_t key = classify_udp(kTakGroup, make_xml_event("a-f-G-U-C", "engine-7")).supersession_key;
   EXPECT_NE(key, 0U);
   for (const auto make_event : {make_xml_event, make_protobuf_event}) {
-    EXPECT_EQ(classify_tak(make_event("a-f-G", "engine-7", "<link uid='x' type='b-x'/>")).supersession_key, key);
-    EXPECT_NE(classify_tak(make_event("a-f-G", "engine-8", "")).supersession_key, key);
+    EXPECT_EQ(classify_udp(kTakGroup, make_event("a-f-G", "engine-7", "<link uid='x' type='b-x'/>")).supersession_key,
+              key);
+    EXPECT_NE(classify_udp(kTakGroup, make_event("a-f-G", "engine-8", "")).supersession_key, key);
     const Bytes position = make_event("a-f-G", "engine-7", "");
     for (const Bytes& payload :
          {make_event("b-t-f", "engine-7", "<link type='a-f-G'/>"), make_event("b-a-o-tbl", "engine-7", ""),
           make_event("a-f-G", "", ""), make_event("a-f-G", "engine-7", "<emergency/>"),
           make_event("a-f-G", "engine-7", "<__chat/>"), Bytes(position.begin(), position.end() - 2)}) {
-      EXPECT_EQ(classify_tak(payload).traffic_class, kPosition);
-      EXPECT_EQ(classify_tak(payload).supersession_key, 0U);
+      EXPECT_EQ(classify_udp(kTakGroup, payload).traffic_class, kPosition);
+      EXPECT_EQ(classify_udp(kTakGroup, payload).supersession_key, 0U);
     }
   }
   const Bytes two_events = concatenate_bytes({make_xml_event("a-f-G", "engine-7"), make_xml_event("b-t-f", "chat")});
-  EXPECT_EQ(classify_tak(two_events).supersession_key, 0U);
+  EXPECT_EQ(classify_udp(kTakGroup, two_events).supersession_key, 0U);
   classifier = Classifier({{.traffic_class = kPosition}});
   EXPECT_EQ(classify_udp("10.0.0.2:9", make_xml_event("a-f-G", "engine-7")).supersession_key, key);
 }
 
-TEST_F(ClassifierTest, ClassifiesMediaByPortDscpAndContent) {
-  const Bytes video = make_rtp_packet(0, false, {1});
-  const Bytes audio = make_rtp_packet(0, false, {1}, 0);
-  const Bytes opaque(30, 1);
-  EXPECT_EQ(classify_udp("10.0.0.2:9", opaque, 46).traffic_class, kVoice);
-  EXPECT_EQ(classify_udp("239.192.41.1:38801", video).traffic_class, kVoice);
-  EXPECT_EQ(classify_udp("10.0.0.2:5004", audio).traffic_class, kVoice);
-  EXPECT_EQ(classify_udp("10.0.0.2:5004", video).traffic_class, kVideo);
-  EXPECT_EQ(classify_udp("10.0.0.2:5600", opaque).traffic_class, kVideo);
-  EXPECT_EQ(classify_udp("10.0.0.2:1234", Bytes(376, 0x47)).traffic_class, kVideo);
-  EXPECT_EQ(classify_udp("10.0.0.2:9", video, 34).traffic_class, kVideo);
-  EXPECT_EQ(classify_udp("10.0.0.2:9", opaque, 34).traffic_class, kDefault);
-  EXPECT_EQ(classify_udp("10.0.0.2:9", audio, 36).traffic_class, kDefault);
-  EXPECT_EQ(classify_udp("10.0.0.2:9", video).traffic_class, kDefault);
-  EXPECT_EQ(classify_udp("10.0.0.2:38801", opaque).traffic_class, kDefault);
+TEST_F(ClassifierTest, MarksTakAlertsAndChatUrgentEvenWhenFragmented) {
+  constexpr PacketTraits kExpected{.is_urgent = true, .is_deferrable = true, .is_unordered = true};
+  for (const auto make_event : {make_xml_event, make_protobuf_event}) {
+    for (const Bytes& event : {make_event("b-a-o-tbl", "x", ""), make_event("b-a-o-can", "x", ""),
+                               make_event("b-t-f", "x", "<remarks>text</remarks>"), make_event("b-t-f-d", "x", ""),
+                               make_event("a-f-G", "x", "<emergency/><remarks>text</remarks>")}) {
+      EXPECT_EQ(PacketTraits(classify_udp(kTakGroup, event)), kExpected);
+      for (const Bytes& fragment : fragment_udp_datagram(6969, event, event.size() + 27, 1)) {
+        EXPECT_EQ(PacketTraits(classify_packet(fragment)), kExpected);
+      }
+    }
+    EXPECT_FALSE(classify_udp(kTakGroup, make_event("a-f-G", "x", "")).is_urgent);
+    EXPECT_TRUE(classify_udp(kTakGroup, make_event("a-f-G", "x", "")).is_unordered);
+    EXPECT_EQ(PacketTraits(classify_udp(kTakGroup, make_event("t-x-d-d", "x", ""))), PacketTraits());
+  }
+  const Bytes with_byte_order_mark = concatenate_bytes({{0xef, 0xbb, 0xbf}, make_xml_event("b-t-f", "x")});
+  EXPECT_TRUE(classify_udp(kTakGroup, with_byte_order_mark).is_urgent);
+}
+
+TEST_F(ClassifierTest, KeepsEstablishedFlowsDuringAFloodOfFlows) {
+  // Without its entry, the first flow would be a vehicle's and the second unknown.
+  classify_mavlink(make_mavlink_frame(kManualControl, kGroundStation));
+  classify_udp("10.0.0.2:9", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
+  const auto expect_classes = [&] {
+    EXPECT_EQ(classify_mavlink(make_mavlink_frame(kAttitude)).traffic_class, kCommand);
+    EXPECT_EQ(classify_udp("10.0.0.2:9", Bytes(9)).traffic_class, kVideo);
+  };
+  const auto flood_flows = [&](std::uint16_t port, const Bytes& payload, int packet_count) {
+    UdpTemplate udp_template = make_template("10.0.0.9:1", "10.0.0.2:1");
+    udp_template.key.destination_port = port;
+    for (udp_template.key.source_port = 20'000; udp_template.key.source_port < 32'000; ++udp_template.key.source_port) {
+      for (int i = 0; i < packet_count; ++i, now += 10us) classify_packet(make_udp_packet(udp_template, payload));
+    }
+  };
+  flood_flows(7, {'x'}, 1);
+  expect_classes();
+  for (const int packet_count : {1, 2}) {
+    flood_flows(14550, make_mavlink_frame(kManualControl), packet_count);
+    flood_flows(5600, {'x'}, packet_count);
+    expect_classes();
+  }
+  // A flow that starts while its class is full still has its state.
+  classify_udp("10.0.0.2:14551", make_mavlink_frame(kManualControl));
+  EXPECT_EQ(classify_udp("10.0.0.2:14551", make_mavlink_frame(kAttitude)).traffic_class, kCommand);
+}
+
+TEST(FlowTableTest, BoundsItsSizeAndReusesExpiredEntries) {
+  using Table = FlowTable<int>;
+  Table table;
+  TimePoint now;
+  for (const std::uint16_t round : {1, 2}) {
+    for (std::uint16_t port = 0; port < 20'000; ++port) {
+      for (int i = 0; i < 2; ++i) {
+        table.update_value({.source_port = port, .destination_port = round}, now, [](int& count) {
+          ++count;
+          return kDefault;
+        });
+      }
+    }
+    EXPECT_EQ(table.size(), Table::kMaxEstablishedCount + Table::kMaxProbationCount);
+    const FlowKey first_key{.destination_port = round};
+    ASSERT_NE(table.find_value(first_key, now), nullptr);
+    EXPECT_EQ(*table.find_value(first_key, now), 2);
+    now += Table::kLifetime + 1s;
+    EXPECT_EQ(table.find_value(first_key, now), nullptr);
+  }
+}
+
+TEST_F(ClassifierTest, KeepsFlowStateWhenTheRulesChange) {
+  classify_udp("10.0.0.2:9", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
+  classifier.set_rules({{.traffic_class = kVoice, .destination_ports = {{10, 10}}}});
+  EXPECT_EQ(classify_udp("10.0.0.2:9", Bytes(9)).traffic_class, kVideo);
+  EXPECT_EQ(classify_udp("10.0.0.2:10", Bytes(9)).traffic_class, kVoice);
 }
 
 TEST_F(ClassifierTest, GivesLaterFragmentsTheClassAndPortsOfTheFirst) {
@@ -235,17 +183,16 @@ TEST_F(ClassifierTest, KeepsItsInvariantsOnCorruptedPackets) {
                         : make_ipv4_packet(kProtocolUdp, datagram);
   };
   const Bytes seeds[] = {
-      make_packet(14550, make_mavlink_frame(kGlobalPosition)), make_packet(6969, make_xml_event("a-f", "x")),
+      make_packet(14550, make_mavlink_frame(kAttitude)), make_packet(6969, make_xml_event("a-f", "x")),
       make_packet(4242, make_protobuf_event("a-f", "x")), make_packet(5004, make_rtp_packet(0, false, Bytes(9))),
       make_ipv4_packet(kProtocolTcp, make_tcp_segment(5600, 0x10, {}))};
-  SeededRandom random(1);
   for (std::size_t i = 0; i < 200000; ++i) {
     Bytes packet = seeds[i % std::size(seeds)];
     for (int j = 0; j < 3; ++j) packet[random.draw_integer() % packet.size()] = random.draw_integer();
     if (!parse_ip_packet(packet)) continue;
     const Classification result = classify_packet(packet);
-    ASSERT_TRUE(info.key.protocol == kProtocolUdp || result.traffic_class == kDefault);
-    ASSERT_TRUE(result.supersession_key == 0 || (result.traffic_class == kPosition && !info.is_fragment));
+    ASSERT_TRUE(info.key.protocol == kProtocolUdp || result.traffic_class == kDefault || result.is_self_repairing);
+    ASSERT_TRUE(result.supersession_key == 0 || (!result.is_urgent && !info.is_fragment));
   }
 }
 

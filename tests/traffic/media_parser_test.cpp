@@ -197,6 +197,11 @@ TEST_F(MediaParserTest, ReportsOnlyFrameBoundariesOfSrtpAndOpus) {
   }
 }
 
+TEST_F(MediaParserTest, FindsNoFramesInEncryptedDatagrams) {
+  parse_rtp(1, false, draw_bytes(20));
+  for (int i = 0; i < 5000; ++i) ASSERT_EQ(parse_datagram(draw_bytes(1100)), "opaque ");
+}
+
 TEST_F(MediaParserTest, NeverReadsStaticPayloadTypeAsH265) {
   for (std::uint32_t frame = 0; frame < 20; ++frame) {
     ASSERT_EQ(parse_datagram(make_rtp_packet(frame, true, {0, 2, 0x1b, 0x77}, 32)), "opaque SE");
@@ -296,6 +301,104 @@ TEST_F(MediaParserTest, MovesToAnotherVideoPidOnlyWhenItsOwnStops) {
   }
   for (int i = 0; i < 20; ++i) parse_datagram(make_ts_packet(2, true, payload));
   EXPECT_EQ(parse_datagram(make_ts_packet(2, true, payload)), "ts SE");
+}
+
+TEST_F(MediaParserTest, FindsEveryFrameAndAllAudioAtAnyAlignment) {
+  constexpr std::size_t kFrameCount = 40;
+  Bytes stream;
+  Bytes expected_auxiliary;
+  std::vector<std::size_t> keyframe_offsets;
+  for (std::size_t frame = 0; frame < kFrameCount; ++frame) {
+    const bool is_keyframe = frame % 10 == 0;
+    const Bytes audio = make_ts_packet(2, true, make_pes_start(draw_bytes(50), 100, 0xc0));
+    if (is_keyframe) keyframe_offsets.push_back(stream.size());
+    stream = concatenate_bytes(
+        {stream, make_ts_packet(1, true, make_pes_start(make_h264_access_unit(is_keyframe ? 0x65 : 0x41))), audio});
+    expected_auxiliary = concatenate_bytes({expected_auxiliary, audio});
+    for (std::size_t i = 0; i < 15 + frame % 3; ++i) {
+      stream = concatenate_bytes({stream, make_ts_packet(1, false, draw_bytes(184))});
+    }
+    stream = concatenate_bytes({stream, make_ts_packet(1, false, draw_bytes(20))});
+  }
+  for (std::size_t size = 189; size <= 1472; size += size < 1460 ? 7 : 1) {
+    SCOPED_TRACE(testing::Message() << "datagram_size=" << size);
+    parser = {};
+    std::size_t frame_count = 0;
+    std::vector<bool> is_droppable;  // By datagram: it belongs to a frame that is known to be no keyframe.
+    std::size_t keyframe_count = 0;
+    bool has_counted_keyframe = false;
+    Bytes auxiliary;
+    for (const Bytes& datagram : split_bytes(stream, size)) {
+      for (const Bytes& packet : fragment_udp_datagram(1234, datagram, 1400, 1)) {
+        const PacketInfo packet_info = parse_ip_packet(packet).value();
+        const MediaInfo info = parser.parse_packet(packet_info);
+        ASSERT_EQ(info.format, MediaFormat::kMpegTs);
+        ASSERT_EQ(info.is_fragment_continuation, packet_info.is_later_fragment());
+        ASSERT_FALSE(info.ends_frame && packet_info.has_more_fragments);
+        frame_count += info.starts_frame;
+        has_counted_keyframe &= !info.starts_frame;
+        if (info.is_keyframe && !std::exchange(has_counted_keyframe, true)) ++keyframe_count;
+        if (!info.is_fragment_continuation) is_droppable.push_back(!info.is_keyframe && !info.is_undecided);
+        if (!info.has_auxiliary_data) continue;
+        auxiliary.insert(auxiliary.end(), parser.get_auxiliary_payload().begin(), parser.get_auxiliary_payload().end());
+      }
+    }
+    EXPECT_EQ(frame_count, kFrameCount);
+    EXPECT_EQ(keyframe_count, keyframe_offsets.size());
+    EXPECT_TRUE(auxiliary == expected_auxiliary);
+    // A datagram's fate is decided by its first fragment, which holds 1368 bytes.
+    for (const std::size_t offset : keyframe_offsets) {
+      EXPECT_TRUE(offset % size >= 1368 || !is_droppable[offset / size]) << "offset=" << offset;
+    }
+  }
+}
+
+TEST_F(MediaParserTest, ResynchronizesAfterALostUnalignedDatagram) {
+  Bytes stream;
+  for (int i = 0; i < 80; ++i) {
+    stream = concatenate_bytes({stream, make_ts_packet(1, true, make_pes_start(make_h264_access_unit(0x41)))});
+  }
+  const std::vector<Bytes> datagrams = split_bytes(stream, 1472);
+  for (const std::size_t index : {1, 2, 4, 7}) EXPECT_EQ(parse_datagram(datagrams[index]), "ts S") << index;
+}
+
+TEST_F(MediaParserTest, KeepsTheRtpHeaderOfAuxiliaryTransportPackets) {
+  const Bytes metadata = make_ts_packet(2, true, make_pes_start({}, 100, 0xfc));
+  const Bytes video = make_ts_packet(1, true, make_pes_start(make_h264_access_unit(0x41)));
+  EXPECT_FALSE(parser.parse_packet(make_rtp_packet(1, false, video, 33)).has_auxiliary_data);
+  EXPECT_TRUE(
+      parser.parse_packet(make_rtp_packet(2, false, concatenate_bytes({video, metadata}), 33)).has_auxiliary_data);
+  EXPECT_TRUE(std::ranges::equal(parser.get_auxiliary_payload(), make_rtp_packet(2, false, metadata, 33)));
+}
+
+TEST_F(MediaParserTest, SeparatesAudioAndRtcpFromVideoOnTheSamePorts) {
+  EXPECT_EQ(parse_rtp(1, false, {0x7c, 0x85, 7}), "h264 SK");
+  const Bytes sender_report = concatenate_bytes({{0x80, 200, 0, 6}, Bytes(24)});
+  for (const Bytes& packet : {make_rtp_packet(900, true, draw_bytes(60), 97), sender_report}) {
+    const MediaInfo info = parser.parse_packet(packet);
+    EXPECT_EQ(format_info(info), "opaque ");
+    ASSERT_TRUE(info.has_auxiliary_data);
+    EXPECT_TRUE(std::ranges::equal(parser.get_auxiliary_payload(), packet));
+  }
+  EXPECT_EQ(parse_rtp(1, true, {0x7c, 0x45, 7}), "h264 EK");
+  // The encoder restarts with another payload type.
+  for (int i = 0; i < 64; ++i) parse_datagram(make_rtp_packet(2, false, {0x5c, 0x01, 7}, 98));
+  EXPECT_EQ(parse_datagram(make_rtp_packet(3, false, {0x7c, 0x85, 7}, 98)), "h264 SK");
+}
+
+TEST_F(MediaParserTest, MarksParameterSetsThatPrecedeAKeyframe) {
+  EXPECT_TRUE(parser.parse_packet(make_rtp_packet(1, false, {0x67, 66, 0, 31})).is_parameter_set_only);
+  EXPECT_TRUE(parser.parse_packet(make_rtp_packet(1, false, {0x68, 0xce})).is_parameter_set_only);
+  EXPECT_FALSE(parser.parse_packet(make_rtp_packet(1, false, {0x7c, 0x85, 0x88})).is_parameter_set_only);
+}
+
+TEST_F(MediaParserTest, EndsAFragmentedRtpPacketAtItsLastFragment) {
+  const Bytes datagram = make_rtp_packet(1, true, concatenate_bytes({{0x7c, 0x85}, draw_bytes(2986)}));
+  std::vector<std::string> results;
+  for (const Bytes& packet : fragment_udp_datagram(5600, datagram, 1400, 1)) {
+    results.push_back(format_info(parser.parse_packet(parse_ip_packet(packet).value())));
+  }
+  EXPECT_EQ(results, (std::vector<std::string>{"h264 SK", "h264 K", "h264 EK"}));
 }
 
 TEST_F(MediaParserTest, KeepsItsInvariantsOnCorruptedPackets) {

@@ -68,11 +68,37 @@ inline Bytes make_tcp_segment(std::uint16_t destination_port, std::uint8_t flags
 }
 
 inline Bytes make_rtp_packet(std::uint32_t timestamp, bool has_marker, const Bytes& payload,
-                             std::uint8_t payload_type = 96) {
-  return concatenate_bytes({{0x80, static_cast<std::uint8_t>(payload_type | (has_marker ? 0x80 : 0)), 0, 0},
+                             std::uint8_t payload_type = 96, std::uint16_t sequence = 0) {
+  return concatenate_bytes({{0x80, static_cast<std::uint8_t>(payload_type | (has_marker ? 0x80 : 0))},
+                            encode_integer(sequence, 2),
                             encode_integer(timestamp, 4),
                             {1, 2, 3, 4},
                             payload});
+}
+
+// Returns the IPv4 packets of one datagram from port 1000, each of at most `mtu` bytes.
+inline std::vector<Bytes> fragment_udp_datagram(std::uint16_t destination_port, const Bytes& payload, std::size_t mtu,
+                                                std::uint16_t ip_id) {
+  const Bytes datagram = concatenate_bytes({make_udp_header(destination_port, payload.size()), payload});
+  std::vector<Bytes> packets;
+  for (std::size_t offset = 0; offset < datagram.size();) {
+    const bool is_last = datagram.size() - offset <= mtu - kIpv4HeaderSize;
+    const ByteView part =
+        ByteView(datagram).subspan(offset, is_last ? datagram.size() - offset : (mtu - kIpv4HeaderSize) / 8 * 8);
+    packets.push_back(
+        make_ipv4_packet(kProtocolUdp, {part.begin(), part.end()}, offset / 8 | (is_last ? 0 : 0x2000), ip_id));
+    offset += part.size();
+  }
+  return packets;
+}
+
+inline std::vector<Bytes> split_bytes(ByteView bytes, std::size_t size) {
+  std::vector<Bytes> parts;
+  for (; !bytes.empty(); bytes = bytes.subspan(parts.back().size())) {
+    const ByteView part = bytes.first(std::min(size, bytes.size()));
+    parts.emplace_back(part.begin(), part.end());
+  }
+  return parts;
 }
 
 }  // namespace kestrel

@@ -23,7 +23,8 @@ Bytes fill_header_checksum(Bytes packet) {
   return packet;
 }
 
-RC_GTEST_PROP(Checksum, MatchesWordByWordSum, (const Bytes& bytes, std::uint32_t initial_sum)) {
+RC_GTEST_PROP(Checksum, MatchesWordByWordSum, (std::uint32_t initial_sum)) {
+  const Bytes bytes = *rc::gen::scale(20, rc::gen::arbitrary<Bytes>());
   RC_ASSERT(compute_partial_checksum(bytes, initial_sum) == sum_words_naively(bytes, initial_sum));
 }
 

@@ -27,11 +27,17 @@ bool is_well_formed(const Bytes& bytes) {
   return parse_records(bytes, records);
 }
 
+template <typename AnyRecord>
+std::size_t get_max_size(const AnyRecord& record) {
+  if constexpr (requires { get_record_size(record); }) return get_record_size(record);
+  return kMaxAllocationRecordSize;
+}
+
 // Also checks the bound on the size, and that a truncated record is refused.
 template <typename AnyRecord>
 AnyRecord transmit_record(const AnyRecord& record, Bytes& storage) {
   storage = encode_records(record);
-  RC_ASSERT(storage.size() <= get_record_size(record));
+  RC_ASSERT(storage.size() <= get_max_size(record));
   RC_ASSERT(!is_well_formed({storage.begin(), storage.begin() + *rc::gen::inRange<std::size_t>(1, storage.size())}));
   std::vector<Record> records;
   RC_ASSERT(parse_records(storage, records) && records.size() == 1U);
@@ -48,6 +54,10 @@ FlowId draw_flow() {
                       draw_counter(45));
 }
 
+double draw_rate() { return static_cast<double>(draw_counter(39)) * *rc::gen::element(1.0, 1.137, 1.71); }
+
+bool is_rounded_rate(double parsed, double rate) { return std::abs(parsed - rate) <= 0.002 * (1 + rate); }
+
 Bytes draw_payload() {
   Bytes payload(*rc::gen::element<std::size_t>(0, 1, 31, 32, 33, 127, 128, 2016, 2017, kMaxPayloadSize));
   SeededRandom(payload.size()).fill_bytes(payload);
@@ -55,21 +65,21 @@ Bytes draw_payload() {
 }
 
 auto list_fields(const PacketRecord& record) {
-  return std::tuple(record.flow, record.sequence, record.floor, record.age, record.is_stretched, record.is_unordered,
+  return std::tuple(record.flow, record.sequence, record.floor, record.age, record.is_deferrable, record.is_unordered,
                     record.is_uncompressed, record.payload_size, record.first_unit,
                     Bytes(record.bytes.begin(), record.bytes.end()));
 }
 
 auto list_fields(const ParityRecord& record) {
-  return std::tuple(record.flow, record.first_sequence, record.floor, record.count, record.row, record.is_stretched,
+  return std::tuple(record.flow, record.first_sequence, record.floor, record.count, record.row, record.is_deferrable,
                     Bytes(record.bytes.begin(), record.bytes.end()));
 }
 
 RC_GTEST_PROP(RecordsTest, PacketRoundTrips,
-              (bool is_stretched, bool is_unordered, bool is_uncompressed, std::uint8_t first_unit,
+              (bool is_deferrable, bool is_unordered, bool is_uncompressed, std::uint8_t first_unit,
                std::uint8_t unit_count)) {
   const Bytes payload = draw_payload();
-  PacketRecord record{draw_flow(),     draw_counter(), 0, 0,      is_stretched, is_unordered,
+  PacketRecord record{draw_flow(),     draw_counter(), 0, 0,      is_deferrable, is_unordered,
                       is_uncompressed, payload.size(), 0, payload};
   record.floor = std::min(record.sequence, draw_counter());
   if (is_real_time(get_flow_class(record.flow))) record.age = draw_counter(32);
@@ -82,9 +92,9 @@ RC_GTEST_PROP(RecordsTest, PacketRoundTrips,
   RC_ASSERT(list_fields(transmit_record(record, storage)) == list_fields(record));
 }
 
-RC_GTEST_PROP(RecordsTest, ParityRoundTrips, (std::uint8_t count, std::uint8_t row, bool is_stretched)) {
+RC_GTEST_PROP(RecordsTest, ParityRoundTrips, (std::uint8_t count, std::uint8_t row, bool is_deferrable)) {
   const Bytes payload = draw_payload();
-  ParityRecord record{draw_flow(), draw_counter(), 0, count, row, is_stretched, payload};
+  ParityRecord record{draw_flow(), draw_counter(), 0, count, row, is_deferrable, payload};
   record.floor = std::min(record.first_sequence, draw_counter());
   Bytes storage;
   RC_ASSERT(list_fields(transmit_record(record, storage)) == list_fields(record));
@@ -101,39 +111,86 @@ RC_GTEST_PROP(RecordsTest, FlowRoundTrips, (bool is_coded)) {
 
 // The clock bound relies on the direction in which the delay is rounded.
 RC_GTEST_PROP(RecordsTest, AckNeverOverstatesItsDelay, ()) {
-  AckRecord record{.path_id = kPathIdCount - 1,
-                   .largest = draw_counter(),
-                   .delay = Duration{draw_counter(38)} - kCoarseTick,
-                   .seconds_per_byte = 1e-9 * static_cast<double>(draw_counter(25))};
+  AckRecord record{
+      .path_id = kPathIdCount - 1, .largest = draw_counter(), .delay = Duration{draw_counter(38)} - kCoarseTick};
   const Bytes bitmap(
       std::min<std::size_t>(record.largest / 8 + 1, *rc::gen::element<std::size_t>(1, 128, kMaxAckBitmapSize)), 0xff);
   record.bitmap = bitmap;
   Bytes storage;
   const AckRecord parsed = transmit_record(record, storage);
   RC_ASSERT(parsed.delay <= record.delay && parsed.delay > record.delay - kFineTick);
-  RC_ASSERT(std::abs(parsed.seconds_per_byte - record.seconds_per_byte) <= 0.04 * record.seconds_per_byte);
   RC_ASSERT(parsed.is_received(record.largest) && !parsed.is_received(record.largest + 1) &&
             !parsed.is_received(parsed.get_first_covered() - 1));
 }
 
-RC_GTEST_PROP(RecordsTest, AckKeepsItsElasticLimit, ()) {
-  const Bytes bitmap{0xff};
-  const AckRecord record{.largest = 1, .bitmap = bitmap, .elastic_limit = static_cast<double>(draw_counter(39))};
+RC_GTEST_PROP(RecordsTest, AckKeepsItsLeaseAndLowestClass, (bool has_lease)) {
+  const Bytes bitmap(*rc::gen::element<std::size_t>(1, kMaxAckBitmapSize), 0xff);
+  const Lease lease{draw_rate(), draw_rate()};
+  const AckRecord record{.largest = 8 * kMaxAckBitmapSize,
+                         .bitmap = bitmap,
+                         .lease = has_lease ? std::optional(lease) : std::nullopt,
+                         .lowest_class = get_flow_class(draw_flow()),
+                         .requests_pause = *rc::gen::arbitrary<bool>()};
   Bytes storage;
-  RC_ASSERT(std::abs(transmit_record(record, storage).elastic_limit - record.elastic_limit) <=
-            0.006 * record.elastic_limit);
+  const AckRecord parsed = transmit_record(record, storage);
+  RC_ASSERT(parsed.lease.has_value() == has_lease && parsed.lowest_class == record.lowest_class);
+  RC_ASSERT(parsed.requests_pause == record.requests_pause);
+  RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).capacity, lease.capacity));
+  RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).elastic_rate, lease.elastic_rate));
 }
 
-TEST(RecordsTest, HeadroomSaturatesWithoutSettingTheFlag) {
+RC_GTEST_PROP(RecordsTest, DemandRoundTrips,
+              (std::uint16_t lead_ticks, std::uint16_t group_ticks, bool is_running, bool is_starved)) {
+  const DemandRecord record{.flow = draw_flow(),
+                            .path_id = kPathIdCount - 1,
+                            .rate = draw_rate(),
+                            .standby_rate = draw_rate(),
+                            .path_capacity = draw_rate(),
+                            .time_to_group = kCoarseTick * lead_ticks,
+                            .group_duration = kCoarseTick * group_ticks,
+                            .priority = *rc::gen::element(-3, -1, 0, 2, 3),
+                            .weight = *rc::gen::element(0.01, 0.7, 1.0, 3.0, 100.0),
+                            .is_running = is_running,
+                            .is_starved = is_starved};
+  const auto list_exact_fields = [](const DemandRecord& demand) {
+    return std::tuple(demand.flow, demand.path_id, demand.time_to_group, demand.group_duration, demand.priority,
+                      demand.is_running, demand.is_starved);
+  };
+  Bytes storage;
+  const DemandRecord parsed = transmit_record(record, storage);
+  RC_ASSERT(list_exact_fields(parsed) == list_exact_fields(record));
+  RC_ASSERT(is_rounded_rate(parsed.rate, record.rate) && is_rounded_rate(parsed.standby_rate, record.standby_rate) &&
+            is_rounded_rate(parsed.path_capacity, record.path_capacity));
+  RC_ASSERT(std::abs(parsed.weight / record.weight - 1) < 0.023);
+}
+
+RC_GTEST_PROP(RecordsTest, GrantRoundTrips, (bool is_admitted, bool must_stop)) {
+  const GrantRecord record{draw_flow(), kPathIdCount - 1, is_admitted, must_stop, draw_rate()};
+  Bytes storage;
+  const GrantRecord parsed = transmit_record(record, storage);
+  RC_ASSERT(parsed.flow == record.flow && parsed.path_id == record.path_id && parsed.is_admitted == is_admitted &&
+            parsed.must_stop == must_stop && is_rounded_rate(parsed.fair_rate, record.fair_rate));
+}
+
+RC_GTEST_PROP(RecordsTest, UsageRoundTrips, ()) {
+  const UsageRecord record{kPathIdCount - 1, draw_rate()};
+  Bytes storage;
+  const UsageRecord parsed = transmit_record(record, storage);
+  RC_ASSERT(parsed.path_id == record.path_id && is_rounded_rate(parsed.rate, record.rate));
+}
+
+TEST(RecordsTest, DemandFieldsSaturate) {
   std::vector<Record> records;
-  ASSERT_TRUE(parse_records(encode_records(HeadroomRecord{1.25, true}), records));
-  const auto starved = std::get<HeadroomRecord>(records.at(0));
-  EXPECT_EQ(starved.headroom, 1.25);
-  EXPECT_TRUE(starved.is_starved);
-  ASSERT_TRUE(parse_records(encode_records(HeadroomRecord{1e9, false}), records));
-  const auto saturated = std::get<HeadroomRecord>(records.at(0));
-  EXPECT_EQ(saturated.headroom, 15.875);
-  EXPECT_FALSE(saturated.is_starved);
+  ASSERT_TRUE(parse_records(
+      encode_records(DemandRecord{
+          .rate = HUGE_VAL, .standby_rate = -5, .time_to_group = -1s, .group_duration = 1h, .weight = 1e9}),
+      records));
+  const auto parsed = std::get<DemandRecord>(records.at(0));
+  EXPECT_NEAR(parsed.rate, 0x1p40, 1);
+  EXPECT_EQ(parsed.standby_rate, 0);
+  EXPECT_EQ(parsed.time_to_group, 0s);
+  EXPECT_EQ(parsed.group_duration, kCoarseTick * UINT16_MAX);
+  EXPECT_NEAR(parsed.weight, 245, 1);
 }
 
 TEST(RecordsTest, PacketCanFollowThePreviousOneOnly) {
@@ -169,6 +226,9 @@ TEST(RecordsTest, RefusesFieldsOutOfRange) {
       encode_records(AckRecord{.largest = 0, .bitmap = bitmap}),
       encode_records(AckRecord{.largest = 9, .bitmap = bitmap}),
       encode_records(RelayRecord{TrafficClass{kClassCount}}),
+      encode_records(DemandRecord{.path_id = kPathIdCount}),
+      encode_records(GrantRecord{.path_id = kPathIdCount}),
+      encode_records(UsageRecord{.path_id = kPathIdCount}),
   };
   for (std::size_t index = 0; index < frames.size(); ++index) EXPECT_FALSE(is_well_formed(frames[index])) << index;
 }

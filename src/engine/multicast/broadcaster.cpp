@@ -3,123 +3,261 @@
 namespace kestrel {
 namespace {
 
-// Room for twenty Opus channels from one node.
-constexpr double kMaxSourceRate = 125'000;
+// Rates are in bytes per second. The minimum is one copy of one Opus channel in full frames.
+constexpr double kMinRate = 6000;
+// All nodes together start at the lowest rate at which an OFDM radio broadcasts.
+constexpr double kInitialMediumRate = 750'000;
+// One Opus channel with all of its repeats: broadcast, and directed to one member.
+constexpr double kChannelRate = 45'000;
+constexpr double kDirectedChannelRate = 27'000;
+constexpr double kInitialDirectedRate = 320'000;
+// For the rate beyond one channel.
+constexpr Duration kTargetQueueDelay = 12ms;
+constexpr Duration kPacerCredit = 10ms;
+// In bytes: the airtime of a unicast frame's turn.
+constexpr std::size_t kTurnCost = 300;
+// Below the rate for one frame to each member in this time, some members get no frames.
+constexpr Duration kMaxDirectedInterval = 60ms;
+constexpr std::size_t kMaxEntryCount = 128;  // For each class.
+constexpr std::size_t kPositionFrameInterval = 2;
+constexpr Duration kLimitHangover = 1s;
+constexpr Duration kRecentLimit = 100ms;
 constexpr double kMissTarget = 3e-4;  // The same as for unicast voice.
-constexpr int kMinCopyCount = 3;
+// Loss can rise without notice, but less so where the radio retries.
+constexpr double kMinBroadcastLoss = 0.1;
+constexpr double kMinDirectedLoss = 0.01;
 constexpr int kMaxCopyCount = 6;
-// Beyond the urgent tier's delay target, copies would only add to the queue.
-constexpr double kCongestedQueueSeconds = 0.04;
-constexpr int kCongestedCopyCount = 2;
 constexpr Duration kMaxSpread = 250ms;
 // Copies that are closer than this are likely to share a fade.
 constexpr Duration kMinCopySpacing = 10ms;
 constexpr Duration kMaxLinkBacklog = 20ms;
 constexpr Duration kTalkHangover = 1s;
-
-SecretKey draw_secret(RandomSource& random) {
-  SecretKey secret;
-  random.fill_bytes(secret.bytes);
-  return secret;
-}
+constexpr Duration kTalkBeaconInterval = 100ms;
+// While packets flow, a member must notice within a few of them that it has stopped hearing this sender.
+constexpr Duration kActiveHangover = 2500ms;
+constexpr Duration kActiveBeaconInterval = kMaxMediumSilence / kMissedBeaconLimit;
+// All idle nodes together send one beacon in this time.
+constexpr Duration kMediumBeaconInterval = 100ms;
+constexpr Duration kEarlyBeaconInterval = 200ms;
+constexpr int kEarlyBeaconCount = 4;
 
 }  // namespace
 
-GroupKey::GroupKey(RandomSource& random)
-    : id(1 + random.draw_integer() % UINT32_MAX), secret(draw_secret(random)), cipher(CipherKind::kDatagram, secret) {}
-
-Broadcaster::Broadcaster(NodeContext& node, Link& link, GroupKey& key)
+Broadcaster::Broadcaster(NodeContext& node, const PeerList& peers, Link& link, GroupKeySet& keys, bool is_directed)
     : node_(node),
+      peers_(peers),
       link_(link),
-      key_(key),
+      keys_(keys),
+      is_directed_(is_directed),
       timer_(node.timers, [this] { send_due_frames(); }),
-      policer_(kMaxSourceRate, 500ms) {}
+      prober_(node, peers, link),
+      controller_(kInitialDirectedRate, kMinRate, kTargetQueueDelay),
+      pacer_(controller_.get_rate(), kPacerCredit) {}
 
 std::size_t Broadcaster::get_frame_capacity() const {
   return link_.get_mtu() - link_.get_overhead(*link_.get_settings().broadcast_endpoint) - kGroupFrameOverhead;
 }
 
 bool Broadcaster::can_carry(const GroupPacket& packet) const {
-  return link_.is_up() && packet.bytes.size() + kGroupEntryOverhead <= get_frame_capacity();
+  return link_.is_up() && get_entry_size(packet) <= get_frame_capacity();
 }
 
-int Broadcaster::get_copy_count() const {
-  if (queue_seconds_ > kCongestedQueueSeconds) return kCongestedCopyCount;
-  const double count = std::ceil(std::log(kMissTarget) / std::log(std::clamp(loss_, 0.01, 0.9)));
-  return std::clamp(static_cast<int>(count), kMinCopyCount, kMaxCopyCount);
+int Broadcaster::plan_copy_count() const {
+  const double loss = std::clamp(std::max(loss_.value_or(0), lost_per_received_ / (1 + lost_per_received_)),
+                                 is_directed_ ? kMinDirectedLoss : kMinBroadcastLoss, 0.9);
+  return std::min(static_cast<int>(std::ceil(std::log(kMissTarget) / std::log(loss))), kMaxCopyCount);
 }
 
-bool Broadcaster::is_talking() const { return node_.now - voice_time_ < kTalkHangover; }
+// The limit keeps one outage from dominating the average.
+void Broadcaster::add_loss_sample(int lost_count) {
+  update_average(lost_per_received_, std::min(lost_count, kMissedBeaconLimit), 1.0 / 256);
+}
 
-void Broadcaster::sample_member(const ConnectionState& member) {
-  for (const auto& path : member.paths) {
-    if (&path->link != &link_ || !path->is_alive()) continue;
-    update_average(loss_, path->model.loss.get_loss(), 1.0 / 32);
-    // The limit keeps a minority of members from reducing the copies for all.
-    const double queue_seconds = to_seconds(path->model.delay.get_average_queue_delay());
-    update_average(queue_seconds_, std::min(queue_seconds, 2 * kCongestedQueueSeconds), 1.0 / 32);
+bool Broadcaster::is_sending_voice() const { return node_.now - voice_time_ < kTalkHangover; }
+
+Duration Broadcaster::get_beacon_interval() const {
+  if (is_sending_voice()) return kTalkBeaconInterval;
+  if (node_.now - packet_time_ < kActiveHangover) return kActiveBeaconInterval;
+  return std::clamp<Duration>(kMediumBeaconInterval * static_cast<std::int64_t>(node_count_), kActiveBeaconInterval,
+                              kMaxBeaconInterval);
+}
+
+void Broadcaster::set_node_count(std::size_t node_count) {
+  if (std::exchange(node_count_, node_count) == node_count) return;
+  controller_.set_initial_rate(
+      std::max(kChannelRate, kInitialMediumRate / static_cast<double>(std::max<std::size_t>(1, node_count))));
+  timer_.schedule(node_.now);
+}
+
+void Broadcaster::send_early_beacons() {
+  early_beacon_count_ = kEarlyBeaconCount;
+  timer_.schedule(node_.now);
+}
+
+void Broadcaster::update_rate() {
+  if (const std::optional<Duration> queue_delay = prober_.take_sample()) {
+    controller_.add_sample(*queue_delay, sent_bytes_.get_rate(node_.now), node_.now - limit_time_ < kRecentLimit,
+                           node_.now);
   }
+  pacer_.set_rate(controller_.get_rate(), node_.now);
 }
 
-bool Broadcaster::offer_packet(const GroupPacket& packet, TimePoint ingress_time) {
-  if (!policer_.try_add_bytes(static_cast<double>(packet.bytes.size() + kGroupEntryOverhead), node_.now)) return false;
+void Broadcaster::count_drops(const GroupPacket& packet, DropReason reason, std::size_t count) {
+  node_.counters[to_index(packet.traffic_class)].dropped_packets[to_index(reason)] += count;
+}
+
+void Broadcaster::offer_packet(const GroupPacket& packet, const IpAddress& group, std::span<const PeerId> members,
+                               bool includes_all_members, TimePoint ingress_time) {
+  const auto get_class = [](const Entry& entry) { return entry.packet.traffic_class; };
+  if (std::cmp_greater_equal(std::ranges::count(entries_, packet.traffic_class, get_class), kMaxEntryCount)) {
+    return count_drops(packet, DropReason::kPoliced);
+  }
+  const auto find_path = [&](PeerId member) { return peers_[to_index(member)]->find_path(link_); };
+  if (const PeerPath* path = find_path(members[node_.jitter.draw_integer() % members.size()])) {
+    if (!loss_) loss_ = path->model.loss.get_loss();
+    update_average(*loss_, path->model.loss.get_loss(), 1.0 / 32);
+  }
+  prober_.send_due_probe(members, packet.traffic_class);
+  offered_bytes_.add_value(static_cast<double>(get_entry_size(packet)), node_.now);
+  packet_time_ = node_.now;
   if (packet.traffic_class == TrafficClass::kVoice) voice_time_ = node_.now;
-  const int copy_count = get_copy_count();
-  const Duration spread = std::min(kMaxSpread, node_.get_class(packet.traffic_class).deadline * 7 / 10);
-  entries_.push_back({.packet = packet,
-                      .bytes = {packet.bytes.begin(), packet.bytes.end()},
-                      .ingress_time = ingress_time,
-                      .repeat_interval = std::max(kMinCopySpacing, spread / (copy_count - 1)),
-                      .remaining_count = copy_count});
+  std::vector<Endpoint> endpoints(is_directed_ ? members.size() : 1, *link_.get_settings().broadcast_endpoint);
+  if (is_directed_) {
+    std::ranges::transform(members, endpoints.begin(), [&](PeerId member) { return *find_path(member)->endpoint; });
+  }
+  controller_.set_protected_rate(is_directed_ ? kDirectedChannelRate * static_cast<double>(endpoints.size())
+                                              : kChannelRate);
+  // A repeated packet has spent part of its deadline on the first hop.
+  const Duration spread =
+      std::min(kMaxSpread, node_.get_class(packet.traffic_class).deadline * 7 / 10) / (packet.origin ? 3 : 1);
+  const int copy_count = plan_copy_count();
+  entries_.push_back(
+      {.packet = packet,
+       .bytes = {packet.bytes.begin(), packet.bytes.end()},
+       .group = group,
+       .endpoints = std::move(endpoints),
+       .includes_all_members = includes_all_members,
+       .ingress_time = ingress_time,
+       .repeat_interval = std::max(kMinCopySpacing, spread / (is_directed_ ? copy_count : copy_count - 1)),
+       .copy_count = copy_count});
   entries_.back().packet.bytes = entries_.back().bytes;
   timer_.schedule(node_.now);
-  return true;
 }
 
-void Broadcaster::send_frame(GroupFrame& frame) {
-  frame.is_talking = is_talking();
-  beacon_time_ = node_.now + (frame.is_talking ? kTalkBeaconInterval : kIdleBeaconInterval);
-  if (link_.is_up() && link_.get_ready_time(TrafficClass::kVoice) <= node_.now + kMaxLinkBacklog) {
-    frame.counter = ++key_.counter;
-    const Bytes bytes = seal_group_frame(frame, node_.now, key_.cipher);
-    const Endpoint& endpoint = *link_.get_settings().broadcast_endpoint;
-    std::size_t overhead = bytes.size() + link_.get_overhead(endpoint);
-    for (const GroupFrame::Entry& entry : frame.entries) overhead -= entry.packet.bytes.size();
-    link_.statistics.sent_bytes[to_index(frame.entries.empty() ? ByteUse::kReport : ByteUse::kHeader)] += overhead;
-    link_.send_frame(std::nullopt, endpoint, bytes, {});
+void Broadcaster::send_frame(std::span<Entry* const> entries) {
+  GroupFrame frame{.key_set_id = keys_.get_id(), .link = link_.get_id(), .beacon_interval = get_beacon_interval()};
+  if (entries.empty() || entries.front()->includes_all_members) {
+    beacon_time_ = node_.now;
+    ++beacon_sequence_;
+    announced_interval_ = frame.beacon_interval;
+    early_beacon_count_ = std::max(0, early_beacon_count_ - 1);
   }
-  frame.entries.clear();
+  frame_time_ = node_.now;
+  ++frame_count_;
+  std::span<const Endpoint> endpoints(&*link_.get_settings().broadcast_endpoint, 1);
+  if (!entries.empty()) endpoints = entries.front()->endpoints;
+  const std::size_t overhead = link_.get_overhead(endpoints.front());
+  const double endpoint_rate =
+      offered_bytes_.get_rate(node_.now) + (kTurnCost + kGroupFrameOverhead) / to_seconds(kMaxDirectedInterval);
+  endpoints = endpoints.first(
+      std::clamp<std::size_t>(static_cast<std::size_t>(pacer_.get_rate() / endpoint_rate), 1, endpoints.size()));
+
+  TrafficClass traffic_class = TrafficClass::kPosition;
+  for (const Entry* entry : entries) traffic_class = std::min(traffic_class, entry->packet.traffic_class);
+  const bool can_send = link_.is_up() && link_.get_ready_time(traffic_class) <= node_.now + kMaxLinkBacklog;
+  const auto count_bytes = [&](ByteUse use, std::size_t size) {
+    link_.statistics.sent_bytes[to_index(use)] += size * endpoints.size();
+  };
+  std::size_t packet_bytes = 0;
+  for (Entry* entry : entries) {
+    entry->send_time = node_.now;
+    if (!can_send) continue;
+    frame.entries.push_back({entry->packet, entry->ingress_time});
+    const bool is_first = entry->sent_count++ == 0;
+    if (is_first) count_drops(entry->packet, DropReason::kShed, entry->endpoints.size() - endpoints.size());
+    count_bytes(is_first ? ByteUse::kSource : ByteUse::kRedundancy, entry->bytes.size());
+    packet_bytes += entry->bytes.size();
+  }
+  if (!can_send) return;
+  frame.counter = ++keys_.counter;
+  frame.beacon_sequence = beacon_sequence_;
+  frame.is_limited = node_.now - limit_time_ < kLimitHangover;
+  frame.is_directed = is_directed_;
+  GroupKey& key = keys_.find_key(entries.empty() ? std::nullopt : std::optional(entries.front()->group));
+  const Bytes bytes = seal_group_frame(frame, node_.now, key);
+  count_bytes(entries.empty() ? ByteUse::kReport : ByteUse::kHeader, bytes.size() + overhead - packet_bytes);
+  for (const Endpoint& endpoint : endpoints) link_.send_frame(std::nullopt, endpoint, bytes, {traffic_class});
+  if (entries.empty()) return;
+  const std::size_t cost = (bytes.size() + overhead + (is_directed_ ? kTurnCost : 0)) * endpoints.size();
+  pacer_.add_bytes(static_cast<double>(cost), node_.now);
+  sent_bytes_.add_value(static_cast<double>(cost), node_.now);
+  prober_.add_sent_bytes(cost);
+}
+
+// A directed frame takes a turn for each member, so a new packet waits for the next repeat of the others.
+TimePoint Broadcaster::get_due_time(const Entry& entry) const {
+  const bool is_batched = is_directed_ && entry.send_time == kDistantPast && frame_time_ <= entry.ingress_time;
+  return (is_batched ? frame_time_ : entry.send_time) + entry.repeat_interval;
+}
+
+// Over the rate, frames become rarer and fuller. That costs repeats first, and packets last.
+std::vector<Broadcaster::Entry*> Broadcaster::select_entries() {
+  std::vector<Entry*> entries;
+  for (Entry& entry : entries_) {
+    if (node_.now - entry.send_time >= kMinCopySpacing) entries.push_back(&entry);
+  }
+  // Voice would otherwise take every frame of a limited rate.
+  const TrafficClass first_class =
+      frame_count_ % kPositionFrameInterval == 0 ? TrafficClass::kPosition : TrafficClass::kVoice;
+  std::ranges::stable_sort(entries, {}, [&](const Entry* entry) {
+    return std::pair(entry->packet.traffic_class != first_class, entry->sent_count);
+  });
+  const auto due = std::ranges::find_if(entries, [&](const Entry* entry) { return get_due_time(*entry) <= node_.now; });
+  if (due == entries.end()) return {};
+  std::size_t size = 0;
+  std::erase_if(entries, [&, first = *due](const Entry* entry) {
+    if (entry->group != first->group || entry->endpoints != first->endpoints) return true;
+    size += get_entry_size(entry->packet);
+    return size > get_frame_capacity();
+  });
+  // A member starts a new stream at the first packet that it reads.
+  std::ranges::stable_sort(entries, {}, [](const Entry* entry) { return entry->packet.sequence; });
+  return entries;
+}
+
+// The rest of the deadline is for the link, whose queue is at its target when first copies wait.
+void Broadcaster::remove_finished_entries() {
+  std::erase_if(entries_, [&](const Entry& entry) {
+    const Duration lifetime =
+        node_.get_class(entry.packet.traffic_class).deadline * (entry.sent_count == 0 ? 6 : 9) / 10;
+    const bool is_finished =
+        entry.sent_count == entry.copy_count || !can_carry(entry.packet) || node_.now - entry.ingress_time > lifetime;
+    if (is_finished && entry.sent_count == 0) count_drops(entry.packet, DropReason::kExpired);
+    return is_finished;
+  });
 }
 
 void Broadcaster::send_due_frames() {
   const TimePoint now = node_.now;
-  std::erase_if(entries_, [&](const Entry& entry) {
-    return !can_carry(entry.packet) || now - entry.ingress_time > node_.get_class(entry.packet.traffic_class).deadline;
-  });
-  const auto get_due_time = [](const Entry& entry) { return entry.send_time + entry.repeat_interval; };
-  if (beacon_time_ <= now ||
-      std::ranges::any_of(entries_, [&](const Entry& entry) { return get_due_time(entry) <= now; })) {
-    GroupFrame frame{.key_id = key_.id, .link = link_.get_id()};
-    std::size_t size = 0;
-    for (Entry& entry : entries_) {
-      if (now - entry.send_time < kMinCopySpacing) continue;
-      const std::size_t entry_size = entry.bytes.size() + kGroupEntryOverhead;
-      if (size + entry_size > get_frame_capacity()) {
-        send_frame(frame);
-        size = 0;
-      }
-      size += entry_size;
-      frame.entries.push_back({entry.packet, entry.ingress_time});
-      const ByteUse use = entry.send_time == kDistantPast ? ByteUse::kSource : ByteUse::kRedundancy;
-      link_.statistics.sent_bytes[to_index(use)] += entry.bytes.size();
-      entry.send_time = now;
-      --entry.remaining_count;
-    }
-    send_frame(frame);
-    std::erase_if(entries_, [](const Entry& entry) { return entry.remaining_count == 0; });
+  remove_finished_entries();
+  if (!entries_.empty()) update_rate();
+  while (pacer_.get_ready_time() <= now) {
+    const std::vector<Entry*> entries = select_entries();
+    if (entries.empty()) break;
+    send_frame(entries);
+    remove_finished_entries();
   }
-  timer_.schedule(beacon_time_);
-  for (const Entry& entry : entries_) timer_.schedule(get_due_time(entry));
+  for (const Entry& entry : entries_) {
+    if (get_due_time(entry) < pacer_.get_ready_time()) limit_time_ = now;
+    timer_.schedule(std::max(get_due_time(entry), pacer_.get_ready_time()));
+  }
+  if (node_count_ == 0) return;
+  const auto get_beacon_time = [&] {
+    return beacon_time_ + std::min({announced_interval_, get_beacon_interval(),
+                                    early_beacon_count_ > 0 ? kEarlyBeaconInterval : kMaxBeaconInterval});
+  };
+  if (get_beacon_time() <= now) send_frame({});
+  timer_.schedule(get_beacon_time());
 }
 
 }  // namespace kestrel

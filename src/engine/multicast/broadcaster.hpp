@@ -1,62 +1,87 @@
-// Sends group packets on one link that can broadcast.
+// Sends group packets on one link under the group's key: to its broadcast address, or the same frame to each member.
 //
 // Nothing is acknowledged. Each frame repeats the recent packets, as often as the members' loss calls for, and beacons
 // fill the pauses so that a member notices when it stops hearing the link. See journal/multicast.md.
 #pragma once
 
-#include "engine/connection_state.hpp"
+#include "base/averages.hpp"
 #include "engine/multicast/group_message.hpp"
+#include "engine/multicast/group_rate_controller.hpp"
+#include "engine/multicast/queue_prober.hpp"
 
 namespace kestrel {
 
-// The key under which this node broadcasts on all links.
-struct GroupKey {
-  explicit GroupKey(RandomSource& random);
-
-  std::uint32_t id;
-  SecretKey secret;
-  Aead cipher;
-  std::uint64_t counter = 0;  // Of the last frame.
-};
-
 class Broadcaster {
  public:
-  Broadcaster(NodeContext& node, Link& link, GroupKey& key);
+  Broadcaster(NodeContext& node, const PeerList& peers, Link& link, GroupKeySet& keys, bool is_directed);
 
+  [[nodiscard]] const Link& get_link() const { return link_; }
+  [[nodiscard]] bool is_sending_voice() const;
   // Returns false if the link is down or `packet` does not fit one of its frames.
   [[nodiscard]] bool can_carry(const GroupPacket& packet) const;
-  // Returns false if the packet is dropped because the link has too many.
-  bool offer_packet(const GroupPacket& packet, TimePoint ingress_time);
-  // Adds the measurements of one member's unicast path to the averages that size the repair.
-  void sample_member(const ConnectionState& member);
-  void start_beacons() { timer_.schedule(node_.now); }
+  // `members` is not empty, and each has a path on the link if the frames are directed. `includes_all_members` says
+  // that every subscriber holds the key of `group`, so its frames replace beacons.
+  void offer_packet(const GroupPacket& packet, const IpAddress& group, std::span<const PeerId> members,
+                    bool includes_all_members, TimePoint ingress_time);
+  // A frame of another node has arrived on this link after `lost_count` lost ones. Radios retry unicast frames and not
+  // broadcasts, so the members' paths can understate the loss.
+  void add_loss_sample(int lost_count);
+  // Sets how many nodes share the link's budget for idle beacons. 0 stops them.
+  void set_node_count(std::size_t node_count);
+  // A member has just got the keys, and uses broadcasts once it hears one.
+  void send_early_beacons();
 
  private:
   struct Entry {
     GroupPacket packet;  // Views `bytes`.
     Bytes bytes;
+    IpAddress group;
+    std::vector<Endpoint> endpoints;
+    bool includes_all_members = false;
     TimePoint ingress_time;
     TimePoint send_time = kDistantPast;
     Duration repeat_interval{};
-    int remaining_count = 0;
+    int copy_count = 0;
+    int sent_count = 0;
   };
 
   [[nodiscard]] std::size_t get_frame_capacity() const;
-  [[nodiscard]] int get_copy_count() const;
-  [[nodiscard]] bool is_talking() const;
+  [[nodiscard]] int plan_copy_count() const;
+  [[nodiscard]] Duration get_beacon_interval() const;
+  [[nodiscard]] TimePoint get_due_time(const Entry& entry) const;
+  void update_rate();
+  void remove_finished_entries();
+  // Returns the entries of the next frame, or none if no entry is due.
+  std::vector<Entry*> select_entries();
   void send_due_frames();
-  void send_frame(GroupFrame& frame);
+  // Sends a beacon if `entries` is empty.
+  void send_frame(std::span<Entry* const> entries);
+  void count_drops(const GroupPacket& packet, DropReason reason, std::size_t count = 1);
 
   NodeContext& node_;
+  const PeerList& peers_;
   Link& link_;
-  GroupKey& key_;
+  GroupKeySet& keys_;
+  const bool is_directed_;
   Timer timer_;
-  Pacer policer_;
+  QueueProber prober_;
+  GroupRateController controller_;
+  Pacer pacer_;
+  DecayingSum offered_bytes_{200ms};  // For one endpoint, without repeats.
+  DecayingSum sent_bytes_{100ms};
+  TimePoint limit_time_ = kDistantPast;  // When the rate last delayed a frame.
   std::deque<Entry> entries_;
-  double loss_ = 0.3;
-  double queue_seconds_ = 0;
+  std::optional<double> loss_;
+  double lost_per_received_ = 0;
   TimePoint voice_time_ = kDistantPast;
-  TimePoint beacon_time_ = kDistantPast;  // When the next one is due.
+  TimePoint packet_time_ = kDistantPast;
+  TimePoint frame_time_ = kDistantPast;
+  TimePoint beacon_time_ = kDistantPast;  // Of the last frame that every member could open.
+  Duration announced_interval_{};         // In that frame.
+  std::size_t frame_count_ = 0;
+  std::size_t node_count_ = 0;
+  int early_beacon_count_ = 0;
+  std::uint8_t beacon_sequence_ = 0;
 };
 
 }  // namespace kestrel

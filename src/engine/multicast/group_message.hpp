@@ -5,13 +5,18 @@
 
 #include "base/address.hpp"
 #include "base/identifiers.hpp"
-#include "crypto/aead.hpp"
+#include "engine/multicast/group_key.hpp"
+#include "engine/relay/relay_message.hpp"
+#include "traffic/udp_template.hpp"
 #include "wire/frame_header.hpp"
 
 namespace kestrel {
 
-// The first byte of a broadcast frame. The key id and the counter follow in the clear.
+// The first byte of a broadcast frame. The key set id, the counter and the key id follow in the clear.
 inline constexpr std::uint8_t kGroupFrameType = 0xf4;
+// The same frame, sent to a member's own address.
+inline constexpr std::uint8_t kDirectedFrameType = 0xf5;
+constexpr bool is_group_frame(std::uint8_t type) { return type == kGroupFrameType || type == kDirectedFrameType; }
 
 // Only these classes are sent under a group key. The others reach each member as ordinary unicast flows.
 constexpr bool is_broadcast_class(TrafficClass traffic_class) {
@@ -20,28 +25,50 @@ constexpr bool is_broadcast_class(TrafficClass traffic_class) {
 
 // One IP packet of a stream, which is a sender's flow to a group.
 struct GroupPacket {
+  // What a repeater knows about the first hop. The delays are ages counted from `ingress_time`.
+  struct Origin {
+    NodeTag tag{};
+    TimePoint ingress_time;      // On the repeater's clock, and no later than the true time.
+    Duration round_trip{};       // The age of a packet that met no queue on the quickest path ever.
+    Duration reference_delay{};  // The same for the quickest live path, with its jitter.
+  };
+
   TrafficClass traffic_class{};
-  std::uint64_t stream_id = 0;  // Never reused by a process.
+  std::uint64_t stream_id = 0;  // Never reused by a process, which starts at a random one.
   std::uint64_t sequence = 0;
-  ByteView bytes;
+  ByteView bytes;  // The UDP payload if `udp_template` is set, and otherwise the IP packet.
+  bool requests_repeat = false;
+  std::optional<Origin> origin;  // Set by the repeater.
+  std::optional<UdpTemplate> udp_template;
 };
+
+inline constexpr std::size_t kMaxTargetCount = 400;
 
 // From a member to each of its peers, on the pairwise session.
 struct Subscription {
   std::uint64_t version = 0;
-  std::vector<IpAddress> groups;
-  std::uint32_t key_id = 0;    // The peer's group key that the member holds, or 0.
-  std::optional<LinkId> link;  // The peer's link on which the member hears its broadcasts.
+  std::vector<IpAddress> groups;  // Sorted.
+  std::uint32_t key_set_id = 0;   // Of the peer's keys that the member holds, or 0.
+  std::optional<LinkId> link;     // The peer's link on which the member hears its broadcasts.
+  bool accepts_keys = false;      // The member has a link on which it might hear broadcasts.
+  bool repeats_packets = false;
+  bool is_client = false;        // The peer is the member's gateway.
+  std::vector<NodeTag> clients;  // The nodes whose gateway the member is.
+  std::uint64_t target_version = 0;
+  std::vector<bool> is_target_served;  // For each target of that version.
+  bool has_groups = true;              // False if `groups` is omitted, because the peer has acknowledged it.
 };
 
 // From a sender to a member, on the pairwise session.
-struct KeyGrant {
+struct Grant {
   std::uint64_t version = 0;  // Of the subscription that it acknowledges.
-  std::uint32_t key_id = 0;   // 0 if the sender has no link that can broadcast.
-  SecretKey key;
-  // The member ignores older frames and packets, which it may have delivered before it restarted.
-  std::uint64_t counter = 0;
+  // The member ignores older packets and frames, which it may have delivered before it restarted.
   TimePoint time;
+  std::uint32_t key_set_id = 0;  // 0 if the sender does not broadcast to the member.
+  std::uint64_t counter = 0;
+  std::vector<KeySeed> seeds;  // For beacons and for each group of the subscription, unless the member holds them.
+  std::uint64_t target_version = 0;
+  std::vector<NodeTag> targets;  // To which the member is to repeat the sender's packets, unless it holds the version.
 };
 
 struct GroupFrame {
@@ -50,30 +77,42 @@ struct GroupFrame {
     TimePoint ingress_time;  // On the sender's clock.
   };
 
-  std::uint32_t key_id = 0;
+  std::uint32_t key_set_id = 0;
   std::uint64_t counter = 0;
   LinkId link{};
-  bool is_talking = false;  // The next frame follows within kTalkBeaconInterval, and otherwise kIdleBeaconInterval.
+  Duration beacon_interval{};  // The next frame that every member can open follows within this time.
   std::vector<Entry> entries;
+  std::uint8_t beacon_sequence = 0;  // Counts those frames on the link, so that a member can measure their loss.
+  bool is_limited = false;           // The link is congested, so unicast copies would not cure the gaps.
+  bool is_directed = false;
 };
 
-inline constexpr Duration kTalkBeaconInterval = 100ms;
-inline constexpr Duration kIdleBeaconInterval = 500ms;
-// Upper bounds on what a frame adds to its entries, and an entry to its IP packet.
-inline constexpr std::size_t kGroupFrameOverhead = 42;
-inline constexpr std::size_t kGroupEntryOverhead = 20;
+// At 30% loss, chance produces this many in a row once in 1,400 beacons, and it then only costs some unicast copies.
+inline constexpr int kMissedBeaconLimit = 6;
+inline constexpr Duration kMaxBeaconInterval = 25s;
+// All nodes together send a beacon at least every 500 ms, so a node that hears none for this long has left the medium.
+inline constexpr Duration kMaxMediumSilence = kMissedBeaconLimit * 500ms;
+// An upper bound on what a frame adds to its entries.
+inline constexpr std::size_t kGroupFrameOverhead = 50;
+
+// Returns an upper bound on the size of `packet` in a frame.
+std::size_t get_entry_size(const GroupPacket& packet);
+// Returns how many first bytes of the encoding are the same for each packet of a stream.
+std::size_t get_prefix_size(const GroupPacket& packet);
+Bytes build_ip_packet(const GroupPacket& packet);
 
 Bytes encode_group_packet(const GroupPacket& packet);
 Bytes encode_subscription(const Subscription& subscription);
-Bytes encode_key_grant(const KeyGrant& grant);
+Bytes encode_grant(const Grant& grant);
 // `timestamp` is no earlier than the entries' ingress times.
-Bytes seal_group_frame(const GroupFrame& frame, TimePoint timestamp, Aead& cipher);
+Bytes seal_group_frame(const GroupFrame& frame, TimePoint timestamp, GroupKey& key);
 
 // Each returns nothing if the input is malformed.
 std::optional<GroupPacket> decode_group_packet(ByteView bytes);
 std::optional<Subscription> decode_subscription(ByteView bytes);
-std::optional<KeyGrant> decode_key_grant(ByteView bytes);
-std::uint32_t read_group_key_id(ByteView bytes);
+std::optional<Grant> decode_grant(ByteView bytes);
+std::uint32_t read_key_set_id(ByteView frame);
+std::uint32_t read_group_key_id(ByteView frame);
 // Also returns nothing if authentication fails. The entries point into `plaintext`.
 std::optional<GroupFrame> open_group_frame(ByteView bytes, Aead& cipher, MutableByteView plaintext);
 

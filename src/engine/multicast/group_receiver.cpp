@@ -1,132 +1,243 @@
 #include "engine/multicast/group_receiver.hpp"
 
-#include "engine/multicast/group_sender.hpp"
+#include "engine/multicast/repeat_deadline.hpp"
 
 namespace kestrel {
 namespace {
 
-// At 30% loss, chance produces this many in a row once in 1,400 beacons, and it then only costs some unicast copies.
-constexpr int kMissedBeaconLimit = 6;
 constexpr double kMaxRecentLossCount = 4;
 constexpr Duration kUnicastDuration = 10s;
+// During speech at an unlimited rate, each beacon interval holds about five frames.
+constexpr int kMissedSpeechBeaconLimit = 3;
 
 }  // namespace
 
 GroupReceiver::Source::Source(GroupReceiver& receiver, Peer& source_peer)
     : peer(source_peer),
-      merger(
-          receiver.node_, [&](const Delivery& delivery) { receiver.deliver_packet(*this, delivery); },
-          [&] { receiver.handle_loss(*this); }),
+      merger(receiver.find_merger(source_peer.get_id())),
       timer(receiver.node_.timers, [&] { receiver.review_source(*this); }) {}
 
-GroupReceiver::GroupReceiver(NodeContext& node, const PeerList& peers,
+GroupReceiver::GroupReceiver(NodeContext& node, const PeerList& peers, MemberTable& members, GroupSender& sender,
                              std::function<std::optional<DropReason>(const Delivery&)> deliver)
-    : node_(node), peers_(peers), deliver_(std::move(deliver)) {}
+    : node_(node),
+      peers_(peers),
+      members_(members),
+      sender_(sender),
+      deliver_(std::move(deliver)),
+      silence_timer_(node.timers, [this] { review_medium(); }) {}
 
 GroupReceiver::Source* GroupReceiver::find_source(PeerId peer) {
   const auto entry = sources_.find(peer);
   return entry == sources_.end() ? nullptr : &entry->second;
 }
 
+StreamMerger& GroupReceiver::find_merger(PeerId origin) {
+  const auto deliver = [this](const Delivery& delivery) { deliver_packet(delivery); };
+  return mergers_.try_emplace(origin, node_, deliver, [this, origin] { handle_loss(origin); }).first->second;
+}
+
 void GroupReceiver::update_groups() {
   for (auto& [peer, source] : sources_) {
-    if (!peers_[to_index(peer)]) forget_key(source);
+    if (!peers_[to_index(peer)]) forget_keys(source);
   }
   std::erase_if(sources_, [&](const auto& entry) { return !peers_[to_index(entry.first)]; });
+  std::erase_if(mergers_, [&](const auto& entry) { return !peers_[to_index(entry.first)]; });
   std::vector<IpAddress> groups;
   groups.reserve(node_.settings.groups.size());
   for (const GroupSettings& group : node_.settings.groups) groups.push_back(group.address);
   std::ranges::sort(groups);
-  if (std::exchange(groups_, groups) == groups) return;
+  const bool accepts_keys = std::ranges::any_of(
+      node_.settings.links, [](const LinkSettings& link) { return link.type == LinkType::kUdp && !link.is_metered; });
+  const auto subscribed = std::tie(groups, accepts_keys, node_.settings.relays_traffic);
+  if (std::tie(groups_, accepts_keys_, repeats_packets_) == subscribed) return;
+  std::tie(groups_, accepts_keys_, repeats_packets_) = subscribed;
   for (const auto& peer : peers_) {
-    if (peer && peer->get_connection() != nullptr) {
-      change_subscription(sources_.try_emplace(peer->get_id(), *this, *peer).first->second);
-    }
+    if (!peer || peer->get_connection() == nullptr || (groups_.empty() && !sources_.contains(peer->get_id()))) continue;
+    Source& source = sources_.try_emplace(peer->get_id(), *this, *peer).first->second;
+    forget_keys(source);
+    change_subscription(source);
+    source.groups_version = source.version;
   }
 }
 
 void GroupReceiver::handle_connection(Peer& peer) {
-  if (Source* source = find_source(peer.get_id())) forget_key(*source);
+  if (Source* source = find_source(peer.get_id())) forget_keys(*source);
   sources_.erase(peer.get_id());
   if (!groups_.empty()) change_subscription(sources_.try_emplace(peer.get_id(), *this, peer).first->second);
 }
 
-void GroupReceiver::forget_key(Source& source) {
-  if (source.cipher) sources_by_key_.erase(source.key_id);
-  source.cipher.reset();
+void GroupReceiver::renew_subscriptions(std::optional<PeerId> peer) {
+  if (!peer) {
+    for (auto& [id, source] : sources_) change_subscription(source);
+  } else if (Source* source = find_source(*peer)) {
+    change_subscription(*source);
+  }
+}
+
+void GroupReceiver::forget_keys(Source& source) {
+  if (!source.keys.empty()) sources_by_key_set_.erase(source.key_set_id);
+  source.keys.clear();
+  source.key_set_id = 0;
   source.link.reset();
 }
 
 void GroupReceiver::change_subscription(Source& source) {
   ++source.version;
-  source.subscription_time = kDistantPast;
+  source.retry = {};
   source.timer.schedule(node_.now);
 }
 
-void GroupReceiver::review_source(Source& source) {
-  if (source.link && source.silence_timeout <= node_.now) {
-    source.link.reset();
-    return change_subscription(source);
-  }
-  if (source.link) source.timer.schedule(source.silence_timeout);
-  if (source.acknowledged_version == source.version) return;
-  if (source.subscription_time + kGroupControlInterval <= node_.now) {
-    // A new connection has a live path within about a round trip.
-    if (!source.peer.is_reachable()) {
-      return source.timer.schedule(node_.now + (source.acknowledged_version == 0 ? 100ms : kGroupControlInterval));
-    }
-    source.subscription_time = node_.now;
-    send_group_control(node_, source.peer, Service::kSubscription,
-                       encode_subscription({source.version, groups_, source.key_id, source.link}));
-  }
-  source.timer.schedule(source.subscription_time + kGroupControlInterval);
+void GroupReceiver::request_unicast(Source& source) {
+  source.link.reset();
+  change_subscription(source);
+  source.retry.uses_voice_class = true;
+  source.retry.uses_all_paths = node_.now - source.voice_time < kMaxMediumSilence;
 }
 
-void GroupReceiver::handle_key_grant(PeerId peer, ByteView message) {
-  const std::optional<KeyGrant> grant = decode_key_grant(message);
+void GroupReceiver::review_source(Source& source) {
+  if (source.link && source.silence_timeout <= node_.now) return request_unicast(source);
+  if (source.link) source.timer.schedule(source.silence_timeout);
+  if (source.acknowledged_version == source.version) return;
+  members_.get_control_sender().send_message(source.peer, Service::kSubscription, source.retry,
+                                             [&] { return encode_subscription(make_subscription(source)); });
+  source.timer.schedule(source.retry.due_time);
+}
+
+Subscription GroupReceiver::make_subscription(const Source& source) const {
+  const bool has_groups = source.acknowledged_version < source.groups_version;
+  return {.version = source.version,
+          .groups = has_groups ? groups_ : std::vector<IpAddress>{},
+          .key_set_id = source.key_set_id,
+          .link = source.link,
+          .accepts_keys = accepts_keys_,
+          .repeats_packets = repeats_packets_,
+          .is_client = members_.get_gateway() == source.peer.get_id(),
+          .clients = has_groups ? std::vector<NodeTag>{} : members_.get_clients(),
+          .target_version = source.target_version,
+          .is_target_served = members_.list_served_targets(source.peer.get_id()),
+          .has_groups = has_groups};
+}
+
+// An idle sender's beacons are too rare to show promptly that this node has left the medium.
+void GroupReceiver::review_medium() {
+  if (node_.now < broadcast_receive_time_ + kMaxMediumSilence) {
+    return silence_timer_.schedule(broadcast_receive_time_ + kMaxMediumSilence);
+  }
+  for (auto& [peer, source] : sources_) {
+    if (source.link) request_unicast(source);
+  }
+}
+
+void GroupReceiver::handle_grant(PeerId peer, ByteView message) {
+  std::optional<Grant> grant = decode_grant(message);
   Source* source = find_source(peer);
   if (!grant || source == nullptr) return node_.count_rejected_frame(FrameError::kMalformed);
-  source->acknowledged_version = grant->version;
-  if (grant->key_id == source->key_id) return source->timer.schedule(node_.now);
-  forget_key(*source);
-  source->key_id = grant->key_id;
+  // Groups and clients together could exceed the largest message, so the clients follow.
+  if (std::exchange(source->acknowledged_version, grant->version) < source->groups_version &&
+      !members_.get_clients().empty()) {
+    change_subscription(*source);
+  }
+  source->grant_time = std::min(source->grant_time, grant->time);
+  source->timer.schedule(node_.now);
+  if (grant->target_version > source->target_version) {
+    source->target_version = grant->target_version;
+    members_.set_targets(peer, std::move(grant->targets));
+    change_subscription(*source);
+  }
+  if (grant->key_set_id == source->key_set_id || grant->version < source->groups_version) return;
+  forget_keys(*source);
+  source->key_set_id = grant->key_set_id;
   source->counter = grant->counter;
-  source->grant_time = grant->time;
-  // If another peer's key has the same id, this peer's packets come by unicast.
-  if (grant->key_id != 0 && sources_by_key_.emplace(grant->key_id, source).second) {
-    source->cipher.emplace(CipherKind::kDatagram, grant->key);
+  // If another peer's key set has the same id, this peer's packets come by unicast.
+  if (!grant->seeds.empty() && sources_by_key_set_.emplace(grant->key_set_id, source).second) {
+    for (const KeySeed& seed : grant->seeds) source->keys.emplace_back(seed);
   }
   change_subscription(*source);
 }
 
 void GroupReceiver::handle_unicast_packet(const Delivery& delivery) {
-  const std::optional<GroupPacket> packet = decode_group_packet(delivery.bytes);
+  std::optional<GroupPacket> packet = decode_group_packet(delivery.bytes);
   if (!packet || packet->traffic_class != delivery.traffic_class) {
     return node_.count_rejected_frame(FrameError::kMalformed);
   }
-  Delivery inner = delivery;
-  inner.bytes = packet->bytes;
+  Source* source = find_source(delivery.peer);
+  if (source == nullptr) return node_.count_rejected_frame(FrameError::kMalformed);
+  if (packet->origin) return add_repeated_packet(*source, *packet, delivery.link);
   // While broadcasts arrive too, they may still bring the packets before this one.
-  if (Source* source = find_source(delivery.peer)) source->merger.add_packet(*packet, inner, source->link.has_value());
+  source->merger.add_packet(*packet, delivery, source->link || packet->requests_repeat);
+  if (!std::exchange(packet->requests_repeat, false)) return;
+  packet->origin = describe_first_hop(source->peer.get_connection()->get_state(), delivery);
+  packet->origin->tag = make_node_tag(source->peer.get_settings().public_key);
+  sender_.repeat_packet(delivery.peer, *packet);
+}
+
+bool GroupReceiver::is_origin_fast(PeerId origin, const GroupPacket& packet) const {
+  const Connection* connection = peers_[to_index(origin)]->get_connection();
+  return connection != nullptr && has_fast_path(connection->get_state(), packet.traffic_class, *packet.origin);
+}
+
+// A repeated broadcast also reaches its origin, and nodes that are not the origin's peers.
+void GroupReceiver::add_repeated_packet(const Source& repeater, const GroupPacket& packet, LinkId link) {
+  const std::optional<PeerId> origin = node_.directory.find_peer(packet.origin->tag);
+  if (!origin || packet.origin->ingress_time <= repeater.grant_time) return;
+  const auto make_delivery = [&](bool is_fast) {
+    Delivery delivery{.peer = *origin, .traffic_class = packet.traffic_class, .bytes = packet.bytes, .link = link};
+    const ConnectionState& state = repeater.peer.get_connection()->get_state();
+    return set_repeated_times(delivery, *packet.origin, state, is_fast) ? std::optional(delivery) : std::nullopt;
+  };
+  if (node_.shards.owns_peer(*origin)) {
+    if (const auto delivery = make_delivery(is_origin_fast(*origin, packet))) {
+      find_merger(*origin).add_packet(packet, *delivery, true);
+    }
+    return;
+  }
+  // The origin's shard removes duplicates, and only it knows which of the two deadlines applies.
+  const auto merge = [origin = *origin, packet, bytes = copy_bytes(packet.bytes),
+                      deliveries =
+                          std::array{make_delivery(false), make_delivery(true)}](const ShardComponents& shard) {
+    GroupReceiver& receiver = shard.group_receiver;
+    if (!receiver.peers_[to_index(origin)]) return;
+    if (std::optional<Delivery> delivery = deliveries[receiver.is_origin_fast(origin, packet) ? 1 : 0]) {
+      GroupPacket copy = packet;
+      copy.bytes = bytes;
+      receiver.find_merger(origin).add_packet(copy, *delivery, true);
+    }
+  };
+  node_.shards.post_to_owner(*origin, {packet.traffic_class, merge});
 }
 
 void GroupReceiver::handle_broadcast_frame(const ReceivedFrame& received) {
+  // A node also receives its own broadcasts, which say nothing about the medium.
+  const std::uint32_t key_set_id = read_key_set_id(received.bytes);
+  if (members_.is_own_key_set(key_set_id)) return;
+  if (received.bytes[0] == kGroupFrameType) {
+    members_.handle_broadcast();
+    broadcast_receive_time_ = node_.now;
+    silence_timer_.schedule(node_.now + kMaxMediumSilence);
+  }
   // Every node in range hears a broadcast, so an unknown key is no error.
-  const auto entry = sources_by_key_.find(read_group_key_id(received.bytes));
-  if (entry == sources_by_key_.end()) return;
+  const auto entry = sources_by_key_set_.find(key_set_id);
+  if (entry == sources_by_key_set_.end()) return;
   Source& source = *entry->second;
-  const std::optional<GroupFrame> frame = open_group_frame(received.bytes, *source.cipher, node_.plaintext_buffer);
+  const auto key = std::ranges::find(source.keys, read_group_key_id(received.bytes), &GroupKey::id);
+  if (key == source.keys.end()) return;
+  std::optional<GroupFrame> frame = open_group_frame(received.bytes, key->cipher, node_.plaintext_buffer);
   if (!frame) return node_.count_rejected_frame(FrameError::kForged);
   if (frame->counter > source.counter) {
     source.counter = frame->counter;
-    track_link(source, *frame);
+    if (!frame->is_directed) track_link(source, *frame, received.link.get_id());
     source.peer.get_connection()->handle_contact(received.link);
   }
+  std::erase_if(frame->entries, [&](const GroupFrame::Entry& frame_entry) {
+    if (frame_entry.packet.origin) add_repeated_packet(source, frame_entry.packet, received.link.get_id());
+    return frame_entry.packet.origin.has_value();
+  });
   for (const auto& [packet, peer_ingress_time] : frame->entries) {
-    const std::optional<Duration> offset =
-        source.peer.get_connection()->get_state().get_offset_bound(packet.traffic_class);
-    if (!offset || peer_ingress_time <= source.grant_time) continue;
-    const TimePoint ingress_time = peer_ingress_time - *offset;
+    const std::optional<DeliveryWindow> window =
+        source.peer.get_connection()->get_state().compute_delivery_window(packet.traffic_class, peer_ingress_time);
+    if (!window || peer_ingress_time <= source.grant_time) continue;
+    const TimePoint ingress_time = window->ingress_time;
+    // Nothing marks the queue that other senders' group frames make, so only the causal age counts.
     const TimePoint expiry_time = ingress_time + node_.get_class(packet.traffic_class).deadline - kDeliveryMargin;
     // A late copy leaves its sequence number open for a unicast copy with a longer deadline.
     if (expiry_time <= node_.now && !source.link) continue;
@@ -137,32 +248,47 @@ void GroupReceiver::handle_broadcast_frame(const ReceivedFrame& received) {
   }
 }
 
-void GroupReceiver::track_link(Source& source, const GroupFrame& frame) {
+void GroupReceiver::track_link(Source& source, const GroupFrame& frame, LinkId local_link) {
   if (!source.link && node_.now >= source.unicast_end) {
     source.link = frame.link;
+    source.beacon_sequence = frame.beacon_sequence;
     change_subscription(source);
   }
   if (source.link != frame.link) return;
-  source.silence_timeout =
-      node_.now + kMissedBeaconLimit * (frame.is_talking ? kTalkBeaconInterval : kIdleBeaconInterval);
+  source.is_limited = frame.is_limited;
+  const auto step = static_cast<std::uint8_t>(frame.beacon_sequence - source.beacon_sequence);
+  source.beacon_sequence = frame.beacon_sequence;
+  if (Broadcaster* broadcaster = members_.find_broadcaster(local_link); broadcaster != nullptr && step > 0) {
+    broadcaster->add_loss_sample(step - 1);
+  }
+  const bool has_voice = std::ranges::any_of(
+      frame.entries, [](const GroupFrame::Entry& entry) { return entry.packet.traffic_class == TrafficClass::kVoice; });
+  if (has_voice) source.voice_time = node_.now;
+  const int missed_limit = has_voice && !frame.is_limited ? kMissedSpeechBeaconLimit : kMissedBeaconLimit;
+  source.silence_timeout = node_.now + missed_limit * frame.beacon_interval;
   source.timer.schedule(source.silence_timeout);
 }
 
-void GroupReceiver::handle_loss(Source& source) {
-  if (!source.link) return;
+void GroupReceiver::handle_loss(PeerId origin) {
+  const auto entry = sources_.find(origin);
+  if (entry == sources_.end() || !entry->second.link || entry->second.is_limited) return;
+  Source& source = entry->second;
   source.losses.add_value(1, node_.now);
   if (source.losses.get_sum(node_.now) < kMaxRecentLossCount) return;
-  source.link.reset();
   source.unicast_end = node_.now + kUnicastDuration;
-  change_subscription(source);
+  request_unicast(source);
 }
 
-void GroupReceiver::deliver_packet(Source& source, const Delivery& delivery) {
+void GroupReceiver::deliver_packet(const Delivery& delivery) {
   const std::optional<DropReason> reason = delivery.expiry_time > node_.now ? deliver_(delivery) : DropReason::kLate;
-  for (auto* totals : {&source.peer.get_connection()->get_state().counters, &node_.counters}) {
-    ClassCounters& counters = (*totals)[to_index(delivery.traffic_class)];
+  const auto count_packet = [&](std::array<ClassCounters, kClassCount>& totals) {
+    ClassCounters& counters = totals[to_index(delivery.traffic_class)];
     ++(reason ? counters.dropped_packets[to_index(*reason)] : counters.delivered_packets);
     counters.delivered_bytes += reason ? 0 : delivery.bytes.size();
+  };
+  count_packet(node_.counters);
+  if (const Connection* connection = peers_[to_index(delivery.peer)]->get_connection()) {
+    count_packet(connection->get_state().counters);
   }
 }
 

@@ -5,15 +5,16 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/averages.hpp"
+#include "engine/multicast/group_sender.hpp"
 #include "engine/multicast/stream_merger.hpp"
-#include "engine/peer.hpp"
+#include "engine/node/peer.hpp"
 
 namespace kestrel {
 
 class GroupReceiver {
  public:
   // `deliver` checks an IP packet and writes it to the host, or returns why it does not.
-  GroupReceiver(NodeContext& node, const PeerList& peers,
+  GroupReceiver(NodeContext& node, const PeerList& peers, MemberTable& members, GroupSender& sender,
                 std::function<std::optional<DropReason>(const Delivery&)> deliver);
 
   [[nodiscard]] bool is_member(const IpAddress& group) const { return std::ranges::binary_search(groups_, group); }
@@ -22,7 +23,9 @@ class GroupReceiver {
   void update_groups();
   // The peer has connected or restarted.
   void handle_connection(Peer& peer);
-  void handle_key_grant(PeerId peer, ByteView message);
+  // Sends `peer`, or else every peer, a new subscription.
+  void renew_subscriptions(std::optional<PeerId> peer);
+  void handle_grant(PeerId peer, ByteView message);
   void handle_unicast_packet(const Delivery& delivery);
   void handle_broadcast_frame(const ReceivedFrame& frame);
 
@@ -32,37 +35,56 @@ class GroupReceiver {
     Source(GroupReceiver& receiver, Peer& source_peer);
 
     Peer& peer;
-    StreamMerger merger;
+    StreamMerger& merger;
     Timer timer;
     std::uint64_t version = 1;
     std::uint64_t acknowledged_version = 0;
-    TimePoint subscription_time = kDistantPast;
+    ControlRetry retry;
 
-    std::uint32_t key_id = 0;
-    std::optional<Aead> cipher;
-    std::uint64_t counter = 0;  // Of the newest frame.
-    TimePoint grant_time;       // On the peer's clock.
+    std::uint64_t groups_version = 1;  // The first version with the current groups.
+    std::uint64_t target_version = 0;
+
+    std::uint32_t key_set_id = 0;
+    std::vector<GroupKey> keys;
+    std::uint64_t counter = 0;      // Of the newest frame.
+    TimePoint grant_time = kNever;  // Of the first grant, on the peer's clock.
 
     std::optional<LinkId> link;  // The peer's link whose broadcasts arrive.
+    std::uint8_t beacon_sequence = 0;
+    bool is_limited = false;
+    TimePoint voice_time = kDistantPast;  // Of the last broadcast frame with voice.
     TimePoint silence_timeout = kNever;
     DecayingSum losses{5s};
     TimePoint unicast_end = kDistantPast;  // Broadcasts were too lossy, and are not relied on before this time.
   };
 
   Source* find_source(PeerId peer);
-  void forget_key(Source& source);
+  StreamMerger& find_merger(PeerId origin);
+  void forget_keys(Source& source);
   void change_subscription(Source& source);
+  void request_unicast(Source& source);
+  [[nodiscard]] Subscription make_subscription(const Source& source) const;
   void review_source(Source& source);
-  void handle_loss(Source& source);
-  void track_link(Source& source, const GroupFrame& frame);
-  void deliver_packet(Source& source, const Delivery& delivery);
+  void review_medium();
+  void handle_loss(PeerId origin);
+  void track_link(Source& source, const GroupFrame& frame, LinkId local_link);
+  void add_repeated_packet(const Source& repeater, const GroupPacket& packet, LinkId link);
+  [[nodiscard]] bool is_origin_fast(PeerId origin, const GroupPacket& packet) const;
+  void deliver_packet(const Delivery& delivery);
 
   NodeContext& node_;
   const PeerList& peers_;
+  MemberTable& members_;
+  GroupSender& sender_;
   std::function<std::optional<DropReason>(const Delivery&)> deliver_;
   std::vector<IpAddress> groups_;  // Sorted.
+  bool accepts_keys_ = false;
+  bool repeats_packets_ = false;
+  TimePoint broadcast_receive_time_;
+  std::map<PeerId, StreamMerger> mergers_;  // By origin, which needs no connection.
   std::map<PeerId, Source> sources_;
-  absl::flat_hash_map<std::uint32_t, Source*> sources_by_key_;
+  absl::flat_hash_map<std::uint32_t, Source*> sources_by_key_set_;
+  Timer silence_timer_;
 };
 
 }  // namespace kestrel

@@ -1,96 +1,30 @@
 #include "engine/multicast/group_sender.hpp"
 
+#include "engine/multicast/member_paths.hpp"
+
 namespace kestrel {
 namespace {
 
 // Further flows share one stream for each class, and so one order.
 constexpr std::size_t kMaxStreamCount = 256;
 constexpr Duration kIdleStreamLifetime = 20s;
-// Far below the volume that one key may encrypt, at any rate that the broadcasters' policers allow.
-constexpr Duration kGroupKeyLifetime = 1h;
+// With more members, voice goes in directed frames, and other copies are sent once and resent on loss.
+constexpr std::size_t kMaxDuplicatedCount = 4;
+// What the queues of all members together may hold of default traffic, which does not expire.
+constexpr std::size_t kMaxHeldBytes = std::size_t{8} << 20;
+
+void count_drop(const ConnectionState& member, TrafficClass traffic_class, DropReason reason) {
+  for (auto* totals : {&member.counters, &member.node.counters}) {
+    ++(*totals)[to_index(traffic_class)].dropped_packets[to_index(reason)];
+  }
+}
+
+GroupPacket replace_bytes(GroupPacket packet, ByteView bytes) {
+  packet.bytes = bytes;
+  return packet;
+}
 
 }  // namespace
-
-void send_group_control(NodeContext& node, Peer& peer, Service service, ByteView message) {
-  if (peer.is_reachable()) {
-    peer.offer_service_packet({service, TrafficClass::kPosition, Policy::kBest, message, node.now});
-  }
-}
-
-void GroupSender::update_members(std::span<const std::unique_ptr<Link>> links) {
-  const auto can_broadcast = [](const std::unique_ptr<Link>& link) {
-    return link && link->get_settings().broadcast_endpoint && !link->get_settings().is_metered;
-  };
-  std::erase_if(broadcasters_, [&](const auto& entry) { return !can_broadcast(links[to_index(entry.first)]); });
-  for (const auto& link : links) {
-    if (can_broadcast(link)) broadcasters_.try_emplace(link->get_id(), node_, *link, key_);
-  }
-  const auto removed_count = static_cast<std::size_t>(std::ranges::count(peers_, std::unique_ptr<Peer>{}));
-  if (std::exchange(removed_peer_count_, removed_count) != removed_count) replace_key();
-  std::erase_if(members_, [&](const auto& entry) { return !peers_[to_index(entry.first)]; });
-  update_audiences();
-}
-
-void GroupSender::replace_key() {
-  key_ = GroupKey(node_.random);
-  key_use_time_ = kNever;
-}
-
-// A member gets unicast copies until it has confirmed the current key.
-void GroupSender::update_audiences() {
-  groups_.clear();
-  for (auto& [peer, member] : members_) {
-    join_audiences(peer, member);
-    if (member.subscription.key_id != get_key_id()) member.timer.schedule(node_.now);
-  }
-}
-
-void GroupSender::join_audiences(PeerId peer, Member& member) {
-  const Subscription& subscription = member.subscription;
-  const bool hears_broadcasts =
-      subscription.key_id == key_.id && subscription.link && broadcasters_.contains(*subscription.link);
-  member.link = hears_broadcasts ? subscription.link : std::nullopt;
-  for (const IpAddress& group : subscription.groups) groups_[group][member.link].members.insert(peer);
-  for (auto& [link, broadcaster] : broadcasters_) broadcaster.start_beacons();
-}
-
-void GroupSender::leave_audiences(PeerId peer, const Member& member) {
-  for (const IpAddress& group : member.subscription.groups) {
-    auto& audiences = groups_[group];
-    audiences[member.link].members.erase(peer);
-    if (audiences[member.link].members.empty()) audiences.erase(member.link);
-    if (audiences.empty()) groups_.erase(group);
-  }
-}
-
-void GroupSender::remove_member(PeerId peer) {
-  const auto member = members_.find(peer);
-  if (member == members_.end()) return;
-  leave_audiences(peer, member->second);
-  members_.erase(member);
-}
-
-void GroupSender::handle_subscription(Peer& peer, ByteView message) {
-  std::optional<Subscription> subscription = decode_subscription(message);
-  if (!subscription) return node_.count_rejected_frame(FrameError::kMalformed);
-  const PeerId id = peer.get_id();
-  const auto repeat_grant = [this, id] {
-    if (members_.at(id).subscription.key_id != get_key_id()) send_key_grant(id);
-  };
-  Member& member = members_.try_emplace(id, node_.timers, repeat_grant).first->second;
-  leave_audiences(id, member);
-  member.subscription = std::move(*subscription);
-  join_audiences(id, member);
-  send_key_grant(id);
-}
-
-void GroupSender::send_key_grant(PeerId peer) {
-  Member& member = members_.at(peer);
-  send_group_control(
-      node_, *peers_[to_index(peer)], Service::kKeyGrant,
-      encode_key_grant({member.subscription.version, get_key_id(), key_.secret, key_.counter, node_.now}));
-  member.timer.schedule(node_.now + kGroupControlInterval);
-}
 
 GroupSender::Stream& GroupSender::find_stream(FlowKey key, TrafficClass traffic_class) {
   if (node_.now >= retire_time_) {
@@ -105,49 +39,185 @@ GroupSender::Stream& GroupSender::find_stream(FlowKey key, TrafficClass traffic_
   return entry->second;
 }
 
-void GroupSender::sample_audience(Audience& audience, Broadcaster& broadcaster) {
-  const auto next = audience.members.upper_bound(audience.cursor);
-  audience.cursor = next != audience.members.end() ? *next : *audience.members.begin();
-  broadcaster.sample_member(peers_[to_index(audience.cursor)]->get_connection()->get_state());
+void GroupSender::send_directed(const GroupPacket& packet, const IpAddress& group, TimePoint ingress_time,
+                                std::vector<PeerId>& members) {
+  // A sparse packet costs less with an acknowledgement than with repeats in frames of their own.
+  if (packet.traffic_class != TrafficClass::kVoice || members.size() <= kMaxDuplicatedCount) return;
+  std::map<std::optional<LinkId>, std::vector<PeerId>> members_by_link;
+  for (const PeerId member : std::exchange(members, {})) {
+    members_by_link[members_.find_directed_link(member)].push_back(member);
+  }
+  for (const auto& [link, targets] : members_by_link) {
+    Broadcaster* broadcaster = link ? members_.find_broadcaster(*link, true) : nullptr;
+    if (broadcaster != nullptr && broadcaster->can_carry(packet)) {
+      broadcaster->offer_packet(packet, group, targets, false, ingress_time);
+    } else {
+      members.insert(members.end(), targets.begin(), targets.end());
+    }
+  }
+}
+
+std::vector<PeerId> GroupSender::broadcast_packet(const GroupPacket& packet, const IpAddress& group,
+                                                  TimePoint ingress_time,
+                                                  const std::function<bool(PeerId)>& is_target) {
+  MemberTable::Audiences& audiences = *members_.find_audiences(group);
+  std::size_t member_count = 0;
+  for (const auto& [link, audience] : audiences) member_count += audience.size();
+  std::vector<PeerId> unreached_members;
+  for (auto& [link, audience] : audiences) {
+    Broadcaster* broadcaster = link ? members_.find_broadcaster(*link) : nullptr;
+    const bool can_broadcast = broadcaster != nullptr && broadcaster->can_carry(packet);
+    std::vector<PeerId> listeners;
+    std::ranges::copy_if(audience, std::back_inserter(can_broadcast ? listeners : unreached_members), is_target);
+    if (!can_broadcast || listeners.empty()) continue;
+    broadcaster->offer_packet(packet, group, listeners, member_count == members_.get_member_count(), ingress_time);
+    // A member's own request for unicast can take a second over a satellite, or wait behind its overload.
+    std::ranges::copy_if(listeners, std::back_inserter(unreached_members), [&](PeerId member) {
+      return has_left_link(*peers_[to_index(member)], broadcaster->get_link());
+    });
+  }
+  send_directed(packet, group, ingress_time, unreached_members);
+  return unreached_members;
+}
+
+void GroupSender::limit_copies(std::vector<PeerId>& members, TrafficClass traffic_class, std::size_t size) {
+  FanOutLimiter& limiter = limiters_[to_index(traffic_class)];
+  // An unreachable member's copy only waits in its queue, so it takes no share of the rate.
+  const auto is_reachable = [&](PeerId member) { return members_.is_reachable(member); };
+  const auto reachable_count = static_cast<std::size_t>(std::ranges::count_if(members, is_reachable));
+  std::size_t remaining_count = limiter.admit_copies(traffic_class, size, reachable_count, node_.now);
+  std::vector<PeerId> admitted_members;
+  for (const PeerId member : members) {
+    Connection& connection = get_connection(member);
+    if (!is_real_time(traffic_class) &&
+        connection.get_outbound_flows().get_held_bytes() > kMaxHeldBytes / members_.get_member_count()) {
+      count_drop(connection.get_state(), traffic_class, DropReason::kPoliced);
+    } else if (!is_reachable(member)) {
+      admitted_members.push_back(member);
+    } else if (remaining_count > 0) {
+      --remaining_count;
+      limiter.sample_member(connection.get_state(),
+                            traffic_class == TrafficClass::kVideo && connection.get_outbound_flows().is_shedding());
+      admitted_members.push_back(member);
+    } else {
+      count_drop(connection.get_state(), traffic_class, DropReason::kShed);
+    }
+  }
+  members = std::move(admitted_members);
+}
+
+void GroupSender::send_copies(std::vector<PeerId> members, const GroupPacket& packet, TimePoint ingress_time,
+                              PacketTraits traits) {
+  if (members.empty()) return;
+  // Only the last node puts a repeated stream in order, so a loss delays the later packets once.
+  const bool is_unordered = packet.origin || packet.requests_repeat;
+  const Bytes message = encode_group_packet(packet);
+  // The streams that a gateway repeats share one flow, and so their frames and parity.
+  const std::size_t prefix_size = packet.origin ? 0 : get_prefix_size(packet);
+  const Policy policy =
+      members.size() > kMaxDuplicatedCount ? Policy::kBest : node_.get_class(packet.traffic_class).policy;
+  if (!packet.requests_repeat) limit_copies(members, packet.traffic_class, packet.bytes.size());
+  for (const PeerId member : members) {
+    peers_[to_index(member)]->offer_service_packet({.service = Service::kGroupPacket,
+                                                    .traffic_class = packet.traffic_class,
+                                                    .policy = policy,
+                                                    .payload = message,
+                                                    .ingress_time = ingress_time,
+                                                    .is_unordered = is_unordered,
+                                                    .traits = traits,
+                                                    .prefix_size = prefix_size,
+                                                    .has_counter = policy != Policy::kFec});
+  }
+}
+
+template <typename Send>
+void GroupSender::send_on_all_shards(TrafficClass traffic_class, ByteView bytes, const Send& send) {
+  send(*this, bytes);
+  if (node_.shards.count == 1) return;
+  node_.shards.post_to_others({traffic_class, [send, copy = copy_bytes(bytes)](const ShardComponents& shard) {
+                                 send(shard.group_sender, copy);
+                               }});
 }
 
 std::optional<DropReason> GroupSender::offer_packet(ByteView packet, const PacketInfo& info,
                                                     const Classification& classification, TimePoint ingress_time) {
-  key_use_time_ = std::min(key_use_time_, node_.now);
-  if (node_.now - key_use_time_ >= kGroupKeyLifetime) {
-    replace_key();
-    update_audiences();
+  const FlowKey key = info.key;
+  if (members_.find_audiences(key.destination) == nullptr && !members_.has_remote_member(key.destination)) {
+    return DropReason::kNoRoute;
   }
-  const auto group = groups_.find(info.key.destination);
-  if (group == groups_.end()) return DropReason::kNoRoute;
   const TrafficClass traffic_class = classification.traffic_class;
   if (!is_broadcast_class(traffic_class)) {
-    for (const auto& [link, audience] : group->second) {
-      for (const PeerId peer : audience.members) {
-        peers_[to_index(peer)]->offer_ip_packet(packet, info, classification, ingress_time);
-      }
-    }
+    send_on_all_shards(traffic_class, packet, [=](GroupSender& sender, ByteView bytes) {
+      PacketInfo copy_info = *parse_ip_packet(bytes);
+      copy_info.key = key;  // The classifier has filled in the ports of a later fragment.
+      sender.send_unicast_packet(bytes, copy_info, classification, ingress_time);
+    });
     return std::nullopt;
   }
 
-  Stream& stream = find_stream(info.key, traffic_class);
-  const GroupPacket group_packet{traffic_class, stream.id, stream.next_sequence++, packet};
-  const Bytes message = encode_group_packet(group_packet);
-  std::optional<DropReason> reason = DropReason::kPoliced;
-  for (auto& [link, audience] : group->second) {
-    if (Broadcaster* broadcaster = link ? &broadcasters_.at(*link) : nullptr;
-        broadcaster != nullptr && broadcaster->can_carry(group_packet)) {
-      sample_audience(audience, *broadcaster);
-      if (broadcaster->offer_packet(group_packet, ingress_time)) reason.reset();
-      continue;
+  // All shards use one stream, because a member may also hear the copy that another shard's repeater broadcasts.
+  Stream& stream = find_stream(key, traffic_class);
+  GroupPacket header{traffic_class, stream.id, stream.next_sequence++};
+  header.udp_template = extract_udp_template(packet, info);
+  // A member discards a packet that another has overtaken, which is worth it only for an alert.
+  const PacketTraits traits{classification.supersession_key, classification.is_urgent, false,
+                            classification.is_urgent && classification.is_unordered};
+  send_on_all_shards(traffic_class, header.udp_template ? info.payload : packet,
+                     [=](GroupSender& sender, ByteView bytes) {
+                       sender.send_group_packet(replace_bytes(header, bytes), key.destination, traits, ingress_time);
+                     });
+  return std::nullopt;
+}
+
+void GroupSender::send_unicast_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
+                                      TimePoint ingress_time) {
+  const MemberTable::Audiences* audiences = members_.find_audiences(info.key.destination);
+  if (audiences == nullptr) return;
+  std::vector<PeerId> members;
+  for (const auto& [link, audience] : *audiences) std::ranges::copy(audience, std::back_inserter(members));
+  limit_copies(members, classification.traffic_class, packet.size());
+  for (const PeerId member : members) {
+    if (classification.traffic_class == TrafficClass::kVideo && members.size() > 1) {
+      for (const auto& path : get_connection(member).get_state().paths) path->link.shared_queue.mark_fan_out(node_.now);
     }
-    reason.reset();
-    for (const PeerId peer : audience.members) {
-      peers_[to_index(peer)]->offer_service_packet(
-          {Service::kGroupPacket, traffic_class, node_.get_class(traffic_class).policy, message, ingress_time});
-    }
+    peers_[to_index(member)]->offer_ip_packet(packet, info, classification, ingress_time);
   }
-  return reason;
+}
+
+void GroupSender::send_group_packet(GroupPacket packet, const IpAddress& group, PacketTraits traits,
+                                    TimePoint ingress_time) {
+  members_.renew_keys();
+  if (members_.find_audiences(group) == nullptr) return;
+  std::vector<PeerId> members = broadcast_packet(packet, group, ingress_time, [](PeerId) { return true; });
+  const std::vector<PeerId> repeaters = members_.extract_repeaters(members, group);
+  if (packet.traffic_class == TrafficClass::kVoice) {
+    for (const PeerId repeater : repeaters) members_.monitor_repeater(repeater);
+  }
+  send_copies(members, packet, ingress_time, traits);
+  packet.requests_repeat = true;
+  send_copies(repeaters, packet, ingress_time, traits);
+}
+
+void GroupSender::repeat_packet(PeerId origin, const GroupPacket& packet) {
+  const Bytes ip_packet = build_ip_packet(packet);
+  const std::optional<PacketInfo> info = parse_ip_packet(ip_packet);
+  const std::shared_ptr<const MemberTable::Audience> targets = members_.find_served_members(origin);
+  if (!info || !targets) return;
+  if (packet.traffic_class == TrafficClass::kVoice) members_.monitor_targets(origin);
+  send_on_all_shards(packet.traffic_class, packet.bytes,
+                     [packet, targets, group = info->key.destination](GroupSender& sender, ByteView bytes) {
+                       sender.send_repeated_packet(replace_bytes(packet, bytes), group, *targets);
+                     });
+}
+
+// Each member checks the age from the origin's ingress time, so the deadline of this hop only bounds the effort.
+void GroupSender::send_repeated_packet(const GroupPacket& packet, const IpAddress& group,
+                                       const MemberTable::Audience& targets) {
+  members_.renew_keys();
+  if (members_.find_audiences(group) == nullptr) return;
+  std::vector<PeerId> members =
+      broadcast_packet(packet, group, node_.now, [&](PeerId member) { return targets.contains(member); });
+  send_copies(members, packet, node_.now, {});
 }
 
 }  // namespace kestrel

@@ -1,72 +1,57 @@
-// Sends this node's multicast packets to the peers that have subscribed: once on each link where members hear its
-// broadcasts, and by unicast to the rest.
+// Sends a multicast packet to the members of its group: once on each link where members hear broadcasts, once to each
+// gateway that repeats it, and by unicast to the rest.
 #pragma once
 
-#include <set>
-
-#include "engine/multicast/broadcaster.hpp"
-#include "engine/peer.hpp"
+#include "engine/multicast/fan_out_limiter.hpp"
+#include "engine/multicast/member_table.hpp"
 
 namespace kestrel {
 
-// Subscriptions and key grants are repeated this often until they are acknowledged.
-inline constexpr Duration kGroupControlInterval = 700ms;
-
-// Does nothing while `peer` is unreachable.
-void send_group_control(NodeContext& node, Peer& peer, Service service, ByteView message);
-
 class GroupSender {
  public:
-  GroupSender(NodeContext& node, const PeerList& peers) : node_(node), peers_(peers), key_(node.random) {}
+  GroupSender(NodeContext& node, const PeerList& peers, MemberTable& members)
+      : node_(node), peers_(peers), members_(members), stream_count_(node.random.draw_integer() % (1 << 22)) {}
 
-  // Call after a reload. `links` holds every link, and may have null entries. Removing a peer replaces the group key.
-  void update_members(std::span<const std::unique_ptr<Link>> links);
-  // The peer has restarted, and will subscribe again.
-  void remove_member(PeerId peer);
-  void handle_subscription(Peer& peer, ByteView message);
-
-  // Returns the reason if no member gets the packet.
+  // Returns kNoRoute if the group has no member. Counts the copies that it drops.
   std::optional<DropReason> offer_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                                          TimePoint ingress_time);
+  // Sends a packet of `origin` to the targets that `origin` has named. `packet.origin` is set.
+  void repeat_packet(PeerId origin, const GroupPacket& packet);
 
  private:
-  struct Member {
-    Member(TimerQueue& timers, std::function<void()> callback) : timer(timers, std::move(callback)) {}
-
-    Subscription subscription;
-    std::optional<LinkId> link;  // Unset if the member needs unicast copies.
-    Timer timer;
-  };
-  // The members of one group that one link's broadcasts reach.
-  struct Audience {
-    std::set<PeerId> members;
-    PeerId cursor{};
-  };
   struct Stream {
     std::uint64_t id = 0;
     std::uint64_t next_sequence = 0;
     TimePoint offer_time;
   };
 
-  [[nodiscard]] std::uint32_t get_key_id() const { return broadcasters_.empty() ? 0 : key_.id; }
-  void replace_key();
-  void update_audiences();
-  void join_audiences(PeerId peer, Member& member);
-  void leave_audiences(PeerId peer, const Member& member);
-  void send_key_grant(PeerId peer);
+  // Calls `send` with each shard's sender and `bytes` or a copy of them.
+  template <typename Send>
+  void send_on_all_shards(TrafficClass traffic_class, ByteView bytes, const Send& send);
+  // These three reach the members on this shard.
+  void send_unicast_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
+                           TimePoint ingress_time);
+  void send_group_packet(GroupPacket packet, const IpAddress& group, PacketTraits traits, TimePoint ingress_time);
+  void send_repeated_packet(const GroupPacket& packet, const IpAddress& group, const MemberTable::Audience& targets);
+
   Stream& find_stream(FlowKey key, TrafficClass traffic_class);
-  void sample_audience(Audience& audience, Broadcaster& broadcaster);
+  // Sends `packet` in directed frames on each link with many of `members`, and removes those members.
+  void send_directed(const GroupPacket& packet, const IpAddress& group, TimePoint ingress_time,
+                     std::vector<PeerId>& members);
+  // Broadcasts `packet` to the members that `is_target` accepts, and returns those of them that no broadcast reaches.
+  std::vector<PeerId> broadcast_packet(const GroupPacket& packet, const IpAddress& group, TimePoint ingress_time,
+                                       const std::function<bool(PeerId)>& is_target);
+  // Removes from `members` those that must not get a copy of `size` bytes, and counts the drops.
+  void limit_copies(std::vector<PeerId>& members, TrafficClass traffic_class, std::size_t size);
+  void send_copies(std::vector<PeerId> members, const GroupPacket& packet, TimePoint ingress_time, PacketTraits traits);
+  [[nodiscard]] Connection& get_connection(PeerId member) const { return *peers_[to_index(member)]->get_connection(); }
 
   NodeContext& node_;
   const PeerList& peers_;
-  GroupKey key_;
-  TimePoint key_use_time_ = kNever;  // Of the first packet under `key_`.
-  std::size_t removed_peer_count_ = 0;
-  std::map<LinkId, Broadcaster> broadcasters_;
-  std::map<PeerId, Member> members_;
-  std::map<IpAddress, std::map<std::optional<LinkId>, Audience>> groups_;
+  MemberTable& members_;
+  std::array<FanOutLimiter, kClassCount> limiters_;
   std::map<std::pair<FlowKey, TrafficClass>, Stream> streams_;
-  std::uint64_t stream_count_ = 0;
+  std::uint64_t stream_count_;  // Starts at random, so that members tell the streams of two processes apart.
   TimePoint retire_time_ = kDistantPast;
 };
 

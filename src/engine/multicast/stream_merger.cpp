@@ -20,20 +20,27 @@ StreamMerger::StreamMerger(NodeContext& node, std::function<void(const Delivery&
       handle_loss_(std::move(handle_loss)),
       timer_(node.timers, [this] { end_due_waits(); }) {}
 
-void StreamMerger::add_packet(const GroupPacket& packet, const Delivery& delivery, bool waits_for_gap) {
+void StreamMerger::add_packet(const GroupPacket& packet, Delivery delivery, bool waits_for_gap) {
   if (node_.now >= retire_time_) {
     retire_time_ = node_.now + kIdleStreamLifetime / 4;
     std::erase_if(streams_, [&](const auto& entry) {
       return node_.now - entry.second.receive_time > kIdleStreamLifetime && entry.second.held_packets.empty();
     });
+    std::erase_if(flow_owners_,
+                  [&](const auto& entry) { return node_.now - entry.second.delivery_time > kIdleStreamLifetime; });
   }
-  if (streams_.size() >= kMaxStreamCount && !streams_.contains(packet.stream_id)) return;
-  Stream& stream = streams_.try_emplace(packet.stream_id, Stream{packet.sequence}).first->second;
+  if (streams_.size() >= kMaxStreamCount && !streams_.contains(packet.stream_id)) {
+    ++node_.counters[to_index(packet.traffic_class)].dropped_packets[to_index(DropReason::kPoliced)];
+    return;
+  }
+  Stream& stream = streams_.try_emplace(packet.stream_id, Stream{packet.stream_id, packet.sequence}).first->second;
   stream.receive_time = node_.now;
   if (packet.sequence < stream.next_sequence || stream.held_packets.contains(packet.sequence)) return;
+  Bytes bytes = build_ip_packet(packet);
+  delivery.bytes = bytes;
   const TimePoint timeout = delivery.expiry_time - kGapMargin;
   if (packet.sequence > stream.next_sequence && waits_for_gap && held_count_ < kMaxHeldCount && timeout > node_.now) {
-    stream.held_packets[packet.sequence] = {{delivery.bytes.begin(), delivery.bytes.end()}, delivery};
+    stream.held_packets[packet.sequence] = {std::move(bytes), delivery};
     ++held_count_;
     return timer_.schedule(timeout);
   }
@@ -42,11 +49,27 @@ void StreamMerger::add_packet(const GroupPacket& packet, const Delivery& deliver
   release_packets(stream, 0);
 }
 
+// The ingress time is a lower bound. So a packet that entered after the owner's first delivery is of a later stream.
+bool StreamMerger::claim_flow(std::uint64_t stream_id, const Delivery& delivery) {
+  const std::optional<PacketInfo> info = parse_ip_packet(delivery.bytes);
+  if (!info || info->is_later_fragment()) return true;
+  const std::pair key(info->key, delivery.traffic_class);
+  if (flow_owners_.size() >= kMaxStreamCount && !flow_owners_.contains(key)) return true;
+  FlowOwner& owner = flow_owners_.try_emplace(key, FlowOwner{stream_id, node_.now}).first->second;
+  if (owner.stream_id != stream_id) {
+    if (delivery.ingress_time <= owner.start_time) return false;
+    owner = {stream_id, node_.now};
+  }
+  owner.delivery_time = node_.now;
+  return true;
+}
+
 void StreamMerger::deliver_packet(Stream& stream, std::uint64_t sequence, const Delivery& delivery) {
   if (std::exchange(stream.next_sequence, sequence + 1) != sequence || delivery.expiry_time <= node_.now) {
     handle_loss_();
   }
-  deliver_(delivery);
+  if (claim_flow(stream.id, delivery)) return deliver_(delivery);
+  ++node_.counters[to_index(delivery.traffic_class)].dropped_packets[to_index(DropReason::kLate)];
 }
 
 void StreamMerger::release_packets(Stream& stream, std::uint64_t end) {

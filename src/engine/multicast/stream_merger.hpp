@@ -2,7 +2,7 @@
 #pragma once
 
 #include "engine/multicast/group_message.hpp"
-#include "engine/node_context.hpp"
+#include "engine/node/node_context.hpp"
 
 namespace kestrel {
 
@@ -11,9 +11,9 @@ class StreamMerger {
   // `handle_loss` is called for each run of packets that is given up.
   StreamMerger(NodeContext& node, std::function<void(const Delivery&)> deliver, std::function<void()> handle_loss);
 
-  // `delivery` holds the packet's IP bytes and expiry time. A unicast flow is already ordered, so its packets do not
+  // `delivery` holds the packet's times. A unicast flow is already ordered, so its packets do not
   // wait for a gap.
-  void add_packet(const GroupPacket& packet, const Delivery& delivery, bool waits_for_gap);
+  void add_packet(const GroupPacket& packet, Delivery delivery, bool waits_for_gap);
 
  private:
   struct HeldPacket {
@@ -21,11 +21,21 @@ class StreamMerger {
     Delivery delivery;
   };
   struct Stream {
+    std::uint64_t id = 0;
     std::uint64_t next_sequence = 0;
     TimePoint receive_time;
     std::map<std::uint64_t, HeldPacket> held_packets;
   };
 
+  // The stream that carries a flow. A sender that restarts continues the flow in a new stream.
+  struct FlowOwner {
+    std::uint64_t stream_id = 0;
+    TimePoint start_time;  // Of the stream's first delivery.
+    TimePoint delivery_time;
+  };
+
+  // Returns false if a later stream may have delivered a packet of the same flow.
+  bool claim_flow(std::uint64_t stream_id, const Delivery& delivery);
   void deliver_packet(Stream& stream, std::uint64_t sequence, const Delivery& delivery);
   // Delivers the held packets before `end`, and those that then follow without a gap.
   void release_packets(Stream& stream, std::uint64_t end);
@@ -35,6 +45,7 @@ class StreamMerger {
   std::function<void(const Delivery&)> deliver_;
   std::function<void()> handle_loss_;
   std::map<std::uint64_t, Stream> streams_;
+  std::map<std::pair<FlowKey, TrafficClass>, FlowOwner> flow_owners_;
   std::size_t held_count_ = 0;
   Timer timer_;
   TimePoint retire_time_ = kDistantPast;

@@ -38,8 +38,10 @@ void HopSender::offer_message(const PeerPath& path, Bytes message, FrameUrgency 
       scale_duration(kMaxLinkQueueDelays[to_index(get_tier(urgency.traffic_class))], path.model.get_delay_scale());
   // The probes of a failed path must pass, so that a route returns as soon as its hop does.
   const bool is_probe = !path.is_alive() && urgency.traffic_class == TrafficClass::kCommand;
-  if (!is_probe && !path.link.is_serial() && path.model.estimate_queue_delay(now) > max_queue_delay) return;
-  if (exceeds_radio_share(path)) return;
+  if (!is_probe && !path.link.is_serial() && path.model.estimate_queue_delay(now) > max_queue_delay) {
+    return state_.node.count_relay_drop(RelayDrop::kLinkQueue);
+  }
+  if (exceeds_radio_share(path)) return state_.node.count_relay_drop(RelayDrop::kRadioShare);
 
   // On a radio, this node's own commands come before everything that it relays.
   const TrafficClass link_class =
@@ -47,7 +49,7 @@ void HopSender::offer_message(const PeerPath& path, Bytes message, FrameUrgency 
   Queue& queue = queues_[path.link.is_paced() ? std::pair<TrafficClass, int>(link_class, path.id)
                                               : std::pair(TrafficClass::kCommand, kUnpacedQueueId)];
   const double max_bytes = std::min<double>(kMaxQueueBytes, path.link.get_rate() * to_seconds(kMaxWait));
-  if (static_cast<double>(queue.byte_count) > max_bytes) return;
+  if (static_cast<double>(queue.byte_count) > max_bytes) return state_.node.count_relay_drop(RelayDrop::kQueueFull);
   queue.byte_count += message.size();
   queue.entries.push_back(
       {std::move(message), path.id, urgency.traffic_class,
@@ -83,6 +85,8 @@ void HopSender::serve_queue(TrafficClass link_class, Queue& queue) {
         return path->link.add_waiter(state_.peer, link_class);
       }
       send_entry(*path, entry);
+    } else {
+      state_.node.count_relay_drop(entry.expiry_time < state_.get_now() ? RelayDrop::kExpired : RelayDrop::kNoPath);
     }
     queue.byte_count -= entry.message.size();
   }

@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "engine/frame_writer.hpp"
+#include "engine/connection/frame_writer.hpp"
 
 namespace kestrel {
 

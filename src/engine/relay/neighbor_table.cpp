@@ -11,8 +11,16 @@ constexpr Duration kMeteredCost = 60ms;
 constexpr Duration kSerialCost = 500ms;
 // A second hop to the same neighbor is offered only if it is a usable alternative.
 constexpr Duration kMaxExtraCost = 150ms;
+// Half of the margin by which routes are compared. Other shards do not learn of a smaller change.
+constexpr Duration kSharedCostTolerance = 12ms;
 
 bool is_live_hop(const std::unique_ptr<PeerPath>& path) { return !path->link.is_relayed() && path->is_alive(); }
+
+bool is_similar(const HopState& first, const HopState& second) {
+  return first.path_id == second.path_id && first.link == second.link && first.is_alive == second.is_alive &&
+         first.lowest_class == second.lowest_class && first.max_message_size == second.max_message_size &&
+         abs(first.cost - second.cost) < kSharedCostTolerance;
+}
 
 }  // namespace
 
@@ -22,29 +30,81 @@ Duration get_hop_cost(const PeerPath& path) {
          (path.link.get_settings().is_metered ? kMeteredCost : 0us) + (path.link.is_serial() ? kSerialCost : 0us);
 }
 
-void NeighborTable::rebuild_index() {
-  peers_by_tag_.clear();
-  for (const auto& peer : peers_) {
-    if (!peer) continue;
-    const auto [entry, is_new] = peers_by_tag_.emplace(make_node_tag(peer->get_settings().public_key), peer.get());
-    if (is_new) continue;
+void NeighborTable::update_peers() {
+  const auto& entries = node_.directory.get_entries();
+  for (const auto& [id, entry] : entries) {
+    const PeerId first_id = *node_.directory.find_peer(make_node_tag(entry.public_key));
+    if (first_id == id || !node_.shards.owns_peer(id)) continue;
     node_.log_event(fmt::format("peer {}: its public key starts like that of {}, so it cannot use relays; replace it",
-                                peer->get_settings().name, entry->second->get_settings().name));
+                                entry.name, entries.at(first_id).name));
   }
-  absl::erase_if(neighbors_, [&](PeerId id) { return !peers_[to_index(id)]; });
+  is_neighbor_.resize(peers_.size());
+  absl::erase_if(neighbors_, [&](PeerId id) { return !entries.contains(id); });
+  absl::erase_if(shared_hops_, [&](const auto& entry) { return !entries.contains(entry.first); });
+}
+
+void NeighborTable::set_neighbor(PeerId peer, bool is_neighbor) {
+  if (is_neighbor_[to_index(peer)] == is_neighbor) return;
+  is_neighbor_[to_index(peer)] = is_neighbor;
+  if (is_neighbor) {
+    neighbors_.insert(peer);
+  } else {
+    neighbors_.erase(peer);
+  }
 }
 
 void NeighborTable::update_peer(const Peer& peer) {
-  if (peer.get_connection() != nullptr && std::ranges::any_of(peer.get_connection()->get_state().paths, is_live_hop)) {
-    neighbors_.insert(peer.get_id());
-  } else {
-    neighbors_.erase(peer.get_id());
+  const PeerId id = peer.get_id();
+  set_neighbor(id, peer.get_connection() != nullptr &&
+                       std::ranges::any_of(peer.get_connection()->get_state().paths, is_live_hop));
+  if (node_.shards.count == 1) return;
+  const HopStates hops = list_hop_states(id);
+  if (std::ranges::equal(hops, shared_hops_[id], is_similar)) return;
+  shared_hops_[id] = hops;
+  node_.shards.post_to_others(
+      {.run = [id, hops](const ShardComponents& shard) { shard.neighbors.set_shared_hops(id, hops); }});
+}
+
+void NeighborTable::set_shared_hops(PeerId peer, const HopStates& hops) {
+  if (!node_.directory.get_entries().contains(peer)) return;
+  shared_hops_[peer] = hops;
+  set_neighbor(peer, std::ranges::any_of(hops, &HopState::is_alive));
+}
+
+NeighborTable::HopStates NeighborTable::list_hop_states(PeerId peer) const {
+  HopStates hops;
+  if (!node_.shards.owns_peer(peer)) {
+    if (const auto entry = shared_hops_.find(peer); entry != shared_hops_.end()) {
+      std::ranges::copy_if(entry->second, std::back_inserter(hops),
+                           [&](const HopState& hop) { return links_[to_index(hop.link)] != nullptr; });
+    }
+  } else if (Connection* connection = peers_[to_index(peer)]->get_connection()) {
+    for (const auto& path : connection->get_state().paths) {
+      if (path->link.is_relayed()) continue;
+      hops.push_back({path->id, path->link.get_id(), path->is_alive(),
+                      connection->get_hop_sender().get_max_message_size(*path), get_hop_cost(*path),
+                      path->get_lowest_class()});
+    }
   }
+  return hops;
+}
+
+std::optional<HopState> NeighborTable::find_hop(const Hop& hop) const {
+  const std::optional<PeerId> peer = node_.directory.find_peer(hop.node);
+  const HopStates hops = peer ? list_hop_states(*peer) : HopStates{};
+  const auto* state = std::ranges::find(hops, hop.path_id, &HopState::path_id);
+  return state == hops.end() ? std::nullopt : std::optional(*state);
+}
+
+Link* NeighborTable::find_link(const Hop& hop) const {
+  if (const PeerPath* path = find_path(hop)) return &path->link;
+  const std::optional<HopState> state = find_hop(hop);
+  return state ? links_[to_index(state->link)].get() : nullptr;
 }
 
 Peer* NeighborTable::find_peer(NodeTag tag) const {
-  const auto entry = peers_by_tag_.find(tag);
-  return entry == peers_by_tag_.end() ? nullptr : entry->second;
+  const std::optional<PeerId> peer = node_.directory.find_peer(tag);
+  return peer ? peers_[to_index(*peer)].get() : nullptr;
 }
 
 const PeerPath* NeighborTable::find_path(const Hop& hop) const {
@@ -54,14 +114,15 @@ const PeerPath* NeighborTable::find_path(const Hop& hop) const {
   return path != nullptr && !path->link.is_relayed() ? path : nullptr;
 }
 
-HopList NeighborTable::list_hops(const Peer& peer, const RelayMessage& query) const {
-  const NodeTag tag = make_node_tag(peer.get_settings().public_key);
-  if (peer.get_connection() == nullptr || find_peer(tag) != &peer) return {};
+HopList NeighborTable::list_hops(PeerId peer, const RelayMessage& query) const {
+  const NodeTag tag = node_.directory.get_tag(peer);
+  if (node_.directory.find_peer(tag) != peer) return {};
   absl::InlinedVector<std::pair<Duration, std::uint8_t>, kMaxPathsPerPeer> costs;
-  for (const auto& path : peer.get_connection()->get_state().paths) {
-    if (is_live_hop(path) && (query.allows_serial || !path->link.is_serial()) &&
-        (query.allows_metered || !path->link.get_settings().is_metered)) {
-      costs.emplace_back(get_hop_cost(*path), path->id);
+  for (const HopState& hop : list_hop_states(peer)) {
+    const Link& link = *links_[to_index(hop.link)];
+    if (hop.is_alive && (query.allows_serial || !link.is_serial()) &&
+        (query.allows_metered || !link.get_settings().is_metered)) {
+      costs.emplace_back(hop.cost, hop.path_id);
     }
   }
   std::ranges::sort(costs);
@@ -72,32 +133,44 @@ HopList NeighborTable::list_hops(const Peer& peer, const RelayMessage& query) co
   return hops;
 }
 
-std::vector<const Peer*> NeighborTable::list_neighbors(PeerId& cursor, std::size_t count) const {
-  std::vector<const Peer*> neighbors;
+std::vector<PeerId> NeighborTable::list_neighbors(PeerId& cursor, std::size_t count) const {
+  std::vector<PeerId> neighbors;
   for (auto entry = neighbors_.upper_bound(cursor); neighbors.size() < std::min(count, neighbors_.size()); ++entry) {
     if (entry == neighbors_.end()) entry = neighbors_.begin();
     cursor = *entry;
-    neighbors.push_back(peers_[to_index(cursor)].get());
+    neighbors.push_back(cursor);
   }
   return neighbors;
 }
 
 void NeighborTable::add_properties(const Hop& hop, RouteProperties& properties) const {
-  const PeerPath& path = *find_path(hop);
-  const std::size_t message_size = find_peer(hop.node)->get_connection()->get_hop_sender().get_max_message_size(path);
-  properties.max_frame_size = std::min(properties.max_frame_size, message_size - get_relay_header_size(kMaxRelayCount));
-  properties.is_metered |= path.link.get_settings().is_metered;
-  const double rate_kbit = path.link.get_settings().rate_kbit;
-  if (path.link.is_serial() && (properties.serial_rate_kbit == 0 || rate_kbit < properties.serial_rate_kbit)) {
+  const Link& link = *find_link(hop);
+  const HopState state = *find_hop(hop);
+  properties.max_frame_size =
+      std::min(properties.max_frame_size, state.max_message_size - get_relay_header_size(kMaxRelayCount));
+  properties.is_metered |= link.get_settings().is_metered;
+  properties.lowest_class = std::min(properties.lowest_class, state.lowest_class);
+  const double rate_kbit = link.get_settings().rate_kbit;
+  if (link.is_serial() && (properties.serial_rate_kbit == 0 || rate_kbit < properties.serial_rate_kbit)) {
     properties.serial_rate_kbit = rate_kbit;
   }
 }
 
 void NeighborTable::send_message(const Hop& hop, const RelayMessage& message, FrameUrgency urgency) const {
+  const std::optional<PeerId> peer = node_.directory.find_peer(hop.node);
+  if (!peer) return;
+  if (node_.shards.owns_peer(*peer)) return offer_message(hop, encode_relay_message(message), urgency);
+  node_.shards.post_to_owner(*peer, {urgency.traffic_class, [hop, bytes = encode_relay_message(message),
+                                                             urgency](const ShardComponents& shard) {
+                                       shard.neighbors.offer_message(hop, bytes, urgency);
+                                     }});
+}
+
+void NeighborTable::offer_message(const Hop& hop, Bytes message, FrameUrgency urgency) const {
   const PeerPath* path = find_path(hop);
   if (path == nullptr) return;
   Peer& peer = *find_peer(hop.node);
-  peer.get_connection()->get_hop_sender().offer_message(*path, encode_relay_message(message), urgency);
+  peer.get_connection()->get_hop_sender().offer_message(*path, std::move(message), urgency);
   peer.schedule_pass();
 }
 

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "engine/link.hpp"
+#include "engine/link/link.hpp"
 #include "engine/relay/relay_message.hpp"
 
 namespace kestrel {

@@ -16,15 +16,15 @@ constexpr Duration kRenewalDuration = 2s;
 constexpr std::size_t kMaxReportFrameSize = 512;
 
 // For example "via engine-7 (0.2)", where the numbers are the path ids of the hops.
-std::string make_link_name(const NeighborTable& neighbors, const HopList& hops) {
+std::string make_link_name(const PeerDirectory& directory, const HopList& hops) {
   std::string relays;
   std::string path_ids;
   for (const Hop& hop : hops) {
     path_ids += fmt::format("{}{}", path_ids.empty() ? "" : ".", hop.path_id);
     if (&hop == &hops.back()) break;
-    const Peer* relay = neighbors.find_peer(hop.node);
+    const std::optional<PeerId> relay = directory.find_peer(hop.node);
     relays += relays.empty() ? "" : " and ";
-    relays += relay != nullptr ? relay->get_settings().name : fmt::format("{:08x}", to_index(hop.node));
+    relays += relay ? directory.get_entries().at(*relay).name : fmt::format("{:08x}", to_index(hop.node));
   }
   return fmt::format("via {} ({})", relays, path_ids);
 }
@@ -34,7 +34,7 @@ std::string make_link_name(const NeighborTable& neighbors, const HopList& hops) 
 RelayLink::RelayLink(NodeContext& node, const NeighborTable& neighbors, Peer& peer, HopList hops,
                      const RouteProperties& properties, const TimePoint& need_time)
     : Link(kRelayedLinkId,
-           {.name = make_link_name(neighbors, hops),
+           {.name = make_link_name(node.directory, hops),
             .type = properties.serial_rate_kbit > 0 ? LinkType::kSerial : LinkType::kRelay,
             .rate_kbit = properties.serial_rate_kbit},
            node, [&peer](PeerId) { peer.run_pass(); }),
@@ -66,9 +66,13 @@ void RelayLink::set_dormant(bool is_dormant) {
 
 void RelayLink::refresh_settings() {
   const bool is_metered = properties_.is_metered || is_dormant_;
-  if (is_metered == get_settings().is_metered && properties_.serial_rate_kbit == get_settings().rate_kbit) return;
+  if (is_metered == get_settings().is_metered && properties_.serial_rate_kbit == get_settings().rate_kbit &&
+      properties_.lowest_class == get_settings().lowest_class) {
+    return;
+  }
   LinkSettings settings = get_settings();
   settings.is_metered = is_metered;
+  settings.lowest_class = properties_.lowest_class;
   settings.rate_kbit = properties_.serial_rate_kbit;
   update_settings(settings);
 }

@@ -24,6 +24,7 @@ class RelayLink final : public Link {
   // A route without traffic counts as metered, so that it is rarely probed.
   void set_dormant(bool is_dormant);
   [[nodiscard]] bool is_dormant() const { return is_dormant_; }
+  [[nodiscard]] bool has_metered_hop() const { return properties_.is_metered; }
   // Returns false for frames beyond what a radio can carry, which keeps the short tag of a serial route safe.
   bool admit_frame();
 

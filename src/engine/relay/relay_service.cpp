@@ -16,18 +16,18 @@ bool has_repeated_node(const RelayMessage& message) {
 
 }  // namespace
 
-RelayService::RelayService(NodeContext& node, const PeerList& peers,
+RelayService::RelayService(NodeContext& node, const PeerList& peers, const LinkList& links,
                            std::function<void(const ReceivedFrame&, PeerId)> handle_frame)
-    : node_(node), peers_(peers), handle_frame_(std::move(handle_frame)), neighbors_(node, peers) {}
+    : node_(node), peers_(peers), handle_frame_(std::move(handle_frame)), neighbors_(node, peers, links) {}
 
 void RelayService::update_peers() {
-  neighbors_.rebuild_index();
+  neighbors_.update_peers();
   states_.resize(peers_.size());
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     if (!peers_[index]) {
       states_[index].reset();
     } else if (!states_[index]) {
-      states_[index] = std::make_unique<PeerState>(node_, neighbors_, query_budget_, *peers_[index]);
+      states_[index] = std::make_unique<PeerState>(node_, neighbors_, query_budget_, dormant_reviews_, *peers_[index]);
     }
   }
 }
@@ -65,24 +65,45 @@ void RelayService::process_record(const PendingRecord& record) {
   }
 
   if (message->kind != Kind::kQuery && message->onward_hops.empty()) {
-    deliver_message(*message, record.receive_time);
+    deliver_message(*message, record.traffic_class, record.receive_time);
   } else if (node_.settings.relays_traffic && message->kind == Kind::kQuery) {
-    answer_query(std::move(*message), record.traffic_class);
+    admit_query(std::move(*message), record.traffic_class);
   } else if (node_.settings.relays_traffic) {
     forward_message(std::move(*message), record.traffic_class);
   }
 }
 
-void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) {
+void RelayService::admit_query(RelayMessage query, TrafficClass traffic_class) {
   const PeerId sender = neighbors_.find_peer(query.return_hops.front().node)->get_id();
   if (!states_[to_index(sender)]->answer_budget.try_add_bytes(1, node_.now) ||
       std::ranges::count(query.return_hops, query.target, &Hop::node) > 0) {
     return;
   }
-  const Peer* target = neighbors_.find_peer(query.target);
-  const HopList hops = target != nullptr ? neighbors_.list_hops(*target, query) : HopList{};
+  if (node_.shards.index == kPrimaryShard) return answer_query(std::move(query), traffic_class);
+  node_.shards.post_task(kPrimaryShard, {traffic_class, [query, traffic_class](const ShardComponents& shard) {
+                                           shard.relays.answer_query(query, traffic_class);
+                                         }});
+}
+
+void RelayService::renew_lease(const Hop& hop, RadioAdmission::NodePair pair) {
+  const Link* link = neighbors_.find_link(hop);
+  if (link == nullptr || !link->is_serial()) return;
+  if (node_.shards.index == kPrimaryShard) {
+    radios_.renew_lease(*link, pair, node_.now);
+    return;
+  }
+  node_.shards.post_task(kPrimaryShard, {TrafficClass::kDefault, [hop, pair](const ShardComponents& shard) {
+                                           shard.relays.renew_lease(hop, pair);
+                                         }});
+}
+
+void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) {
+  if (neighbors_.find_link(query.return_hops.front()) == nullptr) return;
+  const PeerId sender = *node_.directory.find_peer(query.return_hops.front().node);
+  const std::optional<PeerId> target = node_.directory.find_peer(query.target);
+  const HopList hops = target ? neighbors_.list_hops(*target, query) : HopList{};
   const auto is_admitted = [&](const Hop& hop) {
-    return radios_.admit_pair(neighbors_.find_path(hop)->link, {query.return_hops.back().node, query.target},
+    return radios_.admit_pair(*neighbors_.find_link(hop), {query.return_hops.back().node, query.target},
                               traffic_class == TrafficClass::kCommand, node_.now);
   };
   for (const Hop& hop : hops) {
@@ -90,16 +111,16 @@ void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) 
     RelayMessage offer{.kind = Kind::kOffer,
                        .onward_hops = query.return_hops,
                        .return_hops = {hop},
-                       .cost = get_hop_cost(*neighbors_.find_path(hop))};
+                       .cost = neighbors_.find_hop(hop)->cost};
     neighbors_.add_properties(hop, offer.properties);
     forward_message(std::move(offer), TrafficClass::kPosition);
   }
   if (!hops.empty() || !std::exchange(query.allows_second_relay, false) || query.return_hops.size() == kMaxRelayCount) {
     return;
   }
-  for (const Peer* relay : neighbors_.list_neighbors(cursor_, kForwardedQueryFanOut)) {
-    const HopList relay_hops = neighbors_.list_hops(*relay, query);
-    if (relay->get_id() != sender && !relay_hops.empty() && forwarded_query_budget_.try_add_bytes(1, node_.now)) {
+  for (const PeerId relay : neighbors_.list_neighbors(cursor_, kForwardedQueryFanOut)) {
+    const HopList relay_hops = neighbors_.list_hops(relay, query);
+    if (relay != sender && !relay_hops.empty() && forwarded_query_budget_.try_add_bytes(1, node_.now)) {
       neighbors_.send_message(relay_hops.front(), query, {traffic_class});
     }
   }
@@ -107,23 +128,32 @@ void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) 
 
 void RelayService::forward_message(RelayMessage message, TrafficClass traffic_class) {
   const Hop hop = message.onward_hops.front();
-  for (const PeerPath* path : {neighbors_.find_path(hop), neighbors_.find_path(message.return_hops.front())}) {
-    if (path == nullptr) continue;
-    radios_.renew_lease(path->link, {message.return_hops.back().node, message.onward_hops.back().node}, node_.now);
+  for (const Hop& leased_hop : {hop, message.return_hops.front()}) {
+    renew_lease(leased_hop, {message.return_hops.back().node, message.onward_hops.back().node});
   }
   message.onward_hops.erase(message.onward_hops.begin());
   // A frame that is already late may still hold reports, so it leaves unless it has to wait.
   const TimePoint deadline = message.remaining_time ? node_.now + std::max(*message.remaining_time, 1000us) : kNever;
+  if (neighbors_.find_link(hop) == nullptr) return node_.count_relay_drop(RelayDrop::kNoPath);
   neighbors_.send_message(hop, message, {traffic_class, deadline});
 }
 
-void RelayService::deliver_message(const RelayMessage& message, TimePoint receive_time) {
-  const Peer* origin = neighbors_.find_peer(message.return_hops.back().node);
-  if (origin == nullptr) return;
-  RouteSet& routes = states_[to_index(origin->get_id())]->routes;
+void RelayService::deliver_message(const RelayMessage& message, TrafficClass traffic_class, TimePoint receive_time) {
+  const std::optional<PeerId> origin = node_.directory.find_peer(message.return_hops.back().node);
+  if (!origin) return;
+  if (!node_.shards.owns_peer(*origin)) {
+    const auto deliver = [message, frame = copy_bytes(message.frame), traffic_class,
+                          receive_time](const ShardComponents& shard) {
+      RelayMessage copy = message;
+      copy.frame = frame;
+      shard.relays.deliver_message(copy, traffic_class, receive_time);
+    };
+    return node_.shards.post_to_owner(*origin, {traffic_class, deliver});
+  }
+  RouteSet& routes = states_[to_index(*origin)]->routes;
   if (message.kind == Kind::kOffer) return routes.handle_offer(message.return_hops, message);
   if (RelayLink* link = routes.handle_frame(message.return_hops, message)) {
-    handle_frame_({*link, {}, message.frame, receive_time}, origin->get_id());
+    handle_frame_({*link, {}, message.frame, receive_time}, *origin);
   }
 }
 

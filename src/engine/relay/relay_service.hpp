@@ -11,8 +11,10 @@ namespace kestrel {
 class RelayService {
  public:
   // `handle_frame` receives each frame that ends here, with the only peer that may have sealed it.
-  RelayService(NodeContext& node, const PeerList& peers,
+  RelayService(NodeContext& node, const PeerList& peers, const LinkList& links,
                std::function<void(const ReceivedFrame&, PeerId)> handle_frame);
+
+  NeighborTable& get_neighbors() { return neighbors_; }
 
   // Call after peers were added or removed.
   void update_peers();
@@ -30,8 +32,9 @@ class RelayService {
     TimePoint receive_time;
   };
   struct PeerState {
-    PeerState(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, Peer& peer)
-        : routes(node, neighbors, query_budget, peer) {}
+    PeerState(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, DecayingSum& dormant_reviews,
+              Peer& peer)
+        : routes(node, neighbors, query_budget, dormant_reviews, peer) {}
 
     RouteSet routes;
     TimePoint check_time = kDistantPast;
@@ -39,15 +42,19 @@ class RelayService {
   };
 
   void process_record(const PendingRecord& record);
+  void admit_query(RelayMessage query, TrafficClass traffic_class);
+  // These two run on the primary shard, which admits pairs to the radios.
+  void renew_lease(const Hop& hop, RadioAdmission::NodePair pair);
   void answer_query(RelayMessage query, TrafficClass traffic_class);
   void forward_message(RelayMessage message, TrafficClass traffic_class);
-  void deliver_message(const RelayMessage& message, TimePoint receive_time);
+  void deliver_message(const RelayMessage& message, TrafficClass traffic_class, TimePoint receive_time);
 
   NodeContext& node_;
   const PeerList& peers_;
   std::function<void(const ReceivedFrame&, PeerId)> handle_frame_;
   NeighborTable neighbors_;
   Pacer query_budget_{300, 1s};
+  DecayingSum dormant_reviews_{4s};
   Pacer forwarded_query_budget_{50, 1s};
   RadioAdmission radios_;
   PeerId cursor_{};

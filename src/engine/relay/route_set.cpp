@@ -7,6 +7,8 @@ constexpr std::size_t kMaxRouteCount = 6;  // Both ends may choose routes.
 constexpr std::size_t kActiveRouteCount = 3;
 constexpr std::size_t kMaxRoutesPerRelay = 2;
 constexpr double kMaxAdequateLoss = 0.55;
+constexpr double kMaxSufficientLoss = 0.35;
+constexpr Duration kNoPathCost = 1h;
 constexpr Duration kCostMargin = 25ms;
 constexpr Duration kMaxStandbyExtraCost = 150ms;
 
@@ -16,11 +18,14 @@ constexpr Duration kStandbyLifetime = 30s;
 // that need a standby.
 constexpr Duration kUrgentSearchDelay = 200ms;
 constexpr Duration kRoutineSearchDelay = 1500ms;
+// A peer in range acknowledges a stream within this time, beyond the queue.
+constexpr Duration kMaxStreamSilence = 300ms;
 constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kRenewalInterval = 1s;
 constexpr Duration kMaxActiveQueryInterval = 2s;
 constexpr Duration kMaxIdleQueryInterval = 15s;
 constexpr int kRoundsPerDoubling = 4;
+constexpr std::size_t kFirstQueryFanOut = 48;
 constexpr std::size_t kUrgentQueryFanOut = 16;
 constexpr std::size_t kQueryFanOut = 4;
 // Other searches leave most of the query budget to those for peers that have traffic and no route.
@@ -33,13 +38,17 @@ constexpr Duration kTrialDuration = 1500ms;
 constexpr Duration kLeaseDuration = 3s;
 constexpr Duration kDormantLeaseDuration = 300s;
 constexpr Duration kDeadRouteLifetime = 30s;
+// Between two checks of dormant routes, for all of a node's peers together.
+constexpr Duration kDormantCheckInterval = 10s;
 
 }  // namespace
 
-RouteSet::RouteSet(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, Peer& peer)
+RouteSet::RouteSet(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, DecayingSum& dormant_reviews,
+                   Peer& peer)
     : node_(node),
       neighbors_(neighbors),
       query_budget_(query_budget),
+      dormant_reviews_(dormant_reviews),
       peer_(peer),
       timer_(node.timers, [this] { review_routes(); }),
       cursor_(peer.get_id()) {}
@@ -77,8 +86,60 @@ bool RouteSet::has_adequate_direct_paths() const {
   return std::ranges::any_of(state.paths, is_direct);
 }
 
+// A peer that is still heard on a congested link is in range, and a route over that link would double its load.
+bool RouteSet::is_delayed_by_congestion(Link& link) const {
+  if (peer_.get_connection() == nullptr) return false;
+  if (link.policer.get_excess_loss() > 0) return true;
+  return std::ranges::any_of(peer_.get_connection()->get_state().inbound_paths, [&](const auto& inbound) {
+    if (!inbound || inbound->reverse == nullptr || &inbound->reverse->link != &link ||
+        node_.now - inbound->receive_time >=
+            (needs_standby() ? std::min<Duration>(kMaxStreamSilence + 2 * inbound->excess_delay, kRoutineSearchDelay)
+                             : kRoutineSearchDelay)) {
+      return false;
+    }
+    const Path& model = inbound->reverse->model;
+    return link.get_overhead_budget().is_congested() || node_.now - inbound->queue_time < kRoutineSearchDelay ||
+           (node_.now - model.liveness.get_progress_time() < kRoutineSearchDelay &&
+            model.delay.get_latest_queue_delay() > kMinCongestionDelay);
+  });
+}
+
+// A route that is no quicker than a slow direct path shares its bottleneck, and each one adds a copy of every packet.
+bool RouteSet::is_slower_than_direct_path(const Route& route) const {
+  const PeerPath* relayed = peer_.find_path(*route.link);
+  if (relayed == nullptr) return false;
+  return std::ranges::any_of(peer_.get_connection()->get_state().paths, [&](const auto& direct) {
+    if (direct->link.is_relayed() || direct->link.is_serial() || !direct->is_alive() ||
+        direct->model.loss.get_loss() > kMaxSufficientLoss ||
+        direct->get_lowest_class() < relayed->get_lowest_class() ||
+        (direct->link.get_settings().is_metered && !route.link->has_metered_hop()) ||
+        direct->get_one_way_delay() + direct->get_delay_rise(node_.now) < kSlowPathDelay) {
+      return false;
+    }
+    if (!relayed->model.reference.has_value()) {
+      return route.offered_cost > get_hop_cost(*direct) + direct->get_delay_rise(node_.now) - kCostMargin;
+    }
+    return relayed->get_path_delay(node_.now).reference + kCostMargin > direct->get_path_delay(node_.now).reference;
+  });
+}
+
+// The route's own acknowledgements would show this only a round trip after its next frames.
+bool RouteSet::has_failed_first_hop(const Route& route) const {
+  const std::optional<HopState> hop = neighbors_.find_hop(route.link->get_hops().front());
+  return hop && !hop->is_alive && get_direct_cost() < kNoPathCost;
+}
+
+// A peer that is heard may not hear this node, so a route stops only while direct frames are still acknowledged.
+bool RouteSet::is_redundant(const Route& route) const {
+  if (is_slower_than_direct_path(route) || (!route.link->is_serial() && has_failed_first_hop(route))) return true;
+  Link* link = neighbors_.find_link(route.link->get_hops().front());
+  const PeerPath* path = link != nullptr && !link->is_serial() ? peer_.find_path(*link) : nullptr;
+  return path != nullptr && node_.now - path->model.liveness.get_progress_time() < kLeaseDuration &&
+         is_delayed_by_congestion(*link);
+}
+
 Duration RouteSet::get_direct_cost() const {
-  Duration cost = 1h;
+  Duration cost = kNoPathCost;
   if (peer_.get_connection() == nullptr) return cost;
   for (const auto& path : peer_.get_connection()->get_state().paths) {
     if (!path->link.is_relayed() && path->is_alive()) cost = std::min(cost, get_hop_cost(*path));
@@ -102,27 +163,54 @@ Duration RouteSet::get_cost(const Route& route) const {
   return route.offered_cost.value_or(0us);
 }
 
+TimePoint RouteSet::get_search_time() const {
+  const Connection* connection = peer_.get_connection();
+  const auto is_stranded = [&](TrafficClass traffic_class) {
+    return connection != nullptr && !peer_.is_reachable() &&
+           node_.now - connection->get_state().offer_times[to_index(traffic_class)] < kUrgentSearchDelay;
+  };
+  // Copies of group voice keep no standby, but cannot wait either once their route has failed.
+  const bool is_urgent =
+      has_traffic(kTrafficLifetime) && (needs_standby() || (!routes_.empty() && is_stranded(TrafficClass::kVoice)));
+  const Duration delay = is_urgent ? kUrgentSearchDelay : kRoutineSearchDelay;
+  // The direct paths of a new connection need a round trip before they count as alive.
+  const TimePoint connection_time =
+      routes_.empty() && connection != nullptr ? connection->get_state().start_time : kDistantPast;
+  const bool is_losing_packets =
+      is_urgent && (is_stranded(TrafficClass::kCommand) || is_stranded(TrafficClass::kVoice));
+  if (!is_losing_packets) return std::max(need_start_, connection_time) + delay;
+  // A sudden queue also fails a path, and queries would lengthen it. The peer is then still heard.
+  TimePoint silence_time = need_start_;
+  for (const auto& inbound : connection->get_state().inbound_paths) {
+    if (inbound) silence_time = std::max(silence_time, inbound->receive_time + kUrgentSearchDelay / 2);
+  }
+  return std::max(std::min(silence_time, need_start_ + delay), connection_time + delay);
+}
+
 void RouteSet::check_direct_paths() {
   if (!routes_.empty() && has_traffic(kTrafficLifetime)) {
     for (Route& route : routes_) route.link->set_dormant(false);
+    timer_.schedule(std::max(node_.now, review_time_ + kReviewInterval));
   }
   if (has_adequate_direct_paths()) {
     need_start_ = kNever;
   } else if (need_start_ == kNever) {
     need_start_ = node_.now;
     round_count_ = 0;
-    timer_.schedule(node_.now + kUrgentSearchDelay);
+    timer_.schedule(std::min(get_search_time(), node_.now + kUrgentSearchDelay));
   } else if (!was_urgent_ && has_traffic(kTrafficLifetime)) {
     timer_.schedule(node_.now + kReviewInterval);
   }
 }
 
 void RouteSet::review_routes() {
+  review_time_ = node_.now;
   check_direct_paths();
   const bool is_active = has_traffic(kTrafficLifetime);
-  const TimePoint search_time = need_start_ + (is_active && needs_standby() ? kUrgentSearchDelay : kRoutineSearchDelay);
+  const TimePoint search_time = get_search_time();
   if (search_time <= node_.now) need_time_ = node_.now;
   release_routes();
+  check_dormant_routes();
   if (!routes_.empty()) timer_.schedule(node_.now + (is_active ? kReviewInterval : kRenewalInterval));
   if (search_time > node_.now) return timer_.schedule(std::min(search_time, kNever));
 
@@ -133,6 +221,9 @@ void RouteSet::review_routes() {
   const bool is_urgent = is_active && relays.empty();
   if (is_urgent && !was_urgent_) round_count_ = 0;
   was_urgent_ = is_urgent;
+  if (!needs_standby() && !peer_.has_tried_direct_paths()) {
+    return timer_.schedule(node_.now + (is_active ? kReviewInterval : kRoutineSearchDelay));
+  }
   if (relays.size() >= (needs_standby() ? 2 : 1)) return;
 
   const auto get_query_time = [&] {
@@ -161,10 +252,28 @@ void RouteSet::release_routes() {
     const Duration age = node_.now - route.renewal_time;
     if (age > lease + kLeaseDuration || node_.now - route.alive_time > kDeadRouteLifetime) {
       remove_route(route);
-    } else if (route.link->is_up() != (age < lease)) {
-      route.link->set_state(age < lease, 0);
+    } else if (const bool is_up = age < lease && !is_redundant(route); route.link->is_up() != is_up) {
+      route.link->set_state(is_up, 0);
       peer_.schedule_pass();
     }
+  }
+}
+
+// A peer whose only live paths are dormant routes would count as connected for minutes after its death. Such a route is
+// checked when the direct paths fail, and then at a rate that does not grow with the number of such peers.
+void RouteSet::check_dormant_routes() {
+  const Duration elapsed_time = std::min(node_.now - std::exchange(dormant_review_time_, node_.now), kRenewalInterval);
+  const auto is_dormant = [&](const Route& route) { return route.link->is_dormant(); };
+  if (need_start_ == kNever || std::ranges::none_of(routes_, is_dormant)) return;
+  dormant_reviews_.add_value(to_seconds(elapsed_time), node_.now);
+  const Duration interval = scale_duration(kDormantCheckInterval, std::max(1.0, dormant_reviews_.get_rate(node_.now)));
+  for (const Route& route : routes_) {
+    if (!is_dormant(route)) continue;
+    const PeerPath& path = *peer_.find_path(*route.link);
+    const TimePoint send_time = path.model.liveness.get_send_time();
+    if (send_time >= need_start_ && (route.link->has_metered_hop() || node_.now - send_time < interval)) continue;
+    peer_.get_connection()->request_ping(path);
+    peer_.schedule_pass();
   }
 }
 
@@ -181,15 +290,27 @@ void RouteSet::send_queries(bool has_usable_route) {
       .allows_serial = is_last_resort &&
                        (has_commands || (has_offer(TrafficClass::kPosition, kTrafficLifetime) && round_count_ > 8)),
       .allows_metered = is_urgent};
-  std::vector<const Peer*> relays = neighbors_.list_neighbors(cursor_, is_urgent ? kUrgentQueryFanOut : kQueryFanOut);
-  if (const Peer* recent = recent_relay_ ? neighbors_.find_peer(*recent_relay_) : nullptr;
-      recent != nullptr && std::ranges::count(relays, recent) == 0) {
-    relays.insert(relays.begin(), recent);
+  // Each further round costs commands that were flowing 100 ms.
+  const bool is_interrupted = is_last_resort && has_commands && round_count_ == 0 && peer_.get_connection() != nullptr;
+  const std::size_t fan_out = is_interrupted ? kFirstQueryFanOut : (is_urgent ? kUrgentQueryFanOut : kQueryFanOut);
+  std::vector<PeerId> relays = neighbors_.list_neighbors(cursor_, fan_out);
+  if (const auto recent = recent_relay_ ? node_.directory.find_peer(*recent_relay_) : std::nullopt;
+      recent && std::ranges::count(relays, *recent) == 0) {
+    relays.insert(relays.begin(), *recent);
   }
-  for (const Peer* relay : relays) {
-    if (relay == &peer_) continue;
-    for (const Hop& hop : neighbors_.list_hops(*relay, query)) {
+  for (const PeerId relay : relays) {
+    if (relay == peer_.get_id()) continue;
+    for (const Hop& hop : neighbors_.list_hops(relay, query)) {
       if (query_budget_.get_ready_time() > node_.now - (is_urgent ? 0us : kBudgetReserve)) return;
+      Link& link = *neighbors_.find_link(hop);
+      if (is_delayed_by_congestion(link)) continue;
+      OverheadBudget& budget = link.get_overhead_budget();
+      if ((!needs_standby() || budget.is_congested()) &&
+          !budget.try_acquire_turn(has_commands ? OverheadPurpose::kCommand
+                                   : is_active  ? OverheadPurpose::kRelayedData
+                                                : OverheadPurpose::kRelayedIdle)) {
+        continue;
+      }
       query_budget_.add_bytes(is_urgent ? 1 : kRoutineQueryCost, node_.now);
       neighbors_.send_message(hop, query, {has_commands ? TrafficClass::kCommand : TrafficClass::kPosition});
     }
@@ -226,7 +347,7 @@ RelayLink* RouteSet::handle_frame(const HopList& hops, const RelayMessage& messa
   if (message.remaining_time) route->data_time = node_.now;
   if (message.renews_route) {
     route->renewal_time = node_.now;
-    route->link->set_state(true, 0);
+    route->link->set_state(!is_redundant(*route), 0);
   }
   return route->link.get();
 }
@@ -251,6 +372,10 @@ RouteSet::Route* RouteSet::add_route(const HopList& hops, const RouteProperties&
       routes_.emplace_back(Route{std::make_unique<RelayLink>(node_, neighbors_, peer_, hops, properties, need_time_),
                                  node_.now, node_.now, node_.now});
   recent_relay_ = hops.front().node;
+  route.link->get_overhead_budget().set_first_hop([this, hop = hops.front()] {
+    Link* link = neighbors_.find_link(hop);
+    return link != nullptr ? &link->get_overhead_budget() : nullptr;
+  });
   peer_.add_relayed_link(*route.link);
   timer_.schedule(node_.now + kReviewInterval);
   return &route;

@@ -7,8 +7,10 @@ namespace kestrel {
 
 class RouteSet {
  public:
-  // `query_budget` counts the queries of the whole node.
-  RouteSet(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, Peer& peer);
+  // `query_budget` counts the queries of the whole node. `dormant_reviews` sums the seconds for which its peers have
+  // been reachable only by dormant routes, so its rate is their number.
+  RouteSet(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, DecayingSum& dormant_reviews,
+           Peer& peer);
 
   // Call after the peer's passes. It costs a few comparisons while the direct paths are adequate.
   void check_direct_paths();
@@ -32,6 +34,11 @@ class RouteSet {
   [[nodiscard]] bool has_traffic(Duration max_age) const;
   [[nodiscard]] bool needs_standby() const;
   [[nodiscard]] bool has_adequate_direct_paths() const;
+  [[nodiscard]] bool is_delayed_by_congestion(Link& link) const;
+  [[nodiscard]] bool is_slower_than_direct_path(const Route& route) const;
+  [[nodiscard]] bool has_failed_first_hop(const Route& route) const;
+  [[nodiscard]] TimePoint get_search_time() const;
+  [[nodiscard]] bool is_redundant(const Route& route) const;
   [[nodiscard]] Duration get_direct_cost() const;
   [[nodiscard]] bool is_alive(const Route& route) const;
   [[nodiscard]] bool is_usable(const Route& route) const;
@@ -43,16 +50,20 @@ class RouteSet {
   void remove_route(const Route& route);
   void review_routes();
   void release_routes();
+  void check_dormant_routes();
   void send_queries(bool has_usable_route);
 
   NodeContext& node_;
   const NeighborTable& neighbors_;
   Pacer& query_budget_;
+  DecayingSum& dormant_reviews_;
   Peer& peer_;
   std::vector<Route> routes_;
   Timer timer_;
   TimePoint need_start_ = kNever;  // Since when the direct paths have been inadequate.
   TimePoint need_time_ = kDistantPast;
+  TimePoint review_time_ = kDistantPast;
+  TimePoint dormant_review_time_ = kDistantPast;
   TimePoint query_time_ = kDistantPast;
   int round_count_ = 0;
   bool was_urgent_ = false;

@@ -1,0 +1,32 @@
+"""Records what a daemon reports in its status, and its peak memory."""
+
+import contextlib
+import re
+import time
+from pathlib import Path
+
+from audit.api import ApiConnection
+
+POLL_INTERVAL_S = 1
+
+
+def read_peak_memory_mib(process_id: int) -> float:
+    with contextlib.suppress(OSError):  # The daemon was killed after its response.
+        if match := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text()):
+            return int(match[1]) / 1024
+    return 0
+
+
+def record_statuses(node: str, directory: Path) -> None:
+    api = ApiConnection(directory / f"{node}.status")
+    while True:
+        response = api.call_api("GET", "/v1/status")
+        if status := response.parse_body():
+            api.record_response(
+                "status",
+                response,
+                roster_version=status["fleet"]["roster_version"],
+                holding_peers=[peer["name"] for peer in status["peers"] if peer["command_state"] == "holding"],
+                memory_mib=read_peak_memory_mib(api.process_id),
+            )
+        time.sleep(POLL_INTERVAL_S)

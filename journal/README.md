@@ -1,0 +1,90 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the
+code at the time of writing. *(Replaced: ...)* marks a value that a later decision changed, and [docs/](../docs) describes the present.
+
+## Deadlines and commands
+
+| Entry | Question |
+| --- | --- |
+| [clock-bound.md](clock-bound.md) | How can a receiver bound a packet's age without synchronized clocks? |
+| [deadline-rule.md](deadline-rule.md) | Can one rule without an assumption about asymmetry replace the clock rules? |
+| [capacity-allocation.md](capacity-allocation.md) | Can a receiver divide a shared medium among its senders? |
+| [queue-model.md](queue-model.md) | Can one queue model for each path replace the rate controllers? |
+| [ingress-time.md](ingress-time.md) | When did the application send this packet? |
+| [commands.md](commands.md) | How are commands repeated on a radio, and on links that fail? |
+| [command-verdict.md](command-verdict.md) | When does status say that P1 fails? |
+| [redundancy-cost.md](redundancy-cost.md) | Which links carry a command's copies, and what changes on a radio with turns? |
+| [radio-delay.md](radio-delay.md) | How is a radio's own delay told from its queue? |
+| [kernel-queues.md](kernel-queues.md) | How do commands pass a flood in the host's own queues? |
+| [command-slack.md](command-slack.md) | How do commands survive a load on their only link? |
+
+## Rate control and video
+
+| Entry | Question |
+| --- | --- |
+| [congestion-control.md](congestion-control.md) | How fast may each class send? |
+| [urgent-overload.md](urgent-overload.md) | How do commands survive an overload of voice or positions? |
+| [per-node-queues.md](per-node-queues.md) | How does priority work where senders share no queue? |
+| [video-shedding.md](video-shedding.md) | Which video is dropped when not all fits? |
+| [block-sizing.md](block-sizing.md) | How large is a block, and how much parity does it get? |
+| [erasure-decoder.md](erasure-decoder.md) | How are missing packets recovered as soon as possible? |
+| [encoder-feedback.md](encoder-feedback.md) | Which rate is an encoder told? |
+
+## Protocol and network
+
+| Entry | Question |
+| --- | --- |
+| [wire-format.md](wire-format.md) | Which format serves both a radio and a mesh? |
+| [sessions.md](sessions.md) | How are ciphers called, and serial frames delimited? |
+| [path-mtu.md](path-mtu.md) | What happens at an MTU black hole or a blocked port? |
+| [overhead-budget.md](overhead-budget.md) | How do handshakes and probes stay small in a fleet of mutual peers? |
+| [relays.md](relays.md) | How do the promises hold across a relay? |
+| [multicast.md](multicast.md) | How does a group packet reach every member? |
+| [fleet-state.md](fleet-state.md) | How do a roster, priorities and summaries reach their nodes at little cost? |
+| [classification.md](classification.md) | Which class does a packet get? |
+| [flow-classes.md](flow-classes.md) | Why does a whole flow have one class? |
+
+## Bulk and files
+
+| Entry | Question |
+| --- | --- |
+| [bulk-protocol.md](bulk-protocol.md) | How does a message arrive exactly once? |
+| [bulk-store.md](bulk-store.md) | How is it stored quickly and durably? |
+| [bulk-identity.md](bulk-identity.md) | Why does no retry or old disk make a second copy? |
+| [bulk-repair.md](bulk-repair.md) | What does a read error or a damaged store cost? |
+| [full-disk.md](full-disk.md) | What happens while the disk stays full? |
+| [file-transfer.md](file-transfer.md) | How does a file outlive its messages? |
+| [file-speed.md](file-speed.md) | How does `kestrel send` keep up with rsync? |
+| [file-identity.md](file-identity.md) | When are two files the same, and what does a file cost the inbox? |
+
+## The daemon and its host
+
+| Entry | Question |
+| --- | --- |
+| [data-path.md](data-path.md) | How do packets pass the kernel cheaply? |
+| [speed.md](speed.md) | What limits throughput and scale? |
+| [shards.md](shards.md) | How does a gateway use several cores? |
+| [http-server.md](http-server.md) | Which server holds thousands of idle connections? |
+| [slow-clients.md](slow-clients.md) | How is memory bounded if no client may wait for another? |
+| [stopped-daemon.md](stopped-daemon.md) | Where does overlay traffic go while the daemon is stopped? |
+| [systemd-unit.md](systemd-unit.md) | Does the package work on a bare system? |
+
+## Testing
+
+| Entry | Question |
+| --- | --- |
+| [lab.md](lab.md) | How do the simulator and the namespace lab share one core? |
+| [link-models.md](link-models.md) | How are real radios modeled, and what can video reach on them? |
+| [distributions.md](distributions.md) | How are two builds compared, and what does CI assert? |
+| [namespace-lab.md](namespace-lab.md) | How does the emulator stay punctual and clean up? |
+| [fuzzing.md](fuzzing.md) | What did random and hostile inputs find? |
+
+## Records of runs and reviews
+
+| Entry | Contents |
+| --- | --- |
+| [baseline.md](baseline.md) | The results of the commits that later work is measured against. |
+| [audit.md](audit.md) | The promises, checked from outside. |
+| [upgrade.md](upgrade.md) | A running fleet of the first release, upgraded with a backlog. |
+| [dependency-review.md](dependency-review.md) | The code, read against the documentation of its dependencies. |

@@ -1,0 +1,1 @@
+add_kestrel_module(storage kestrel_bulk)

@@ -1,0 +1,100 @@
+#include "bulk/identity_tables.hpp"
+
+namespace kestrel {
+namespace {
+
+// A key is kept for kKeyRetention, or for the shorter time while more than kMaxRetainedKeyCount are newer.
+constexpr Duration kKeyRetention = 24h;
+constexpr Duration kMinKeyRetention = 1h;
+constexpr std::uint64_t kMaxRetainedKeyCount = 100'000;
+// A message can be retried at any later time, so ids are limited only in number.
+constexpr std::uint64_t kMaxRetainedIdCount = 1'000'000;
+
+struct KeyTableStatements {
+  const char* select_newest;
+  const char* select_all;
+  const char* delete_oldest;
+};
+
+constexpr std::array<KeyTableStatements, 2> kKeyTables = {
+    {{"SELECT max(key) FROM idempotency_keys", "SELECT key, store_time FROM idempotency_keys ORDER BY key",
+      "DELETE FROM idempotency_keys WHERE key <= ?"},
+     {"SELECT max(key) FROM acknowledged_keys", "SELECT key, uptime FROM acknowledged_keys ORDER BY key",
+      "DELETE FROM acknowledged_keys WHERE key <= ?"}}};
+
+std::optional<Duration> prune_table(Database& database, const KeyTableStatements& table, Duration uptime,
+                                    Duration lifetime) {
+  const std::uint64_t newest_key = database.query_integer(table.select_newest);
+  std::uint64_t last_due_key = 0;
+  std::optional<Duration> next_due_time;
+  {
+    Query query = database.start_query(table.select_all);
+    for (std::size_t count = 0; !next_due_time && query.fetch_row(); ++count) {
+      const std::uint64_t key = query.get_integer(0);
+      const Duration retention = newest_key - key > kMaxRetainedKeyCount ? kMinKeyRetention : kKeyRetention;
+      // The column has no checksum, so it is limited to the times that can have been written.
+      const Duration due_time = std::clamp(decode_time(query.get_integer(1)), {}, uptime) + lifetime + retention;
+      if (due_time > uptime || count == kMessageBatchCount) {
+        next_due_time = due_time;
+      } else {
+        last_due_key = key;
+      }
+    }
+  }
+  if (last_due_key != 0) database.execute_statement(table.delete_oldest, last_due_key);
+  return next_due_time;
+}
+
+}  // namespace
+
+std::optional<PostedKey> IdentityTables::find_posted_key(const StreamAddress& address, std::string_view name) {
+  Query query = database_.start_query(
+      "SELECT id_epoch, id_sequence, body_hash FROM idempotency_keys WHERE peer = ? AND stream = ? AND name = ?",
+      address.peer, address.stream, name);
+  if (!query.fetch_row()) return std::nullopt;
+  return PostedKey{{query.get_integer(0), query.get_integer(1)}, query.get_integer(2)};
+}
+
+void IdentityTables::save_posted_key(const StreamAddress& address, std::string_view name, const PostedKey& key,
+                                     Duration uptime) {
+  database_.execute_statement("INSERT INTO idempotency_keys VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)", address.peer,
+                              address.stream, name, key.id.epoch, key.id.sequence, encode_time(uptime), key.body_hash);
+}
+
+bool IdentityTables::has_acknowledged_key(const StreamAddress& address, const MessageKey& key) {
+  Query query = database_.start_query(
+      "SELECT post_time_s FROM acknowledged_keys WHERE peer = ? AND stream = ? AND name_hash = ? AND body_hash = ?",
+      address.peer, address.stream, key.name_hash, key.body_hash);
+  return query.fetch_row() && key.post_time_s < query.get_integer(0) + kKeyRetention / 1s;
+}
+
+void IdentityTables::save_acknowledged_key(const StreamAddress& address, const MessageKey& key, Duration uptime) {
+  database_.execute_statement("REPLACE INTO acknowledged_keys VALUES (NULL, ?, ?, ?, ?, ?, ?)", address.peer,
+                              address.stream, key.name_hash, key.body_hash, key.post_time_s, encode_time(uptime));
+}
+
+bool IdentityTables::has_acknowledged_id(const StreamAddress& address, MessageId id) {
+  return database_
+      .start_query("SELECT 1 FROM acknowledged_ids WHERE peer = ? AND stream = ? AND id_epoch = ? AND id_sequence = ?",
+                   address.peer, address.stream, id.epoch, id.sequence)
+      .fetch_row();
+}
+
+void IdentityTables::save_acknowledged_id(const StreamAddress& address, MessageId id) {
+  database_.execute_statement("INSERT OR IGNORE INTO acknowledged_ids VALUES (NULL, ?, ?, ?, ?)", address.peer,
+                              address.stream, id.epoch, id.sequence);
+  database_.execute_statement("DELETE FROM acknowledged_ids WHERE key <= (SELECT max(key) FROM acknowledged_ids) - ?",
+                              kMaxRetainedIdCount);
+}
+
+std::optional<Duration> IdentityTables::prune_keys(Duration uptime, Duration lifetime) {
+  std::optional<Duration> next_due_time;
+  for (const KeyTableStatements& table : kKeyTables) {
+    if (const auto due_time = prune_table(database_, table, uptime, lifetime)) {
+      next_due_time = std::min(*due_time, next_due_time.value_or(*due_time));
+    }
+  }
+  return next_due_time;
+}
+
+}  // namespace kestrel

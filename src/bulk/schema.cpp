@@ -1,0 +1,104 @@
+#include "bulk/schema.hpp"
+
+#include <fmt/core.h>
+
+namespace kestrel {
+namespace {
+
+constexpr std::uint64_t kApplicationId = 0x4b53544c;  // "KSTL"
+constexpr std::uint64_t kFormatVersion = 2;
+
+constexpr std::string_view kFormat1Tables = R"(
+CREATE TABLE header (key INTEGER PRIMARY KEY, store_time INTEGER, wall_time INTEGER, monotonic_time INTEGER,
+  boot_id TEXT, next_key INTEGER);
+CREATE TABLE epochs (key INTEGER PRIMARY KEY, peer TEXT, mailbox INTEGER, stream TEXT, checksum INTEGER, state BLOB);
+CREATE TABLE messages (epoch_key INTEGER, sequence INTEGER, origin_epoch INTEGER, origin_sequence INTEGER,
+  payload_key INTEGER, size INTEGER, state INTEGER, expiry_time INTEGER, expired_count INTEGER, follows_gap INTEGER,
+  checksum INTEGER, PRIMARY KEY (epoch_key, sequence)) WITHOUT ROWID;
+CREATE INDEX retried_messages ON messages (epoch_key, origin_epoch, origin_sequence) WHERE origin_epoch != 0;
+CREATE TABLE chunks (key INTEGER PRIMARY KEY, checksum INTEGER, data BLOB);
+CREATE TABLE idempotency_keys (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, name TEXT, id_epoch INTEGER,
+  id_sequence INTEGER, store_time INTEGER, UNIQUE (peer, stream, name));
+)";
+
+// No existing row is rewritten, so the migration needs little space.
+constexpr std::string_view kFormat2Columns = R"(
+ALTER TABLE header ADD downtime INTEGER;
+ALTER TABLE header ADD commit_number INTEGER;
+ALTER TABLE header ADD recovery_key INTEGER;
+ALTER TABLE header ADD lost_count INTEGER;
+ALTER TABLE header ADD checksum INTEGER;
+ALTER TABLE messages ADD flags INTEGER;
+ALTER TABLE messages ADD posting_number INTEGER;
+ALTER TABLE messages ADD name_hash INTEGER;
+ALTER TABLE messages ADD body_hash INTEGER;
+ALTER TABLE messages ADD post_time_s INTEGER;
+CREATE INDEX expired_messages ON messages (payload_key) WHERE state IN (2, 4);
+ALTER TABLE chunks ADD slot INTEGER;
+ALTER TABLE chunks ADD size INTEGER;
+ALTER TABLE chunks ADD slot_checksum INTEGER;
+ALTER TABLE idempotency_keys ADD body_hash INTEGER;
+)";
+
+// The argument is the schema that holds the tables.
+constexpr std::string_view kFormat2Tables = R"(
+CREATE TABLE {0}.slot_map (key INTEGER PRIMARY KEY, checksum INTEGER, bits BLOB);
+CREATE TABLE {0}.peers (name TEXT PRIMARY KEY, recovery_key INTEGER, uncertain_number INTEGER) WITHOUT ROWID;
+CREATE TABLE {0}.finished_epochs (epoch_key INTEGER, peer TEXT, mailbox INTEGER, stream TEXT, checksum INTEGER,
+  state BLOB, id INTEGER, UNIQUE (peer, mailbox, id));
+CREATE TABLE {0}.acknowledged_keys (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, name_hash INTEGER,
+  body_hash INTEGER, post_time_s INTEGER, uptime INTEGER, UNIQUE (peer, stream, name_hash, body_hash));
+CREATE TABLE {0}.acknowledged_ids (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, id_epoch INTEGER,
+  id_sequence INTEGER, UNIQUE (peer, stream, id_epoch, id_sequence));
+)";
+
+// Returns 0 for a database without tables.
+std::uint64_t read_format_version(Database& database) {
+  if (database.query_integer("SELECT count(*) FROM sqlite_schema") == 0) return 0;
+  const std::uint64_t version = database.query_integer("PRAGMA user_version");
+  if (database.query_integer("PRAGMA application_id") != kApplicationId || version == 0) {
+    report_corruption("the database is not a Kestrel store");
+  }
+  if (version <= kFormatVersion) return version;
+  throw StoreError(StoreFailure::kOther,
+                   fmt::format("the store has format version {}, and this program reads only versions up to {}",
+                               version, kFormatVersion));
+}
+
+}  // namespace
+
+Database open_database(const Volume& volume, const std::string& name, StoreAccess access) {
+  Database database(volume.get_path(name), volume.get_vfs_name(access));
+  // Exclusive locking keeps the log's index on the heap, so there is no shared-memory file. With writable_schema,
+  // SQLite reads the remaining pages of a truncated file.
+  database.execute_script(
+      fmt::format("PRAGMA locking_mode = EXCLUSIVE; PRAGMA writable_schema = {}; PRAGMA synchronous = FULL;"
+                  "PRAGMA secure_delete = OFF; PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON",
+                  access == StoreAccess::kReadOnly));
+  const std::uint64_t version = read_format_version(database);
+  if (access == StoreAccess::kReadOnly) {
+    if (version == 0) report_corruption("the database is empty");
+    if (version == 1) database.execute_script(fmt::format(kFormat2Tables, "temp"));
+    database.execute_script("PRAGMA query_only = ON");
+    return database;
+  }
+
+  if (version == 0) {
+    database.execute_script(fmt::format("PRAGMA page_size = {}; PRAGMA auto_vacuum = INCREMENTAL", kPageBytes));
+  }
+  database.execute_script(
+      fmt::format("PRAGMA journal_mode = WAL; PRAGMA cache_size = -2048; PRAGMA wal_autocheckpoint = {};"
+                  "PRAGMA journal_size_limit = {}",
+                  kCheckpointBytes / kPageBytes, 8 * kCheckpointBytes));
+  // The log may hold a commit whose sync failed, and nothing may be built on that until it is durable.
+  database.flush_log();
+  if (version < kFormatVersion) {
+    database.execute_script(fmt::format("BEGIN; {} {} {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT",
+                                        version == 0 ? kFormat1Tables : "", kFormat2Columns,
+                                        fmt::format(kFormat2Tables, "main"), kApplicationId, kFormatVersion));
+    database.flush_log();
+  }
+  return database;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,18 @@
+// Opens a store's database, and creates or migrates its tables. docs/store-format.md describes them.
+#pragma once
+
+#include "bulk/database.hpp"
+#include "bulk/volume.hpp"
+
+namespace kestrel {
+
+// Larger pages write more for each commit (journal/bulk-store.md).
+inline constexpr std::uint64_t kPageBytes = 4096;
+// The log is copied into the database when it reaches this size.
+inline constexpr std::uint64_t kCheckpointBytes = std::uint64_t{1} << 20;
+
+// Throws StoreError if it fails. A read-only database of format 1 is not migrated: the later tables are empty, and
+// `SELECT *` reads the later columns as 0.
+Database open_database(const Volume& volume, const std::string& name, StoreAccess access);
+
+}  // namespace kestrel

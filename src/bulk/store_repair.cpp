@@ -1,0 +1,300 @@
+#include "bulk/store_repair.hpp"
+
+#include <fmt/core.h>
+
+#include <functional>
+
+#include "bulk/disk_check.hpp"
+#include "bulk/frames.hpp"
+#include "bulk/store.hpp"
+
+namespace kestrel {
+namespace {
+
+// The new database gets the second name once it is complete and durable.
+const std::string kPartialName = "repairing.db";
+const std::string kCompleteName = "repaired.db";
+
+// No time counts as having passed since a commit at this time.
+constexpr Duration kUnknownWallTime = Duration::max();
+
+// Past a damaged row, this many positions are tried one by one, and then at doubling distances.
+constexpr std::uint64_t kLinearProbeCount = 4096;
+constexpr std::uint64_t kMaxPosition = std::uint64_t{1} << 62;
+
+// Returns false if `action` met corruption.
+bool try_reading(const std::function<void()>& action) {
+  try {
+    action();
+    return true;
+  } catch (const StoreError& error) {
+    if (error.get_failure() != StoreFailure::kCorrupt) throw;
+    return false;
+  }
+}
+
+// Calls `visit` with each row that `find_next` can read, and returns whether no row was damaged. `find_next` returns
+// the first row at or after a position. `visit` returns the row's position.
+template <typename Finder, typename Visitor>
+bool scan_readable_rows(Finder find_next, Visitor visit) {
+  std::invoke_result_t<Finder, std::uint64_t> row;
+  const auto is_readable = [&](std::uint64_t position) { return try_reading([&] { row = find_next(position); }); };
+  bool is_whole = true;
+  for (std::uint64_t position = 0; position < kMaxPosition;) {
+    if (is_readable(position)) {
+      if (!row) break;
+      position = visit(std::move(*row)) + 1;
+      continue;
+    }
+    is_whole = false;
+    std::uint64_t damaged_position = position;
+    for (std::uint64_t count = 0, step = 1; position < kMaxPosition && !is_readable(position); ++count) {
+      damaged_position = position;
+      if (count >= kLinearProbeCount) step *= 2;
+      position += step;
+    }
+    while (position < kMaxPosition && position - damaged_position > 1) {
+      const std::uint64_t middle = damaged_position + (position - damaged_position) / 2;
+      (is_readable(middle) ? position : damaged_position) = middle;
+    }
+  }
+  return is_whole;
+}
+
+// Adds `added_ranges` to the ascending `ranges`, and joins those that touch.
+void merge_ranges(std::vector<SequenceRange>& ranges, std::vector<SequenceRange> added_ranges) {
+  std::ranges::copy(std::exchange(ranges, {}), std::back_inserter(added_ranges));
+  std::ranges::sort(added_ranges, {}, &SequenceRange::first);
+  for (const SequenceRange& range : added_ranges) append_range(ranges, range);
+}
+
+class StoreCopier {
+ public:
+  // `lost_count` is the least number of messages that `source` already lacks.
+  StoreCopier(Store& source, Store& target, std::uint64_t lost_count)
+      : source_(source), target_(target), lost_count_(lost_count) {}
+
+  void copy_store() {
+    const bool has_header = try_reading([&] { header_ = source_.load_header().value_or(StoreHeader{}); });
+    std::vector<StoredEpoch> epochs;
+    const auto add_epoch = [&](StoredEpoch stored) { return epochs.emplace_back(std::move(stored)).position; };
+    // How many messages a damaged epoch held is unknown.
+    if (!scan_readable_rows(std::bind_front(&Store::find_next_epoch, &source_), add_epoch)) ++lost_count_;
+    std::erase_if(epochs, [&](StoredEpoch& stored) { return !copy_messages(stored.mailbox, stored.epoch); });
+    for (StoredEpoch& stored : epochs) target_.save_epoch(stored.peer, stored.mailbox, prepare_epoch(stored));
+    scan_readable_rows(std::bind_front(&Store::find_next_finished_epoch, &source_), [&](StoredEpoch stored) {
+      target_.save_finished_epoch(stored.peer, stored.mailbox, prepare_epoch(stored));
+      return stored.position;
+    });
+    copy_table("SELECT * FROM idempotency_keys WHERE key >= ? ORDER BY key",
+               "INSERT OR IGNORE INTO idempotency_keys VALUES (?, ?, ?, ?, ?, ?, ?, ?)");
+    copy_table("SELECT * FROM acknowledged_keys WHERE key >= ? ORDER BY key",
+               "INSERT OR IGNORE INTO acknowledged_keys VALUES (?, ?, ?, ?, ?, ?, ?)");
+    copy_table("SELECT * FROM acknowledged_ids WHERE key >= ? ORDER BY key",
+               "INSERT OR IGNORE INTO acknowledged_ids VALUES (?, ?, ?, ?, ?)");
+
+    // Records of acknowledgements may be missing, so the new store counts as an old copy.
+    header_.commit_number = 0;
+    header_.lost_count += lost_count_;
+    if (!has_header) {
+      // The ages of the messages are unknown, so all expire and can be retried.
+      header_.store_time = last_expiry_time_;
+      header_.wall_time = kUnknownWallTime;
+    }
+    target_.save_header(header_);
+  }
+
+  [[nodiscard]] std::string describe_result() const {
+    return fmt::format("messages kept: {}, with a damaged payload: {}, lost from the outbox: {} or more", kept_count_,
+                       damaged_count_, lost_count_);
+  }
+
+ private:
+  // Returns whether the epoch is kept.
+  bool copy_messages(Mailbox mailbox, Epoch& epoch) {
+    std::vector<std::uint64_t> sequences;
+    const auto find_next = [&](std::uint64_t sequence) -> std::optional<MessageRow> {
+      const std::vector<MessageRow> rows = source_.load_messages(epoch.key, {sequence, kMaxSequence}, 1);
+      if (rows.empty()) return std::nullopt;
+      return rows.front();
+    };
+    const std::uint64_t expected_count = count_messages(std::exchange(epoch.usage, {}));
+    std::vector<SequenceRange> damaged_ranges;
+    std::vector<SequenceRange> absent_ranges;
+    std::uint64_t row_count = 0;
+    std::uint64_t next_sequence = 1;
+    scan_readable_rows(find_next, [&](MessageRow row) {
+      ++row_count;
+      if (row.sequence > next_sequence) absent_ranges.push_back({next_sequence, row.sequence - 1});
+      next_sequence = row.sequence + 1;
+      if (!copy_payload(row) && mailbox == Mailbox::kInbox) {
+        append_range(damaged_ranges, {row.sequence, row.sequence});
+        epoch.inbound.expired_count += row.expired_count + 1;
+        return row.sequence;
+      }
+      if (mailbox == Mailbox::kInbox && !damaged_ranges.empty()) {
+        row.expired_count += std::exchange(epoch.inbound.expired_count, 0);
+      }
+      sequences.push_back(row.sequence);
+      target_.save_message(epoch.key, row);
+      add_usage(epoch.usage, get_row_usage(row));
+      return row.sequence;
+    });
+    if (mailbox == Mailbox::kOutbox) {
+      lost_count_ += subtract_saturating(expected_count, row_count);
+      return true;
+    }
+
+    // The sender still holds what the application has not acknowledged. It keeps a skipped message for a retry.
+    epoch.inbound.partial = {};
+    merge_ranges(epoch.inbound.skipped_ranges, std::move(damaged_ranges));
+    if (row_count < expected_count) {
+      if (next_sequence <= epoch.resolved_sequence) absent_ranges.push_back({next_sequence, epoch.resolved_sequence});
+      merge_ranges(epoch.inbound.skipped_ranges, std::move(absent_ranges));
+      epoch.inbound.has_gap = true;
+    }
+    if (epoch.inbound.skipped_ranges.size() < kMaxSkippedRangeCount) return true;
+    // The damage cannot be reported, so the sender must treat the epoch as one that this node has lost.
+    for (const std::uint64_t sequence : sequences) {
+      target_.get_payloads().delete_payload(target_.find_message(epoch.key, sequence).value().payload_key);
+      target_.delete_message(epoch.key, sequence);
+    }
+    kept_count_ -= sequences.size();
+    return false;
+  }
+
+  // Returns false, and marks `row` as damaged, if its payload is not readable.
+  bool copy_payload(MessageRow& row) {
+    header_.next_key = std::max(header_.next_key, row.payload_key + 1);
+    last_expiry_time_ = std::max(last_expiry_time_, row.expiry_time);
+    std::vector<PayloadTable::Chunk> chunks;
+    if (row.is_damaged ||
+        !try_reading([&] { chunks = source_.get_payloads().export_payload(row.payload_key, row.size); })) {
+      ++damaged_count_;
+      row.is_damaged = true;
+      if (row.state == RowState::kStored || row.state == RowState::kRetryPending) row.state = RowState::kOverdue;
+      return false;
+    }
+    target_.get_payloads().import_payload(chunks);
+    ++kept_count_;
+    count_written_bytes(get_message_cost(row.size));
+    return true;
+  }
+
+  const Epoch& prepare_epoch(StoredEpoch& stored) {
+    Epoch& epoch = stored.epoch;
+    header_.next_key = std::max(header_.next_key, epoch.key + 1);
+    // A missing row is no longer evidence of an acknowledgement. A retry can have moved it to any later epoch.
+    if (lost_count_ > 0 && stored.mailbox == Mailbox::kOutbox) epoch.outbound.purged_sequence = epoch.last_sequence;
+    return epoch;
+  }
+
+  void copy_table(const char* select_sql, const char* insert_sql) {
+    const auto find_next = [&](std::uint64_t key) -> std::optional<Query> {
+      Query query = source_.get_database().start_query(select_sql, key);
+      if (!query.fetch_row()) return std::nullopt;
+      if (query.get_integer(0) < key) report_corruption("the rows are out of order");
+      return query;
+    };
+    // The statement is shared, so each row is fetched again for its copy.
+    const auto find_next_key = [&](std::uint64_t key) -> std::optional<std::uint64_t> {
+      const std::optional<Query> query = find_next(key);
+      return query ? std::optional(query->get_integer(0)) : std::nullopt;
+    };
+    scan_readable_rows(find_next_key, [&](std::uint64_t key) {
+      try_reading([&] {
+        if (const std::optional<Query> row = find_next(key)) {
+          Query insertion = target_.get_database().start_query(insert_sql);
+          insertion.bind_columns(*row);
+          insertion.fetch_row();
+        }
+      });
+      count_written_bytes(kMessageOverheadBytes);
+      return std::min(key, kMaxPosition);
+    });
+  }
+
+  // Bounds the log of the new database.
+  void count_written_bytes(std::uint64_t size) {
+    uncommitted_bytes_ += size;
+    if (uncommitted_bytes_ < 16 * kCheckpointBytes) return;
+    uncommitted_bytes_ = 0;
+    target_.commit_transaction();
+    target_.begin_transaction();
+  }
+
+  Store& source_;
+  Store& target_;
+  std::uint64_t lost_count_;
+  StoreHeader header_;
+  Duration last_expiry_time_{};
+  std::uint64_t uncommitted_bytes_ = 0;
+  std::uint64_t kept_count_ = 0;
+  std::uint64_t damaged_count_ = 0;
+};
+
+std::string find_quarantine_name(const Volume& volume) {
+  for (int index = 1;; ++index) {
+    std::string name = fmt::format("corrupt-{}.db", index);
+    if (volume.find_file_id(name) == 0) return name;
+  }
+}
+
+void remove_partial_database(Volume& volume) {
+  for (const char* suffix : {"-wal", "-journal", ""}) {
+    if (volume.find_file_id(kPartialName + suffix) != 0) volume.remove_file(kPartialName + suffix);
+  }
+}
+
+// Returns the description of the result.
+std::string build_database(Volume& volume, const std::string& quarantine_name) {
+  const std::uint64_t lost_count = has_unreachable_commits(volume) ? 1 : 0;
+  std::optional<Store> source;
+  // Without a database, nothing refers to the slots. They are moved so that they are not overwritten.
+  if (!try_reading([&] { source.emplace(volume, StoreAccess::kReadOnly); })) {
+    volume.rename_file(kPayloadFileName, quarantine_name + "-payloads");
+  }
+  Store target(volume, StoreAccess::kReadWrite, kPartialName);
+  target.begin_transaction();
+  std::string result = "nothing in it was readable";
+  if (source) {
+    StoreCopier copier(*source, target, lost_count);
+    copier.copy_store();
+    result = copier.describe_result();
+  } else {
+    target.save_header({.wall_time = kUnknownWallTime, .lost_count = 1});
+  }
+  target.commit_transaction();
+  target.flush_log();
+  return result;
+}
+
+}  // namespace
+
+std::string repair_store(Volume& volume) {
+  const std::string quarantine_name = find_quarantine_name(volume);
+  std::string result;
+  try {
+    result = build_database(volume, quarantine_name);
+  } catch (const StoreError&) {
+    remove_partial_database(volume);
+    throw;
+  }
+  volume.rename_file(kPartialName, kCompleteName);
+  finish_repair(volume);
+  return fmt::format("the damaged store has been moved to {}; {}", volume.get_path(quarantine_name), result);
+}
+
+void finish_repair(Volume& volume) {
+  if (volume.find_file_id(kCompleteName) != 0) {
+    // The log moves first. SQLite would apply or delete a log that it found beside the new database.
+    const std::string quarantine_name = find_quarantine_name(volume);
+    for (const char* suffix : {"-wal", "-journal", ""}) {
+      volume.rename_file(std::string(kDatabaseName) + suffix, quarantine_name + suffix);
+    }
+    volume.rename_file(kCompleteName, kDatabaseName);
+  }
+  remove_partial_database(volume);
+}
+
+}  // namespace kestrel

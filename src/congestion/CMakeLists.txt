@@ -1,0 +1,1 @@
+add_kestrel_module(congestion kestrel_base kestrel_wire)

@@ -1,0 +1,77 @@
+// Divides a shared medium among the nodes that send video or elastic traffic to this one.
+//
+// Where each sender has its own queue, delay tells it nothing about the others, so their receiver counts. Each receiver
+// of video allocates what it measures, and a sender obeys the lowest of its leases, so no node is elected. Rates are in
+// bytes per second on the wire. See journal/capacity-allocation.md.
+#pragma once
+
+#include <unordered_map>
+
+#include "base/averages.hpp"
+#include "congestion/host_capacity_estimator.hpp"
+#include "congestion/medium_estimator.hpp"
+#include "congestion/stream_scheduler.hpp"
+
+namespace kestrel {
+
+// A sender that hears nothing for this long controls its rates by itself.
+inline constexpr Duration kCapacityLeaseDuration = 3s;
+
+class CapacityAllocator {
+ public:
+  void add_frame(const ArrivedFrame& frame, TimePoint now);
+  void handle_demand(PeerId peer, const DemandRecord& demand, TimePoint now) {
+    streams_.handle_demand(peer, demand, now);
+  }
+  // `rate` is the elastic traffic that `peer` sends on the medium to other nodes.
+  void handle_usage(PeerId peer, double rate, TimePoint now);
+  void handle_host_load(const HostLoad& load, TimePoint now);
+
+  // Returns nothing unless the senders are known to share a bottleneck.
+  [[nodiscard]] std::optional<Lease> get_lease() const;
+  [[nodiscard]] std::vector<GrantRecord> list_grants(PeerId peer) const { return streams_.list_grants(peer); }
+
+ private:
+  struct ElasticSender {
+    DecayingSum received_bytes{300ms};
+    double other_rate = 0;
+    TimePoint usage_time = kDistantPast;
+  };
+  // The rates when video began to starve.
+  struct Shortage {
+    TimePoint start;
+    double capacity = 0;
+    double video_rate = 0;
+    double elastic_rate = 0;
+    bool has_video_gained = false;
+  };
+
+  void handle_saturation(const MediumEstimator::Saturation& saturation, TimePoint now);
+  void update_allocation(TimePoint now);
+  void review_capacity(Duration elapsed, TimePoint now);
+  void divide_elastic_budget(double budget, TimePoint now);
+  [[nodiscard]] double get_min_capacity(const MediumEstimator::Saturation& saturation) const;
+  // Returns the lower of the medium's and the host's, or 0 if neither is a bottleneck.
+  [[nodiscard]] double get_capacity() const;
+  [[nodiscard]] double get_rate(Tier tier) const { return rates_[to_index(tier)]; }
+
+  MediumEstimator medium_;
+  HostCapacityEstimator host_;
+  StreamScheduler streams_;
+  std::unordered_map<PeerId, ElasticSender> elastic_senders_;
+  std::array<double, kTierCount> byte_counts_{};  // Since update_time_.
+  std::array<double, kTierCount> rates_{};
+  double other_rate_ = 0;
+  double capacity_ = 0;  // 0 unless the bottleneck is shared.
+  double peak_path_capacity_ = 0;
+  // The mean rate while some video waits, and its mean relative deviation.
+  double busy_rate_ = 0;
+  double busy_deviation_ = 0.15;
+  double elastic_rate_ = 0;
+  std::optional<Shortage> shortage_;
+  TimePoint update_time_ = kDistantPast;
+  TimePoint saturation_time_ = kDistantPast;
+  TimePoint retry_time_ = kDistantPast;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,274 @@
+#include "congestion/congestion_controller.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "congestion/tuning.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr double kAssumedLinkRate = 3e6;
+constexpr double kMinPolicedLinkRate = 5e5;
+constexpr Duration kVideoStartDuration = 3s;
+
+// Covers the interval of sparse commands, such as a heartbeat.
+constexpr Duration kCommandProtectionTime = 10s;
+constexpr double kMinElasticFrameSize = 96;
+// A smaller frame is mostly headers, so it is used only where commands have no slack for this one.
+constexpr double kEfficientFrameSize = 160;
+constexpr Duration kMaxFrameDuration = 5ms;
+// On a slower path, elastic frames are smaller than kLargeFrameBytes.
+constexpr double kMinLargeFrameRate = 3e5;
+
+constexpr Duration kReservationDuration = 500ms;
+constexpr double kMinPeakRate = 1e5;
+constexpr Duration kReservedUrgentMargin = 100ms;
+constexpr Duration kReservedBurstCredit = 4ms;
+
+constexpr Duration kSampleLifetime = 100ms;
+constexpr Duration kMinForeignQueueDuration = 3s;
+constexpr Duration kForeignQueueMemory = 10s;
+// Below this share of the link's rate, a sender is not the cause of a queue.
+constexpr double kLightShare = 0.3;
+// In seconds per second.
+constexpr double kStandingQueueGrowth = 0.2;
+// Bytes per second of elastic traffic, such as the fleet's summaries, that cannot exhaust a policer.
+constexpr double kMaxIncidentalRate = 3000;
+constexpr Duration kMaxContentionSample = 60ms;
+constexpr double kMaxFallingContentionWeight = 0.4;
+constexpr double kMaxCongestionLoss = 0.3;
+// Of the bandwidth. Above it only the queue limit holds elastic traffic back, and the queue never empties.
+constexpr double kMaxElasticShare = 1.2;
+constexpr double kNegligibleShare = 0.1;
+
+}  // namespace
+
+SendForecast CongestionController::add_frame(std::size_t wire_size, Tier tier, TimePoint now) {
+  if (tier == Tier::kElastic && elastic_.get_send_time() != now) is_pair_allowed_ = !is_pair_allowed_;
+  const bool is_paced = elastic_.add_frame(wire_size, tier, round_trip_, now);
+  if (tier == Tier::kVideo) video_start_ = std::min(video_start_, video_time_ = now);
+  if (tier != Tier::kUrgent) burst_frame_count_ = std::exchange(burst_time_, now) == now ? burst_frame_count_ + 1 : 1;
+  if (is_reserved(now) && tier != Tier::kElastic) video_pacer_.add_bytes(static_cast<double>(wire_size), now);
+  if (tier == Tier::kElastic) elastic_bytes_.add_value(static_cast<double>(wire_size), now);
+  min_drain_time_ =
+      std::max(min_drain_time_, now) +
+      from_seconds(static_cast<double>(wire_size) / std::max(estimator_.get_capacity(), estimator_.get_bandwidth()));
+  estimator_.add_frame(wire_size, now);
+  const Duration own_queue_delay = estimator_.get_drain_time() - now;
+  const bool is_load = tier == Tier::kVideo || (tier == Tier::kUrgent && !is_sparse(TrafficClass::kVoice, now));
+  return {own_queue_delay, is_load && own_queue_delay > get_queue_limit(now) * 2 / 3, is_paced};
+}
+
+void CongestionController::reserve_rate(double rate, double peak_rate, TimePoint now) {
+  reserved_rate_ = rate;
+  reservation_end_ = now + kReservationDuration;
+  video_pacer_.set_rate(std::max(kMinPeakRate, peak_rate), now);
+}
+
+void CongestionController::protect_commands(Duration slack, TimePoint now) {
+  command_slack_ = slack;
+  command_time_ = now;
+}
+
+bool CongestionController::has_commands(TimePoint now) const { return now - command_time_ <= kCommandProtectionTime; }
+
+double CongestionController::get_delay_scale() const { return std::clamp(to_seconds(round_trip_) / 0.2, 1.0, 3.0); }
+
+Duration CongestionController::get_queue_limit(TimePoint now) const {
+  const Duration limit = from_seconds(tuning.video_queue_seconds * get_delay_scale());
+  if (!has_commands(now)) return limit;
+  const Duration frame_time = from_seconds(kLargeFrameBytes / std::max(estimator_.get_capacity(), kMinLargeFrameRate));
+  return std::clamp(scale_duration(command_slack_, tuning.command_slack_share) - frame_time,
+                    from_seconds(tuning.min_queue_seconds), limit);
+}
+
+double CongestionController::get_link_rate(TimePoint now) const {
+  // Streams that start together fill a medium before any of them has measured it.
+  if (now >= video_start_ && now - video_start_ < kVideoStartDuration) {
+    return std::max(kAssumedLinkRate, estimator_.get_peak_bandwidth());
+  }
+  const double policed_rate = elastic_.get_policed_rate(now);
+  return policed_rate > 0 ? std::max(policed_rate, kMinPolicedLinkRate) : estimator_.get_peak_bandwidth();
+}
+
+double CongestionController::get_max_elastic_frame_size(TimePoint now) const {
+  if (!has_commands(now)) return HUGE_VAL;
+  const double bandwidth = estimator_.get_bandwidth();
+  const double rate = std::clamp(estimator_.get_capacity(), bandwidth, 2 * bandwidth);
+  const double slack_size = rate * tuning.command_slack_share * to_seconds(command_slack_);
+  return std::max(std::clamp(slack_size, kMinElasticFrameSize, kEfficientFrameSize),
+                  rate * to_seconds(kMaxFrameDuration));
+}
+
+Duration CongestionController::get_foreign_queue_delay() const {
+  return has_foreign_queue() ? standing_queue_delay_ : 0us;
+}
+
+Duration CongestionController::estimate_queue_delay(TimePoint now) const {
+  const bool is_recent = now - sample_time_ < kSampleLifetime;
+  // A sender's share of a medium changes too quickly for the model.
+  if (is_reserved(now)) return is_recent ? queue_delay_ : 0us;
+  const Duration cross_delay = is_recent ? cross_queue_delay_ : std::min(cross_queue_delay_, get_contention());
+  return std::max(estimator_.get_drain_time() - now, cross_delay);
+}
+
+// A fixed window lets a stream catch up while the medium is idle, and bounds the queue of all streams together while it
+// is full. It opens slowly by itself, in case the last frames or their acknowledgements are lost.
+TimePoint CongestionController::get_reserved_ready_time(bool extends_burst) const {
+  const double window = tuning.window_gain * reserved_rate_ * (to_seconds(round_trip_) + tuning.window_extra_seconds) +
+                        (extends_burst ? 4 : 2) * kLargeFrameBytes;
+  const TimePoint open_time = sample_time_ + from_seconds((estimator_.get_bytes_in_flight() - window) /
+                                                          (tuning.window_leak_share * reserved_rate_));
+  return std::max(open_time, video_pacer_.get_ready_time() - (extends_burst ? kReservedBurstCredit : 0us));
+}
+
+bool CongestionController::is_sparse(TrafficClass traffic_class, TimePoint now) const {
+  return traffic_class == TrafficClass::kCommand ||
+         (get_tier(traffic_class) == Tier::kUrgent && urgent_.is_sparse(estimator_.get_peak_bandwidth(), now));
+}
+
+TimePoint CongestionController::get_ready_time(TrafficClass traffic_class, TimePoint now) const {
+  // The lower classes must not take what voice and positions give up.
+  if (traffic_class != TrafficClass::kCommand && urgent_.get_ready_time() > now) return urgent_.get_ready_time();
+  const Duration limit = get_queue_limit(now);
+  const TimePoint drain_time = estimator_.get_drain_time();
+  if (get_tier(traffic_class) == Tier::kUrgent) {
+    const Duration margin = is_sparse(traffic_class, now) ? from_seconds(tuning.command_queue_seconds) : 0us;
+    return drain_time - limit - margin - (is_reserved(now) ? kReservedUrgentMargin : 0us);
+  }
+  if (traffic_class == TrafficClass::kVideo) {
+    // Frames that leave together share a turn on a Wi-Fi medium, and a wake-up.
+    const bool extends_burst = burst_time_ == now && burst_frame_count_ < tuning.burst_frame_count;
+    if (is_reserved(now)) {
+      return std::max(get_reserved_ready_time(extends_burst),
+                      min_drain_time_ - from_seconds(tuning.video_queue_seconds * get_delay_scale()));
+    }
+    return drain_time - (extends_burst ? limit : limit * 2 / 3);
+  }
+  // Pairs show a policer, and beside single frames they measure the bandwidth.
+  const bool completes_pair = is_pair_allowed_ && elastic_.get_send_time() == now && burst_frame_count_ < 2;
+  return std::max(drain_time - limit / 2, completes_pair ? kDistantPast : elastic_.get_ready_time());
+}
+
+void CongestionController::add_sample(const CongestionSample& sample, TimePoint now) {
+  const Duration interval = std::min<Duration>(now - std::exchange(sample_time_, now), 1s);
+  round_trip_ = sample.round_trip;
+  queue_delay_ = sample.queue_delay;
+  cross_queue_delay_ = std::max(0us, sample.queue_delay - sample.forecast.own_queue_delay);
+  update_standing_queue(sample, interval, now);
+  update_bandwidth(sample, now);
+  min_drain_time_ = std::min(min_drain_time_, estimator_.get_drain_time());
+  update_contention(sample, interval, now);
+  if (sample.queue_delay > get_queue_limit(now) + get_foreign_queue_delay()) {
+    urgent_.reduce_rate(estimator_.get_peak_bandwidth(), sample.frame.send_time, now);
+  } else {
+    urgent_.raise_rate(interval, now);
+  }
+  if (elastic_.is_active(now)) update_elastic_rate(sample, interval, now);
+}
+
+// The standing queue is the minimum of the queue delay. It rises only while this sender cannot be the cause.
+void CongestionController::update_standing_queue(const CongestionSample& sample, Duration interval, TimePoint now) {
+  if (sample.queue_delay < from_seconds(tuning.foreign_queue_seconds) + get_burst_wait(sample, now) ||
+      short_queue_time_ == kNever) {
+    short_queue_time_ = now;
+  }
+  // TCP empties its queue now and then, and builds it again.
+  const bool is_known = now - foreign_queue_time_ < kForeignQueueMemory;
+  if (now - short_queue_time_ > (is_known ? 0us : kMinForeignQueueDuration) + 4 * round_trip_) {
+    foreign_queue_time_ = now;
+  }
+  const bool is_alone = to_seconds(sample.forecast.own_queue_delay) * estimator_.get_bandwidth() < 3 * kLargeFrameBytes;
+  const bool is_light = !sample.forecast.is_limited && sample.send_rate < kLightShare * get_link_rate(now) &&
+                        (is_alone || !has_foreign_queue());
+  const Duration growth = is_light ? scale_duration(interval, kStandingQueueGrowth) : 0us;
+  standing_queue_delay_ = std::min(sample.queue_delay, standing_queue_delay_ + growth);
+}
+
+void CongestionController::update_bandwidth(const CongestionSample& sample, TimePoint now) {
+  const Duration limit = get_queue_limit(now);
+  if (sample.forecast.is_limited && sample.queue_delay == 0us) {
+    estimator_.probe_bandwidth(limit, get_control_delay(round_trip_), now);
+  }
+  // The bounds cannot see a queue that is shorter than the jitter, but commands wait in it.
+  const Duration spare_delay = limit - from_seconds(tuning.min_queue_seconds);
+  if (sample.forecast.is_limited && has_commands(now) && sample.queue_delay > spare_delay &&
+      sample.queue_delay < sample.frame.jitter && estimator_.get_bandwidth() > sample.send_rate) {
+    estimator_.retract_probe(sample.frame.send_time, now);
+  }
+  BandwidthEstimator::Sample frame = sample.frame;
+  frame.excess_delay = std::max(0us, frame.excess_delay - get_foreign_queue_delay());
+  frame.is_limited = sample.forecast.own_queue_delay > limit / 2;
+  estimator_.add_sample(frame);
+}
+
+// Returns from 0 to 1 how likely this sender is the cause of a queue that the model did not predict.
+double CongestionController::estimate_own_share(double send_rate, TimePoint now) const {
+  constexpr double kMinLoad = 0.2;
+  constexpr double kMaxLoad = 0.45;
+  const bool has_rate_fallen = send_rate > 1.5 * estimator_.get_bandwidth() + 1e5;
+  if (has_rate_fallen) return 1;
+  return std::clamp((send_rate / get_link_rate(now) - kMinLoad) / (kMaxLoad - kMinLoad), 0.0, 1.0);
+}
+
+void CongestionController::update_contention(const CongestionSample& sample, Duration interval, TimePoint now) {
+  double contention = to_seconds(cross_queue_delay_) * (1 - estimate_own_share(sample.send_rate, now));
+  // A policer's drops are this sender's own doing only if it has elastic traffic.
+  const bool has_only_video = elastic_bytes_.get_rate(now) < kMaxIncidentalRate && now - video_time_ < 60s;
+  if (has_only_video) contention += tuning.loss_contention_seconds * sample.congestion_loss;
+  contention = std::min(contention, to_seconds(kMaxContentionSample));
+  // One sample after a stall must not look like a lasting queue.
+  const double max_weight = contention > contention_ ? tuning.max_contention_weight : kMaxFallingContentionWeight;
+  update_average(contention_, contention, std::min(max_weight, to_seconds(interval) / tuning.contention_time_constant));
+}
+
+// A frame waits for the previous one of its own burst at any rate, so counting that wait would lower the rate without
+// end. Other senders' queue ends the allowance before their video stops for it.
+Duration CongestionController::get_burst_wait(const CongestionSample& sample, TimePoint now) const {
+  const double idle_share = std::max(0.0, 1 - to_seconds(get_contention()) / tuning.stop_contention_seconds);
+  const double byte_count =
+      idle_share * tuning.burst_allowance_frames * std::min(kLargeFrameBytes, get_max_elastic_frame_size(now));
+  // Jitter can hide a fall of the transmission rate, which for a lone sender is the capacity.
+  const bool is_alone = idle_share > 0.95 && estimator_.get_capacity() > 0;
+  const double rate = std::min(estimator_.get_transmission_rate(), is_alone ? estimator_.get_capacity() : HUGE_VAL);
+  return std::min(sample.forecast.own_queue_delay, from_seconds(byte_count / rate));
+}
+
+// Returns the queue delay above which the elastic rate falls.
+Duration CongestionController::get_elastic_target(const CongestionSample& sample, TimePoint now) const {
+  return std::min(from_seconds(tuning.elastic_queue_seconds * get_delay_scale()), get_queue_limit(now) / 2) +
+         get_burst_wait(sample, now) + scale_duration(sample.frame.jitter, tuning.elastic_jitter_share) +
+         get_foreign_queue_delay();
+}
+
+void CongestionController::update_elastic_rate(const CongestionSample& sample, Duration interval, TimePoint now) {
+  if (sample.frame.send_time < elastic_.get_reduction_time()) return;
+  const ElasticPacer::Conditions conditions{.bandwidth = estimator_.get_bandwidth(),
+                                            .peak_bandwidth = estimator_.get_peak_bandwidth(),
+                                            .send_rate = sample.send_rate,
+                                            .round_trip = round_trip_,
+                                            .queue_limit = get_queue_limit(now),
+                                            .delay_scale = get_delay_scale(),
+                                            .contention = get_contention(),
+                                            .has_foreign_queue = has_foreign_queue(),
+                                            .is_thin = get_max_elastic_frame_size(now) <= kEfficientFrameSize};
+  const Duration target = get_elastic_target(sample, now);
+  const bool is_unbounded = !elastic_.is_starting() && elastic_.get_rate() > kMaxElasticShare * conditions.bandwidth;
+  // Commands that are late beside so little elastic traffic would be late without it.
+  const bool is_negligible =
+      elastic_.get_rate() < elastic_.get_min_rate(conditions, now) + kNegligibleShare * conditions.bandwidth;
+  const bool delays_commands = has_commands(now) && !has_foreign_queue() && !is_negligible &&
+                               sample.reference_excess > std::max(conditions.queue_limit, target);
+  const bool is_congested =
+      sample.queue_delay > target || delays_commands || sample.congestion_loss >= kMaxCongestionLoss;
+  if (!is_congested && !is_unbounded) return elastic_.raise_rate(conditions, interval, now);
+  // A burst of this sender's real-time traffic has already paused the elastic traffic.
+  if (is_unbounded || sample.forecast.is_paced || cross_queue_delay_ > target) {
+    elastic_.reduce_rate(conditions, std::max(0us, sample.queue_delay - get_foreign_queue_delay()),
+                         std::max(0us, cross_queue_delay_ - target), now);
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,115 @@
+// Decides when each class may send on one path. See journal/queue-model.md.
+//
+// A class sends while the sender's own queue at the bottleneck is shorter than the class's limit, so the rest waits in
+// the daemon, where priority applies. Elastic traffic also fills the path only up to a rate that falls at the first
+// sign of a queue, which makes it yield to other nodes. Rates are in bytes per second.
+#pragma once
+
+#include "base/averages.hpp"
+#include "congestion/bandwidth_estimator.hpp"
+#include "congestion/elastic_pacer.hpp"
+#include "congestion/urgent_pacer.hpp"
+
+namespace kestrel {
+
+// What the controller expected when a frame left.
+struct SendForecast {
+  Duration own_queue_delay{};  // With the frame itself.
+  bool is_limited = false;     // It was real-time, and filled the queue to its limit.
+  bool is_paced = false;       // The path's load was within the elastic rate.
+};
+
+struct CongestionSample {
+  BandwidthEstimator::Sample frame;
+  SendForecast forecast;
+  Duration queue_delay{};
+  Duration reference_excess{};  // What the deadline rule counts as a queue.
+  Duration round_trip{};        // Without the queue.
+  double congestion_loss = 0;
+  double send_rate = 0;
+};
+
+class CongestionController {
+ public:
+  SendForecast add_frame(std::size_t wire_size, Tier tier, TimePoint now);
+  // Call after add_frame if the frame has voice or positions.
+  void add_urgent_load(std::size_t wire_size, TimePoint now) { urgent_.add_frame(wire_size, now); }
+  void add_sample(const CongestionSample& sample, TimePoint now);
+
+  // Losses show that the path carries only `rate`.
+  void handle_overload(double rate, bool is_policed, TimePoint now) { elastic_.handle_overload(rate, is_policed, now); }
+  void handle_fade(TimePoint now) { elastic_.handle_fade(now); }
+  void assume_bandwidth(double bandwidth) { estimator_.assume_bandwidth(bandwidth); }
+  // An allocator has admitted video of `rate` on this path.
+  void reserve_rate(double rate, double peak_rate, TimePoint now);
+  // Commands depend on this path, and can wait in its queue for `slack`.
+  void protect_commands(Duration slack, TimePoint now);
+  // Elastic data is waiting. Only then does its rate grow.
+  void mark_backlogged(TimePoint now) { elastic_.mark_backlogged(now); }
+  // The elastic traffic has a slow start of its own, which a second one here would end early.
+  void skip_slow_start() { elastic_.skip_slow_start(); }
+
+  [[nodiscard]] TimePoint get_ready_time(TrafficClass traffic_class, TimePoint now) const;
+  // True for commands, and for voice and positions while they are too few to make a queue.
+  [[nodiscard]] bool is_sparse(TrafficClass traffic_class, TimePoint now) const;
+  // Returns the longest queue that video may make.
+  [[nodiscard]] Duration get_queue_limit(TimePoint now) const;
+  [[nodiscard]] const BandwidthEstimator& get_estimator() const { return estimator_; }
+  // Returns the rate at which admitted video may catch up, or 0.
+  [[nodiscard]] double get_peak_rate(TimePoint now) const { return is_reserved(now) ? video_pacer_.get_rate() : 0; }
+  // Returns the rate of the whole medium, as far as this sender can tell.
+  [[nodiscard]] double get_link_rate(TimePoint now) const;
+  // Returns the largest elastic frame that commands can wait for.
+  [[nodiscard]] double get_max_elastic_frame_size(TimePoint now) const;
+  [[nodiscard]] double get_elastic_rate() const { return elastic_.get_rate(); }
+  // Returns the queue delay that a frame sent now is expected to meet.
+  [[nodiscard]] Duration estimate_queue_delay(TimePoint now) const;
+  // Returns the mean queue delay of the last second that this path's own bytes do not explain.
+  [[nodiscard]] Duration get_contention() const { return from_seconds(contention_); }
+  [[nodiscard]] Duration get_standing_queue_delay() const { return standing_queue_delay_; }
+  // True while traffic outside the tunnel holds a queue, which yielding would not shorten.
+  [[nodiscard]] bool has_foreign_queue() const {
+    return foreign_queue_time_ == sample_time_ && sample_time_ != kDistantPast;
+  }
+  // Delay limits are longer on a long path, whose control loop is slower.
+  [[nodiscard]] double get_delay_scale() const;
+
+ private:
+  [[nodiscard]] bool is_reserved(TimePoint now) const { return now < reservation_end_; }
+  [[nodiscard]] bool has_commands(TimePoint now) const;
+  [[nodiscard]] Duration get_foreign_queue_delay() const;
+  [[nodiscard]] TimePoint get_reserved_ready_time(bool extends_burst) const;
+  [[nodiscard]] double estimate_own_share(double send_rate, TimePoint now) const;
+  [[nodiscard]] Duration get_burst_wait(const CongestionSample& sample, TimePoint now) const;
+  [[nodiscard]] Duration get_elastic_target(const CongestionSample& sample, TimePoint now) const;
+  void update_standing_queue(const CongestionSample& sample, Duration interval, TimePoint now);
+  void update_bandwidth(const CongestionSample& sample, TimePoint now);
+  void update_contention(const CongestionSample& sample, Duration interval, TimePoint now);
+  void update_elastic_rate(const CongestionSample& sample, Duration interval, TimePoint now);
+
+  BandwidthEstimator estimator_;
+  DecayingSum elastic_bytes_{1s};
+  ElasticPacer elastic_;
+  UrgentPacer urgent_;
+  Duration round_trip_ = 100ms;
+  Duration queue_delay_{};
+  Duration cross_queue_delay_{};
+  Duration standing_queue_delay_{};
+  double reserved_rate_ = 0;
+  Pacer video_pacer_{1e9, 2ms};
+  TimePoint min_drain_time_ = kDistantPast;  // If the sender had the whole medium.
+  TimePoint reservation_end_ = kDistantPast;
+  double contention_ = 0;  // In seconds.
+  Duration command_slack_{};
+  TimePoint command_time_ = kDistantPast;
+  TimePoint sample_time_ = kDistantPast;
+  TimePoint short_queue_time_ = kNever;
+  TimePoint foreign_queue_time_ = kDistantPast;
+  TimePoint video_start_ = kNever;
+  TimePoint video_time_ = kDistantPast;
+  TimePoint burst_time_ = kDistantPast;
+  int burst_frame_count_ = 0;
+  bool is_pair_allowed_ = false;  // Every second burst of elastic traffic is a pair.
+};
+
+}  // namespace kestrel

@@ -1,0 +1,146 @@
+#include "congestion/elastic_pacer.hpp"
+
+#include "congestion/tuning.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr double kMinRate = 500;
+constexpr double kMaxContestedRate = 20'000;
+constexpr double kPairBytes = 2 * kLargeFrameBytes;
+// Shares of the bandwidth.
+constexpr double kMaxRealTimeShare = 0.8;
+constexpr double kWarmStartShare = 0.8;
+constexpr double kRecoveryShare = 0.6;
+constexpr double kContestedShare = 0.03;
+constexpr double kMaxShare = 1.5;
+// A thin link that is never idle hides a frame's wait in its base delay.
+constexpr double kMaxThinShare = 0.85;
+// With less contention than this, the sender is alone on the path.
+constexpr Duration kMaxIdleContention = 500us;
+constexpr Duration kPolicerLifetime = 60s;
+// The time after an overload in which the ceiling doubles, along a cubic curve.
+constexpr double kPolicerDoublingSeconds = 35;
+// For this long, the loss estimate still reflects an overload.
+constexpr Duration kOverloadLossLifetime = 1500ms;
+constexpr int kBacklogLifetimeInRounds = 4;
+
+}  // namespace
+
+bool ElasticPacer::add_frame(std::size_t wire_size, Tier tier, Duration max_debt, TimePoint now) {
+  const auto byte_count = static_cast<double>(wire_size);
+  const bool is_elastic = tier == Tier::kElastic;
+  const TimePoint ready_time = pacer_.get_ready_time();
+  if (is_elastic || ready_time < now + max_debt) pacer_.add_bytes(byte_count, now);
+  if (is_elastic) {
+    send_time_ = now;
+  } else {
+    real_time_bytes_.add_value(byte_count, now);
+  }
+  return is_elastic || ready_time <= now;
+}
+
+// Elastic traffic keeps kMinRate even where real-time traffic alone exceeds the rate.
+TimePoint ElasticPacer::get_ready_time() const {
+  return std::min(pacer_.get_ready_time(), send_time_ + from_seconds(kPairBytes / kMinRate));
+}
+
+bool ElasticPacer::is_active(TimePoint now) const {
+  return now - std::max(backlog_time_, send_time_) <= 1s + from_seconds(kPairBytes / get_rate());
+}
+
+double ElasticPacer::get_policed_rate(TimePoint now) const {
+  return now - policed_time_ < kPolicerLifetime ? policed_rate_ : 0;
+}
+
+// The rate counts every class, so below the real-time load it would only take longer to recover.
+double ElasticPacer::get_min_rate(const Conditions& conditions, TimePoint now) const {
+  // Traffic outside the tunnel takes whatever this sender yields.
+  const double contested_rate =
+      conditions.has_foreign_queue ? std::min(kMaxContestedRate, kContestedShare * conditions.peak_bandwidth) : 0;
+  return kMinRate + contested_rate + std::min(real_time_bytes_.get_rate(now), kMaxRealTimeShare * conditions.bandwidth);
+}
+
+double ElasticPacer::get_max_rate(const Conditions& conditions, TimePoint now) const {
+  if (conditions.is_thin) return kMaxThinShare * conditions.bandwidth;
+  if (get_policed_rate(now) == 0) return kMaxShare * conditions.bandwidth;
+  const double progress = to_seconds(now - policed_time_) / kPolicerDoublingSeconds;
+  return tuning.policed_rate_share * policed_rate_ * (1 + std::pow(progress, 3));
+}
+
+// Returns the logarithm of the growth in one round.
+double ElasticPacer::compute_growth(const Conditions& conditions, double rate, Duration round) const {
+  const bool is_alone = conditions.contention < kMaxIdleContention;
+  const bool is_slow_start = is_starting() && is_alone;
+  const bool is_recovering = rate < kRecoveryShare * conditions.bandwidth;
+  // Growth overshoots for one round, and that queue must stay within the limit.
+  double max_growth = tuning.overshoot_share * to_seconds(conditions.queue_limit) / to_seconds(round);
+  if (is_recovering) {
+    const double growth = is_slow_start ? tuning.start_growth : tuning.recovery_growth;
+    max_growth = std::max(max_growth, growth * (is_alone ? conditions.delay_scale : 1));
+  }
+  if (is_slow_start || (is_recovering && is_alone && clear_round_count_ > 1)) return max_growth;
+  // A sender with a small share grows faster, so that unequal rates converge.
+  const double share = std::clamp(rate / conditions.peak_bandwidth, tuning.min_growth_share, 1.0);
+  return std::min(max_growth, tuning.min_growth / std::pow(share, tuning.growth_share_exponent) +
+                                  tuning.growth_ramp * clear_round_count_ * clear_round_count_);
+}
+
+void ElasticPacer::raise_rate(const Conditions& conditions, Duration interval, TimePoint now) {
+  // A long path starts higher, because each round of growth takes longer.
+  const double start_rate = is_starting() ? kInitialRate * std::pow(conditions.delay_scale, 1.5) : 0;
+  const double rate = std::max(get_rate(), start_rate + get_min_rate(conditions, now));
+  const double warm_rate = kWarmStartShare * conditions.bandwidth;
+  if (skips_slow_start_ && is_starting() && conditions.contention < kMaxIdleContention && rate < warm_rate) {
+    return pacer_.set_rate(warm_rate, now);
+  }
+  const Duration round =
+      get_control_delay(conditions.round_trip) + from_seconds(tuning.round_frame_count * kLargeFrameBytes / rate);
+  if (now - backlog_time_ > kBacklogLifetimeInRounds * round) return;
+  // Other senders' queue can come and go between two samples.
+  const double round_count = std::min(1.0, to_seconds(interval) / to_seconds(round));
+  clear_round_count_ += round_count;
+  const double max_contention_seconds = tuning.growth_contention_seconds * conditions.delay_scale;
+  const double idle_share =
+      conditions.has_foreign_queue ? 1 : std::max(0.0, 1 - to_seconds(conditions.contention) / max_contention_seconds);
+  const double factor = std::exp(compute_growth(conditions, rate, round) * round_count * idle_share);
+  pacer_.set_rate(std::max(rate, std::min(rate * factor, get_max_rate(conditions, now))), now);
+}
+
+// The reduction empties the queue, so that every sender sees the base delay.
+void ElasticPacer::reduce_rate(const Conditions& conditions, Duration queue_delay, Duration cross_delay,
+                               TimePoint now) {
+  const double drain_share = to_seconds(cross_delay) / to_seconds(get_control_delay(conditions.round_trip));
+  const double reduction = std::min(tuning.min_reduction + tuning.reduction_gain * drain_share, tuning.max_reduction);
+  // A rate that was not used says nothing about the path, and the unused rates of many senders add up to an overload.
+  const double min_used_rate = get_rate() / (cross_delay > 0us ? 16 : 2);
+  const double used_rate = std::clamp(2 * conditions.send_rate, min_used_rate, get_rate());
+  const double rate = std::min(used_rate, conditions.bandwidth) * (1 - reduction);
+  pacer_.set_rate(std::max(get_min_rate(conditions, now), rate), now);
+  // A pause empties the queue once, where a lower rate would go on wasting capacity.
+  const Duration pause = std::min(queue_delay, conditions.round_trip);
+  pacer_.add_bytes(get_rate() * to_seconds(pause), now);
+  reduction_time_ = now + pause;
+  clear_round_count_ = 0;
+}
+
+// A fade can pass for an overload before the path's fades are known. A policer's drops end once the rate has fallen.
+void ElasticPacer::handle_fade(TimePoint now) {
+  if (now - policed_time_ > kOverloadLossLifetime) policed_rate_ = 0;
+}
+
+void ElasticPacer::handle_overload(double rate, bool is_policed, TimePoint now) {
+  // The detector needs more losses than one overload gives to recognize the same policer again.
+  is_policed |= get_policed_rate(now) > 0;
+  if (is_policed) {
+    policed_rate_ = rate;
+    policed_time_ = now;
+  }
+  if (now - send_time_ > 1s) return;
+  const double min_rate = get_rate() / (is_policed ? 8 : 2);
+  pacer_.set_rate(std::clamp(tuning.overload_rate_share * rate, min_rate, get_rate()), now);
+  reduction_time_ = now;
+  clear_round_count_ = 0;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,250 @@
+#include "engine/connection/ack_scheduler.hpp"
+
+#include "congestion/tuning.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr std::array<double, kTierCount> kBudgetShares = {0, 0.022, 0.015};
+constexpr double kReportCost = 85;
+constexpr double kMaxBudget = 5 * kReportCost;
+constexpr Duration kMinReportSpacing = 5ms;
+constexpr Duration kRepeatInterval = 11ms;
+// Keeps the bitmap of a fast path within its limit.
+constexpr int kMaxUnreportedCount = 192;
+constexpr int kReportsPerFrame = 3;
+// A path is as good as the best one for reports if it takes at most this much longer.
+constexpr Duration kDelayTolerance = 40ms;
+constexpr Duration kIdleSerialAckInterval = 15ms;
+// Spans several reports at a radio's highest frame rate, so that a lost report leaves no frame unreported.
+constexpr std::size_t kMaxSerialBitmapSize = 10;
+// A radio's delay is reported this often, and for this long after a rise with every acknowledgement.
+constexpr Duration kRadioDelayInterval = 1s;
+constexpr double kMaxIdleUtilization = 0.6;
+
+// Prompt reports spare the peer the repeats of what has arrived, and cost nothing while the radio's way back is idle.
+// The two directions of a radio with turns share its time.
+Duration get_serial_ack_interval(const Link& link) {
+  return link.get_utilization() < kMaxIdleUtilization && !link.is_relayed() && link.get_turn_wait() == 0us
+             ? kIdleSerialAckInterval
+             : kSerialAckInterval;
+}
+
+Duration get_report_delay(const PeerPath& path, TimePoint now) {
+  return path.get_one_way_delay() + path.model.estimate_queue_delay(now) + path.model.estimate_stall_delay(now);
+}
+
+}  // namespace
+
+void AckScheduler::handle_frame(InboundPath& inbound, const AckRequest& request, std::size_t wire_size) {
+  const TimePoint now = state_.get_now();
+  const bool is_eliciting = request.tier || request.ping;
+  inbound.remaining_report_count = std::max(inbound.remaining_report_count, is_eliciting ? kReportsPerFrame : 1);
+  // A link that returns releases seconds of pings at once, and one answer serves them all.
+  if (request.ping && now - inbound.ping_time < kMinReportSpacing) {
+    due_time_ = std::min(due_time_, now + kMaxAckDelays[to_index(Tier::kUrgent)]);
+  } else if (request.ping) {
+    inbound.ping_time = now;
+    // The answer on the same path gives the peer a reverse delay.
+    if (inbound.reverse != nullptr) reply_paths_.set(inbound.reverse->id);
+    for (const auto& path : state_.paths) {
+      if (request.ping->is_overdue && path->is_alive() && !path->link.get_traits().is_reserved_for_commands &&
+          !path->link.get_settings().is_metered && path->get_one_way_delay() < kSlowPathDelay) {
+        reply_paths_.set(path->id);
+      }
+    }
+    if (inbound.reverse == nullptr || !inbound.reverse->is_alive() || request.ping->is_overdue) due_time_ = now;
+  }
+  if (!request.tier) return;
+  // A slow path gains little from fast reports, and they would take the airtime of a link that video needs.
+  if (request.tier == Tier::kElastic && inbound.reverse != nullptr && inbound.reverse->is_alive() &&
+      inbound.reverse->get_one_way_delay() > kSlowPathDelay) {
+    slow_due_time_ = std::min(slow_due_time_, now + kMaxAckDelays[to_index(Tier::kElastic)]);
+    slow_paths_.set(inbound.reverse->id);
+    return;
+  }
+  due_time_ = std::min(due_time_, now + (inbound.is_serial ? get_serial_ack_delay(inbound, *request.tier)
+                                                           : kMaxAckDelays[to_index(*request.tier)]));
+  if (request.tier == Tier::kUrgent) return;
+  if (request.tier == Tier::kVideo) video_time_ = now;
+  repeat_count_ = 2;
+  budget_bytes_ =
+      std::min(kMaxBudget, budget_bytes_ + kBudgetShares[to_index(*request.tier)] * static_cast<double>(wire_size));
+  if (budget_bytes_ >= kReportCost) {
+    due_time_ = std::min(due_time_, std::max(now + 2ms, report_time_ + kMinReportSpacing));
+  }
+  if (++unreported_count_ >= kMaxUnreportedCount) due_time_ = now;
+}
+
+// While a UDP path is alive, the peer has most of its reports from that one.
+Duration AckScheduler::get_serial_ack_delay(const InboundPath& inbound, Tier tier) const {
+  const bool can_be_prompt = tier == Tier::kUrgent && inbound.reverse != nullptr && find_best_paths()[0] == nullptr;
+  return (can_be_prompt ? get_serial_ack_interval(inbound.reverse->link) : kSerialAckInterval) - kIdleSerialAckInterval;
+}
+
+std::array<PeerPath*, 2> AckScheduler::find_best_paths() const {
+  // Only the repair of video depends on the delay of reports.
+  const bool has_video = state_.get_now() - video_time_ < 100ms;
+  std::array<PeerPath*, 2> best{};
+  std::array<Duration, 2> costs{Duration::max(), Duration::max()};
+  for (const auto& path : state_.paths) {
+    if (!path->is_alive() || path->link.get_traits().is_reserved_for_commands) continue;
+    // A path whose own acknowledgements are overdue may have failed.
+    const Duration cost = get_report_delay(*path, state_.get_now()) +
+                          std::min<Duration>(PathSelector::get_price(*path) / (has_video ? 2 : 1), kSlowPathDelay) +
+                          (path->model.liveness.get_overdue_time() + 50ms < state_.get_now() ? kSlowPathDelay : 0us);
+    if (cost >= costs[1]) continue;
+    costs[1] = cost;
+    best[1] = path.get();
+    if (cost < costs[0]) {
+      std::swap(costs[0], costs[1]);
+      std::swap(best[0], best[1]);
+    }
+  }
+  return best;
+}
+
+void AckScheduler::select_due_paths() {
+  const TimePoint now = state_.get_now();
+  if (due_time_ <= now && unreported_count_ < kMaxUnreportedCount) {
+    due_time_ = std::max(due_time_, report_time_ + report_spacing_);
+  }
+  if (due_time_ <= now) {
+    auto [path, second] = find_best_paths();
+    // Alternating keeps half of the video's reports flowing when one path fails unnoticed.
+    if (second != nullptr && now - video_time_ < 100ms && second->model.get_contention() < 5ms &&
+        !second->link.get_settings().is_metered &&
+        get_report_delay(*second, now) < get_report_delay(*path, now) + kDelayTolerance &&
+        std::exchange(uses_second_path_, !uses_second_path_)) {
+      path = second;
+    }
+    // Reports that wait in a queue only make it longer.
+    report_spacing_ =
+        path == nullptr ? 0us
+                        : std::min<Duration>(scale_duration(std::max(0us, path->model.estimate_queue_delay(now) - 30ms),
+                                                            tuning.ack_queue_share),
+                                             60ms);
+    if (path != nullptr) reply_paths_.set(path->id);
+    if (path == nullptr || get_report_delay(*path, now) > kSerialAckInterval + 10ms) request_serial_report();
+    if (std::ranges::none_of(state_.paths, &PeerPath::is_alive)) reply_paths_.set();
+    finish_report();
+  }
+  if (slow_due_time_ <= now) {
+    slow_due_time_ = kNever;
+    reply_paths_ |= std::exchange(slow_paths_, {});
+  }
+}
+
+void AckScheduler::send_due_acks() {
+  const TimePoint now = state_.get_now();
+  if (reply_paths_.none()) return;
+  std::bitset<kPathIdCount> deferred_paths;
+  for (const auto& path : state_.paths) {
+    if (!reply_paths_[path->id] || !path->can_send()) continue;
+    if (path->link.get_traits().has_paced_acks()) {
+      // A frame with data usually leaves sooner, and carries the report for less.
+      const TimePoint ready_time = serial_report_time_ + get_serial_ack_interval(path->link) +
+                                   (path->link.expects_frame(state_.peer) ? kSerialAckInterval : 0us);
+      if (ready_time > now || path->link.get_ready_time(TrafficClass::kCommand) > now) {
+        ready_time > now ? state_.schedule_wakeup(ready_time)
+                         : path->link.add_waiter(state_.peer, TrafficClass::kCommand);
+        deferred_paths.set(path->id);
+        continue;
+      }
+    }
+    writer_.reserve_space(*path,
+                          path->link.get_traits().has_paced_acks()
+                              ? 100
+                              : std::min<std::size_t>(400, writer_.get_max_record_size(*path, TrafficClass::kCommand)));
+    writer_.flush_frame(*path);
+  }
+  reply_paths_ = deferred_paths;
+}
+
+void AckScheduler::request_serial_report() {
+  for (const auto& path : state_.paths) {
+    if (path->link.get_traits().has_paced_acks()) reply_paths_.set(path->id);
+  }
+}
+
+void AckScheduler::finish_report() {
+  report_time_ = state_.get_now();
+  unreported_count_ = 0;
+  budget_bytes_ = std::max(0.0, budget_bytes_ - kReportCost);
+  // Repeats cover a lost report, and tell the sender that the last frames of a burst never came.
+  due_time_ = repeat_count_-- > 0 && budget_bytes_ >= kReportCost ? report_time_ + kRepeatInterval : kNever;
+  repeat_count_ = std::max(repeat_count_, 0);
+}
+
+void AckScheduler::extend_frame(PeerPath& path) {
+  const TimePoint now = state_.get_now();
+  const bool is_requested = reply_paths_[path.id];
+  if (path.link.get_traits().has_paced_acks()) {
+    if (!is_requested || now - serial_report_time_ < get_serial_ack_interval(path.link) * 2 / 3) return;
+    serial_report_time_ = now;
+    reply_paths_.reset(path.id);
+    append_acks(path, find_best_paths()[0] != nullptr);
+    return;
+  }
+  if (is_requested) {
+    if (append_acks(path, false)) reply_paths_.reset(path.id);
+    return;
+  }
+  // Otherwise a report rides along only if one would be sent soon. Full frames keep their size for segmentation
+  // offload.
+  const bool is_due =
+      due_time_ <= now + kMaxAckDelays[to_index(Tier::kUrgent)] && now - report_time_ >= kMinReportSpacing;
+  if ((!is_due && report_time_ != now) || path.get_one_way_delay() > kSlowPathDelay ||
+      writer_.get_free_space(path) < 120) {
+    return;
+  }
+  if (append_acks(path, false) && report_time_ != now && path.is_alive()) finish_report();
+}
+
+// Acknowledgements describe too few frames for the peer to tell a longer delay from its own queue.
+void AckScheduler::append_radio_delay(PeerPath& path, InboundPath& inbound, std::uint8_t path_id) {
+  if (inbound.reverse == nullptr || !inbound.reverse->link.is_direct_radio()) return;
+  const TimePoint now = state_.get_now();
+  const RadioDelayRecord record{path_id, inbound.net_delay - inbound.reference.get_base(now)};
+  const bool is_due = now - inbound.reference.get_step_time() < kRadioDelayInterval ||
+                      now - inbound.delay_report_time > kRadioDelayInterval;
+  if (!is_due || writer_.get_free_space(path) < kMaxControlRecordSize) return;
+  inbound.delay_report_time = now;
+  writer_.append_control(path, record);
+}
+
+bool AckScheduler::append_acks(PeerPath& path, bool only_serial) {
+  const TimePoint now = state_.get_now();
+  std::array<std::uint8_t, kMaxAckBitmapSize> storage;
+  bool is_complete = true;
+  for (std::uint8_t path_id = 0; path_id < kPathIdCount; ++path_id) {
+    InboundPath* inbound = state_.inbound_paths[path_id].get();
+    if (inbound == nullptr || inbound->log.get_largest() == 0 || (only_serial && !inbound->is_serial)) continue;
+    const bool is_slow = inbound->reverse != nullptr && inbound->reverse != &path && slow_paths_[inbound->reverse->id];
+    if (is_slow && path.model.get_contention() > 1ms) continue;
+    if (inbound->remaining_report_count == 0 && now - inbound->receive_time > 100ms) continue;
+    // The earlier reports of a radio's frames went on a UDP path, which may have failed unnoticed.
+    AckRecord ack = inbound->log.build_ack(
+        path_id, writer_.get_timestamp(path),
+        MutableByteView(storage).first(path.link.get_traits().has_paced_acks() ? kMaxSerialBitmapSize : storage.size()),
+        only_serial);
+    if (inbound->reverse != nullptr) {
+      ack.lowest_class = inbound->reverse->link.get_settings().lowest_class;
+      ack.requests_pause =
+          state_.needs_pause(*inbound) ||
+          (inbound->reverse->link.is_draining() && state_.get_now() - inbound->late_load_time < kConfirmationTime);
+      ack.lease = inbound->reverse->link.allocator.get_lease();
+    }
+    if (get_record_size(ack) > writer_.get_free_space(path)) {
+      is_complete = false;
+      continue;
+    }
+    writer_.append_control(path, ack);
+    append_radio_delay(path, *inbound, path_id);
+    inbound->log.mark_reported(now);
+    if (path.is_alive()) inbound->remaining_report_count = std::max(0, inbound->remaining_report_count - 1);
+  }
+  return is_complete;
+}
+
+}  // namespace kestrel

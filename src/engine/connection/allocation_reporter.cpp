@@ -1,0 +1,93 @@
+#include "engine/connection/allocation_reporter.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kGrantInterval = 15ms;
+constexpr Duration kUsageInterval = 100ms;
+constexpr double kMinReportedUsage = 100;
+// A longer gap is an outage or an overflow, whose frames used no airtime.
+constexpr std::uint64_t kMaxCountedGap = 12;
+
+}  // namespace
+
+template <typename AllocationRecord>
+bool AllocationReporter::try_append(PeerPath& path, const AllocationRecord& record) {
+  if (writer_.get_free_space(path) < kMaxAllocationRecordSize) return false;
+  writer_.append_control(path, record);
+  return true;
+}
+
+void AllocationReporter::extend_frame(PeerPath& path) {
+  const TimePoint now = state_.get_now();
+  const bool needs_grants = now - peer_demand_time_ < 1s && now - grant_time_ >= kGrantInterval;
+  const bool needs_usage = now - usage_time_ >= kUsageInterval;
+  if ((demands_.empty() && !needs_grants && !needs_usage) || path.link.get_traits().has_fixed_rate ||
+      !path.is_alive() || path.model.estimate_stall_delay(now) > 0us ||
+      std::ranges::any_of(state_.paths, [&](const auto& other) {
+        return other->is_alive() && !other->link.get_traits().has_fixed_rate &&
+               other->get_one_way_delay() + kSlowPathDelay < path.get_one_way_delay();
+      })) {
+    return;
+  }
+  while (!demands_.empty() && try_append(path, demands_.back())) demands_.pop_back();
+  if (needs_grants) grant_time_ = now;
+  if (needs_usage) usage_time_ = now;
+  for (const auto& other : state_.paths) {
+    if (needs_grants && other->link.allocator.get_lease()) {
+      for (const GrantRecord& grant : other->link.allocator.list_grants(state_.peer)) try_append(path, grant);
+    }
+    if (!needs_usage || other->model.get_shared_capacity(now) == 0) continue;
+    const double rate = other->link.get_elastic_rate() - other->elastic_bytes.get_rate(now);
+    if (rate > kMinReportedUsage) try_append(path, UsageRecord{other->id, rate});
+  }
+}
+
+void AllocationReporter::flush_demands() {
+  for (const DemandRecord& demand : demands_) {
+    PeerPath* path = state_.find_path(demand.path_id);
+    if (path == nullptr || !path->can_send() || path->model.get_shared_capacity(state_.get_now()) == 0 ||
+        demand.is_running) {
+      continue;
+    }
+    writer_.reserve_space(*path, kMaxAllocationRecordSize);
+    while (!demands_.empty() && try_append(*path, demands_.back())) demands_.pop_back();
+    return writer_.flush_frame(*path);
+  }
+}
+
+void AllocationReporter::count_frame(InboundPath& inbound, const FrameHeader& header, Tier tier, std::size_t wire_size,
+                                     TimePoint receive_time) {
+  if (inbound.is_serial || inbound.reverse == nullptr || header.packet_number <= inbound.log.get_largest()) return;
+  const auto lost_count =
+      static_cast<double>(std::min(header.packet_number - inbound.log.get_largest() - 1, kMaxCountedGap));
+  const auto size = static_cast<double>(wire_size);
+  update_average(inbound.mean_frame_size, size, 0.5);
+  const DelayEstimator& delay = inbound.reverse->model.delay;
+  if (!delay.has_reverse_delay()) return;
+  inbound.reverse->link.allocator.add_frame(
+      {.peer = state_.peer,
+       .tier = tier,
+       .byte_count = size + lost_count * inbound.mean_frame_size,
+       .queue_delay = receive_time - header.timestamp - delay.get_reverse_base(state_.get_now()) - delay.get_jitter(),
+       .jitter = delay.get_jitter()},
+      state_.get_now());
+}
+
+CapacityAllocator* AllocationReporter::find_allocator(std::uint8_t path_id) const {
+  const InboundPath* inbound = state_.inbound_paths[path_id].get();
+  return inbound != nullptr && inbound->reverse != nullptr ? &inbound->reverse->link.allocator : nullptr;
+}
+
+void AllocationReporter::handle_record(const DemandRecord& record) {
+  peer_demand_time_ = state_.get_now();
+  if (auto* allocator = find_allocator(record.path_id)) allocator->handle_demand(state_.peer, record, state_.get_now());
+}
+
+void AllocationReporter::handle_record(const UsageRecord& record) {
+  if (auto* allocator = find_allocator(record.path_id)) {
+    allocator->handle_usage(state_.peer, record.rate, state_.get_now());
+  }
+}
+
+}  // namespace kestrel

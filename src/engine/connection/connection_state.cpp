@@ -1,0 +1,174 @@
+#include "engine/connection/connection_state.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kSuspectDuration = 1s;
+constexpr Duration kAppliedLimitLifetime = 2s;
+constexpr Duration kReleaseCheckInterval = 5ms;
+constexpr Duration kMinBlockedDuration = 150ms;
+// For the serialization of a probe, and the error of the estimate.
+constexpr Duration kFastDelayTolerance = 5ms;
+
+}  // namespace
+
+std::optional<Duration> get_merge_delay(const Link& link) {
+  if (!link.get_traits().is_byte_stream) return std::nullopt;
+  // RadioDelayEstimator leaves out the airtime of merged frames.
+  if (link.is_direct_radio()) return 0us;
+  return from_seconds(kMaxSerialFrameSize / (2 * 125 * link.get_settings().rate_kbit));
+}
+
+PathDelay make_path_delay(const ReferenceDelay& reference, std::optional<Duration> merge_delay, TimePoint now,
+                          Duration confirmation_time) {
+  return {reference.get_value(now, confirmation_time) - std::min(reference.get_jitter(), merge_delay.value_or(0us)),
+          reference.is_confirmed(), merge_delay.has_value()};
+}
+
+PeerPath::PeerPath(std::uint8_t path_id, std::uint64_t first_packet_number, Link& local_link,
+                   ItemListener& item_listener)
+    : id(path_id),
+      link(local_link),
+      listener(item_listener),
+      model(first_packet_number, link.policer, *this,
+            link.get_traits().has_fixed_rate ? 1 / (125 * link.get_settings().rate_kbit) : 0) {
+  if (link.get_settings().type != LinkType::kUdp) endpoint.emplace();
+  model.mtu.set_link_mtu(link.get_mtu());
+}
+
+void PeerPath::handle_item_outcome(const SentItem& item, std::uint64_t packet_number, bool has_arrived) {
+  if (has_arrived && link.get_traits().is_byte_stream && item.kind != SentItem::Kind::kAnnouncement) {
+    compact_slots.acknowledge_record(item.flow, item.floor, packet_number);
+  }
+  listener.handle_item_outcome(*this, item, has_arrived);
+}
+
+PathState PeerPath::get_state(TimePoint now) const {
+  if (is_alive()) return PathState::kAlive;
+  return now - model.liveness.get_last_failure_time() < kSuspectDuration ? PathState::kSuspect : PathState::kDead;
+}
+
+Duration PeerPath::get_one_way_delay() const {
+  return model.delay.get_min_round_trip().value_or(model.get_feedback_delay()) / 2 + model.delay.get_jitter();
+}
+
+// A path that has only ever worked in one direction is paired with the best path of the other direction, or counts
+// twice if that one is slower.
+std::optional<Duration> ConnectionState::estimate_round_trip(const PeerPath& path) const {
+  const DelayEstimator& delay = path.model.delay;
+  if (delay.get_min_round_trip()) return delay.get_min_round_trip();
+  std::optional<Duration> round_trip;
+  for (const auto& other : paths) {
+    const DelayEstimator& other_delay = other->model.delay;
+    if (delay.has_forward_delay() && other_delay.has_reverse_delay()) {
+      keep_minimum(round_trip, delay.get_forward_base(node.now) + other_delay.get_reverse_base(node.now));
+    }
+    if (delay.has_reverse_delay() && other_delay.has_forward_delay()) {
+      keep_minimum(round_trip, delay.get_reverse_base(node.now) + other_delay.get_forward_base(node.now));
+    }
+    for (const PathDirection direction : {PathDirection::kForward, PathDirection::kReverse}) {
+      if (const auto estimate = delay.estimate_one_way_delay(other_delay, direction, node.now)) {
+        keep_minimum(round_trip, 2 * *estimate);
+      }
+    }
+  }
+  return round_trip;
+}
+
+bool ConnectionState::is_fast(const PeerPath& path, TrafficClass traffic_class) const {
+  if (path.link.get_traits().is_reserved_for_commands && traffic_class != TrafficClass::kCommand) return false;
+  return estimate_round_trip(path).value_or(0us) / 2 <=
+         node.get_class(traffic_class).deadline * 3 / 4 + kFastDelayTolerance;
+}
+
+PathDelays ConnectionState::list_inbound_delays(const DeadlinePolicy& policy, TimePoint ingress_time, TimePoint time,
+                                                Duration known_rise) const {
+  PathDelays delays;
+  for (const auto& inbound : inbound_paths) {
+    if (!inbound) continue;
+    const bool is_crowded = inbound->reverse != nullptr && inbound->reverse->link.is_crowded();
+    const PathDelay delay =
+        make_path_delay(inbound->reference, inbound->merge_delay, node.now, policy.get_confirmation_time());
+    if (inbound->outage.get_exemption_time(ingress_time, policy.get_repair_window(delay),
+                                           policy.get_confirmation_time(is_crowded),
+                                           policy.has_grace_period() ? time : kNever) > time) {
+      delays.push_back(delay);
+      const Duration last_delay = inbound->reference.get_value(node.now) + inbound->excess_delay;
+      delays.back().reference += std::max(0us, std::min(known_rise, last_delay - delay.reference));
+    }
+  }
+  return delays;
+}
+
+Duration ConnectionState::compute_inbound_delay_spread() const {
+  std::optional<Duration> min_delay;
+  Duration max_delay = Duration::min();
+  for (const auto& inbound : inbound_paths) {
+    if (!inbound) continue;
+    keep_minimum(min_delay, inbound->reference.get_value(node.now) - inbound->reference.get_jitter());
+    max_delay = std::max(max_delay, inbound->reference.get_value(node.now) + inbound->reference.get_jitter());
+  }
+  return min_delay ? max_delay - *min_delay : 0us;
+}
+
+std::optional<DeliveryWindow> ConnectionState::compute_delivery_window(TrafficClass traffic_class,
+                                                                       TimePoint ingress_time, bool is_deferrable,
+                                                                       Duration allowance) const {
+  const std::optional<OffsetBounds> bounds = clock.get_inbound_bounds(node.now);
+  if (!bounds) return std::nullopt;
+  const DeadlinePolicy policy = make_policy(traffic_class, *bounds);
+  const auto compute_window = [&](TimePoint release_time) {
+    PathDelays delays = list_inbound_delays(policy, ingress_time, release_time);
+    // A long round trip counts as slow only without a slower path, whose first frame may still be on its way.
+    if (traffic_class == TrafficClass::kCommand && !delays.empty() && delays.size() < paths.size() &&
+        node.now - start_time < node.get_class(traffic_class).max_deadline) {
+      delays.push_back({.reference = Duration::max(), .is_serial = true});
+    }
+    const AgeLimit limit =
+        is_deferrable ? policy.compute_deferred_limit(delays) : policy.compute_limit(delays, allowance);
+    return DeliveryWindow{ingress_time - bounds->opposite_delay, release_time, ingress_time + limit.raw_age};
+  };
+  DeliveryWindow window = compute_window(node.now);
+  // A packet that waits for an earlier one must not outlast the grace of a path that has returned.
+  if (window.get_guaranteed_age() > node.get_class(traffic_class).deadline) {
+    for (const auto& inbound : inbound_paths) {
+      const TimePoint grace_end = inbound ? inbound->outage.get_grace_end() : kDistantPast;
+      if (grace_end <= node.now || grace_end >= window.expiry_time) continue;
+      window.expiry_time = std::clamp(compute_window(grace_end).expiry_time, grace_end, window.expiry_time);
+    }
+  }
+  if (window.expiry_time > node.now) return window;
+  // The packet waits if an outage that would extend its deadline is about to be confirmed.
+  const DeliveryWindow later = compute_window(node.now + policy.get_confirmation_time());
+  return {later.expiry_time > node.now + kReleaseCheckInterval
+              ? DeliveryWindow{later.ingress_time, node.now + kReleaseCheckInterval, later.expiry_time}
+              : window};
+}
+
+void ConnectionState::record_delivery_window(TrafficClass traffic_class, const DeliveryWindow& window) {
+  discards[to_index(traffic_class)].start_time = kNever;
+  AppliedLimit& limit = applied_limits[to_index(traffic_class)];
+  if (window.get_guaranteed_age() >= limit.guaranteed_age || node.now - limit.time > kAppliedLimitLifetime) {
+    limit = {window.get_guaranteed_age(), node.now};
+  }
+}
+
+bool ConnectionState::needs_pause(const InboundPath& inbound) const {
+  const auto is_blocked = [&](const Discards& entry) {
+    return entry.start_time <= entry.last_time - kMinBlockedDuration &&
+           node.now - entry.last_time < kMinBlockedDuration;
+  };
+  return (inbound.excess_delay >= kMinLateExcess || !inbound.reference.is_confirmed()) &&
+         std::ranges::any_of(std::span(discards).first(to_index(TrafficClass::kVideo)), is_blocked);
+}
+
+std::optional<Duration> ConnectionState::get_guaranteed_age(TrafficClass traffic_class) const {
+  const std::optional<OffsetBounds> bounds = clock.get_inbound_bounds(node.now);
+  if (!bounds) return std::nullopt;
+  const DeadlinePolicy policy = make_policy(traffic_class, *bounds);
+  const AppliedLimit& applied = applied_limits[to_index(traffic_class)];
+  return std::max(policy.compute_limit(list_inbound_delays(policy, node.now - bounds->delay, node.now)).guaranteed_age,
+                  node.now - applied.time <= kAppliedLimitLifetime ? applied.guaranteed_age : 0us);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,211 @@
+// The state that the parts of one connection share: its paths in both directions, and the peer's clock.
+//
+// A connection joins one incarnation of each peer. It outlives rekeying and link outages.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "deadline/deadline_policy.hpp"
+#include "engine/link/link.hpp"
+#include "path/path.hpp"
+#include "path/receive_log.hpp"
+#include "wire/compact_slots.hpp"
+#include "wire/piece_assembler.hpp"
+
+namespace kestrel {
+
+// A path with a longer one-way delay carries few probes, and reports only about itself.
+inline constexpr Duration kSlowPathDelay = 100ms;
+
+// Frames that wait for a radio's turn leave in one air packet. Returns what that adds to their delay on average, which
+// looks like jitter but is the sender's own queue, or nothing if `link` is not serial.
+std::optional<Duration> get_merge_delay(const Link& link);
+PathDelay make_path_delay(const ReferenceDelay& reference, std::optional<Duration> merge_delay, TimePoint now,
+                          Duration confirmation_time);
+
+// Each acknowledgement renews it.
+inline constexpr Duration kRequestedPauseDuration = 100ms;
+
+struct PeerPath;
+
+class ItemListener {
+ public:
+  virtual ~ItemListener() = default;
+  virtual void handle_item_outcome(PeerPath& path, const SentItem& item, bool has_arrived) = 0;
+};
+
+// The direction toward the peer.
+struct PeerPath final : SendListener {
+  PeerPath(std::uint8_t path_id, std::uint64_t first_packet_number, Link& local_link, ItemListener& item_listener);
+
+  void handle_item_outcome(const SentItem& item, std::uint64_t packet_number, bool has_arrived) override;
+
+  // Reports on a radio with turns are further apart than kRequestedPauseDuration, and the pause must span a lost one.
+  void request_pause(TimePoint now) {
+    requested_pause_end = now + (link.get_turn_wait() > 0us ? kConfirmationTime : kRequestedPauseDuration);
+  }
+  [[nodiscard]] bool is_paused(TimePoint now) const { return std::max(pause_end, requested_pause_end) > now; }
+
+  [[nodiscard]] bool can_send() const { return link.is_up() && endpoint.has_value(); }
+  [[nodiscard]] bool is_alive() const { return can_send() && model.liveness.is_alive(); }
+  // The classes below it do not use the path, because one end has spent the allowance of its link.
+  [[nodiscard]] TrafficClass get_lowest_class() const {
+    return std::min(link.get_settings().lowest_class, peer_lowest_class);
+  }
+  [[nodiscard]] PathState get_state(TimePoint now) const;
+  // Requires an acknowledged frame.
+  [[nodiscard]] PathDelay get_path_delay(TimePoint now, Duration confirmation_time = kConfirmationTime) const {
+    return make_path_delay(model.reference, get_merge_delay(link), now, confirmation_time);
+  }
+  // Returns the confirmed rise of the delay that model.delay still counts as a queue. Requires an acknowledged frame.
+  [[nodiscard]] Duration get_delay_rise(TimePoint now) const {
+    return std::max(0us, get_path_delay(now).reference - model.delay.get_forward_base(now) - model.delay.get_jitter());
+  }
+  // Returns half of the minimum round trip, with the jitter.
+  [[nodiscard]] Duration get_one_way_delay() const;
+
+  const std::uint8_t id;
+  Link& link;
+  ItemListener& listener;
+  Path model;
+  // Set to a default value on links without addresses.
+  std::optional<Endpoint> endpoint;
+  std::optional<Endpoint> configured_endpoint;
+  bool is_configured = false;
+  std::uint16_t remote_peer_count = 0;  // On the peer's end of the path, if it has said so.
+  // While every packet of a class is late, the classes from paused_class on wait, so that the delay either falls or is
+  // confirmed as the path's own.
+  TimePoint late_start = kNever;
+  TimePoint pause_end = kDistantPast;
+  TrafficClass paused_class{};
+  // The same for video and elastic traffic, because the peer has asked for it or its own packets are late.
+  TimePoint requested_pause_end = kDistantPast;
+  TrafficClass peer_lowest_class = TrafficClass::kBulk;
+  CompactSlots compact_slots;
+  TimePoint long_header_time = kDistantPast;
+  DecayingSum elastic_bytes{500ms};
+  TimePoint large_frame_time = kDistantPast;
+  TimePoint large_urgent_frame_time = kDistantPast;  // The same for one with voice or positions.
+};
+
+// The direction from the peer, under the peer's path id.
+inline constexpr Duration kMinCongestionDelay = 40ms;
+
+struct InboundPath {
+  ReceiveLog log;
+  ReferenceDelay reference;
+  std::optional<Duration> merge_delay;
+  Duration net_delay{};  // The raw delay of the last accepted frame, less its airtime.
+  TimePoint delay_report_time = kDistantPast;
+  Duration excess_delay{};              // Of the last frame, above `reference`.
+  TimePoint queue_time = kDistantPast;  // Of the last frame that waited for kMinCongestionDelay.
+  OutageDetector outage;
+  CompactSlots compact_slots;
+  PieceAssembler pieces;
+  PeerPath* reverse = nullptr;  // The path that leads back to where these frames come from.
+  TimePoint receive_time = kDistantPast;
+  TimePoint ping_time = kDistantPast;       // When a ping was last answered at once.
+  TimePoint late_load_time = kDistantPast;  // When video or elastic traffic last arrived late.
+  double mean_frame_size = 0;
+  bool is_serial = false;
+  int remaining_report_count = 0;
+};
+
+using PathDelays = absl::InlinedVector<PathDelay, kPathIdCount>;
+
+// A packet may be delivered from `release_time` until `expiry_time`. All times are on the local clock.
+struct DeliveryWindow {
+  TimePoint ingress_time;  // No later than the true one.
+  TimePoint release_time = kDistantPast;
+  TimePoint expiry_time = kNever;
+
+  [[nodiscard]] Duration get_guaranteed_age() const { return expiry_time - ingress_time + kDeliveryMargin; }
+};
+
+inline void keep_minimum(std::optional<Duration>& minimum, std::optional<Duration> value) {
+  if (value) minimum = std::min(minimum.value_or(*value), *value);
+}
+
+struct ConnectionState {
+  [[nodiscard]] TimePoint get_now() const { return node.now; }
+  // Returns null if there is none.
+  [[nodiscard]] PeerPath* find_path(std::uint8_t path_id) const {
+    const auto path = std::ranges::find(paths, path_id, &PeerPath::id);
+    return path == paths.end() ? nullptr : path->get();
+  }
+  void schedule_wakeup(TimePoint time) { wakeup_time = std::min(wakeup_time, time); }
+
+  // Applies `update` to the peer's counters and to the node's.
+  template <typename Update>
+  void update_counters(TrafficClass traffic_class, Update update) {
+    update(counters[to_index(traffic_class)]);
+    update(node.counters[to_index(traffic_class)]);
+  }
+  void count_drop(TrafficClass traffic_class, DropReason reason) {
+    update_counters(traffic_class, [&](ClassCounters& totals) { ++totals.dropped_packets[to_index(reason)]; });
+  }
+
+  // For choosing routes and probes: half of the path's round trip leaves time for repairs, or is unknown.
+  [[nodiscard]] bool is_fast(const PeerPath& path, TrafficClass traffic_class) const;
+
+  [[nodiscard]] DeadlinePolicy make_policy(TrafficClass traffic_class, OffsetBounds bounds) const {
+    const ClassSettings& settings = node.get_class(traffic_class);
+    return {traffic_class, settings.deadline, settings.max_deadline, bounds};
+  }
+  // Returns the inbound paths that count at `time` for a packet with `ingress_time` on the peer's clock. Up to
+  // `known_rise` of the last frame's excess delay counts as part of each path's reference.
+  [[nodiscard]] PathDelays list_inbound_delays(const DeadlinePolicy& policy, TimePoint ingress_time, TimePoint time,
+                                               Duration known_rise = {}) const;
+  // `ingress_time` is on the peer's clock. Returns nothing until the clock offset is bounded.
+  [[nodiscard]] std::optional<DeliveryWindow> compute_delivery_window(TrafficClass traffic_class,
+                                                                      TimePoint ingress_time,
+                                                                      bool is_deferrable = false,
+                                                                      Duration allowance = {}) const;
+  // Returns by how much the delays of two frames can differ without a queue, over all paths from the peer.
+  [[nodiscard]] Duration compute_inbound_delay_spread() const;
+  // Call before a packet is delivered within `window`.
+  void record_delivery_window(TrafficClass traffic_class, const DeliveryWindow& window);
+  // Returns the age that no delivered packet of the class exceeds, or nothing until the clock offset is bounded.
+  [[nodiscard]] std::optional<Duration> get_guaranteed_age(TrafficClass traffic_class) const;
+
+  // True if every packet of a class is being discarded, and a pause could end that or confirm the delay of `inbound`.
+  [[nodiscard]] bool needs_pause(const InboundPath& inbound) const;
+
+  // The highest limit of a recent delivery. Deferrable packets, streams with an allowance and packets of a past outage
+  // have a higher one than their class.
+  struct AppliedLimit {
+    Duration guaranteed_age{};
+    TimePoint time = kDistantPast;
+  };
+
+  // Real-time packets of the peer that arrived and were not delivered.
+  struct Discards {
+    std::uint64_t count = 0;
+    TimePoint last_time = kDistantPast;
+    TimePoint start_time = kNever;  // Of those since the last delivery.
+  };
+
+  NodeContext& node;
+  const PeerId peer;
+  const std::string& peer_name;
+  std::array<ClassCounters, kClassCount>& counters;
+  const TimePoint start_time;
+  Session* session = nullptr;
+  ClockOffsetEstimator clock;
+  std::array<Discards, kRealTimeClassCount> discards;
+  std::array<AppliedLimit, kRealTimeClassCount> applied_limits;
+  std::vector<std::unique_ptr<PeerPath>> paths;
+  std::array<std::unique_ptr<InboundPath>, kPathIdCount> inbound_paths;
+  // When each class last had a packet to send.
+  std::array<TimePoint, kClassCount> offer_times{kDistantPast, kDistantPast, kDistantPast,
+                                                 kDistantPast, kDistantPast, kDistantPast};
+  // Until then the default class needs more than its nearest path. TCP takes this long to grow into a longer one.
+  TimePoint saturation_end = kDistantPast;
+  // When each real-time class last held packets with an extended deadline.
+  std::array<TimePoint, kRealTimeClassCount> extension_times{kDistantPast, kDistantPast, kDistantPast, kDistantPast};
+  TimePoint wakeup_time = kNever;
+
+  [[nodiscard]] std::optional<Duration> estimate_round_trip(const PeerPath& path) const;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,108 @@
+#include "engine/connection/deadline_reporter.hpp"
+
+namespace kestrel {
+namespace {
+
+// Discards are cumulative, and are repeated for this long so that a report survives loss.
+constexpr Duration kDiscardRepeatDuration = 1500ms;
+constexpr Duration kDiscardReportInterval = 30ms;
+// Between two reports the bound loosens by 0.4 ms.
+constexpr Duration kWallClockReportInterval = 1s;
+constexpr std::size_t kMaxLivePathsRecordSize = 4;
+constexpr Duration kMaxQueueSilence = 1500ms;
+
+// A path that fails while its link is full of Kestrel's load is probably only behind that load.
+bool is_silenced_by_queue(const PeerPath& path, PeerId peer, TimePoint now) {
+  return path.can_send() && path.link.shared_queue.is_filled_by_others(peer, now) &&
+         now - path.model.liveness.get_last_failure_time() < kMaxQueueSilence;
+}
+
+}  // namespace
+
+void DeadlineReporter::extend_frame(PeerPath& path) {
+  if ((path.model.is_backlogged(state_.get_now()) ||
+       path.link.shared_queue.is_filled_by_others(state_.peer, state_.get_now())) &&
+      !writer_.implies_backlog(path) && writer_.get_free_space(path) > 0) {
+    writer_.append_control(path, BacklogRecord{});
+  }
+  append_live_paths(path);
+  append_discards(path);
+  append_wall_clock(path);
+}
+
+void DeadlineReporter::append_wall_clock(PeerPath& path) {
+  const TimePoint now = state_.get_now();
+  const std::optional<Duration> error = state_.node.settings.clock_error;
+  if (!error) return state_.clock.clear_wall_clock_offset();
+  if (now - wall_clock_report_time_ < kWallClockReportInterval ||
+      writer_.get_free_space(path) < kMaxControlRecordSize) {
+    return;
+  }
+  wall_clock_report_time_ = now;
+  if (const auto offset = state_.node.output.read_wall_clock_offset()) {
+    writer_.append_control(path, WallClockRecord{*offset, *error});
+  }
+}
+
+void DeadlineReporter::handle_record(const WallClockRecord& record, TimePoint timestamp) {
+  const std::optional<Duration> error = state_.node.settings.clock_error;
+  const std::optional<Duration> own_offset = state_.node.output.read_wall_clock_offset();
+  if (!error || !own_offset || timestamp < peer_wall_clock_timestamp_) return;
+  peer_wall_clock_timestamp_ = timestamp;
+  state_.clock.set_wall_clock_offset(record.offset - *own_offset, record.error + *error, state_.get_now());
+}
+
+void DeadlineReporter::append_live_paths(PeerPath& path) {
+  const TimePoint now = state_.get_now();
+  std::uint16_t mask = 0;
+  for (const auto& other : state_.paths) {
+    mask |= (other->is_alive() || is_silenced_by_queue(*other, state_.peer, now) ? 1U : 0U) << other->id;
+  }
+  if (std::exchange(live_mask_, mask) != mask) live_mask_time_ = now;
+  const auto has_delivered_mask = [&](const auto& other) {
+    return other->model.get_acknowledged_send_time() > std::max(live_mask_time_, omission_times_[other->id]);
+  };
+  if (live_mask_time_ == kDistantPast || std::ranges::any_of(state_.paths, has_delivered_mask)) return;
+  if (writer_.get_free_space(path) < kMaxLivePathsRecordSize) {
+    omission_times_[path.id] = now;
+    return;
+  }
+  writer_.append_control(path, LivePathsRecord{mask});
+}
+
+void DeadlineReporter::append_discards(PeerPath& path) {
+  const TimePoint now = state_.get_now();
+  if (now - discard_report_time_ < kDiscardReportInterval) return;
+  for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
+    const ConnectionState::Discards& discards = state_.discards[index];
+    if (now - discards.last_time > kDiscardRepeatDuration ||
+        writer_.get_free_space(path) < 2 + get_varint_size(discards.count)) {
+      continue;
+    }
+    writer_.append_control(path, DiscardRecord{static_cast<TrafficClass>(index), discards.count});
+    discard_report_time_ = now;
+  }
+}
+
+void DeadlineReporter::handle_record(const LivePathsRecord& record, TimePoint timestamp) {
+  if (timestamp < peer_mask_timestamp_) return;
+  peer_mask_timestamp_ = timestamp;
+  for (std::size_t path_id = 0; path_id < kPathIdCount; ++path_id) {
+    InboundPath* inbound = state_.inbound_paths[path_id].get();
+    if (inbound == nullptr) continue;
+    (record.mask >> path_id & 1) != 0
+        ? inbound->outage.report_recovery()
+        : inbound->outage.report_failure(timestamp + inbound->reference.get_value(state_.get_now()));
+  }
+}
+
+void DeadlineReporter::handle_record(const DiscardRecord& record) {
+  std::uint64_t& count = peer_discard_counts_[to_index(record.traffic_class)];
+  if (record.count <= count) return;
+  const std::uint64_t new_count = record.count - std::exchange(count, record.count);
+  state_.update_counters(record.traffic_class, [&](ClassCounters& totals) {
+    totals.dropped_packets[to_index(DropReason::kDiscardedByPeer)] += new_count;
+  });
+}
+
+}  // namespace kestrel

@@ -1,0 +1,486 @@
+#include "engine/flow/outbound_flows.hpp"
+
+#include "engine/scheduler/bundle_sender.hpp"
+#include "engine/scheduler/retransmit_sender.hpp"
+
+namespace kestrel {
+namespace {
+
+// By class. Further flows share one flow, and so one order. The sum is a third of what InboundFlows accepts.
+constexpr std::array<std::size_t, kClassCount> kMaxFlowCounts = {192, 64, 96, 256, 896, 1};
+constexpr Duration kIdleFlowLifetime = 20s;
+constexpr std::size_t kMaxFlowBytes = std::size_t{12} << 20;
+// By class: it may add a packet while all classes together hold less. So none can use up the memory of a higher one.
+constexpr std::array<std::size_t, kClassCount> kMaxHeldMebibytes = {30, 28, 26, 24, 16, 16};
+constexpr std::size_t kMaxQueuedPacketCount = 2048;
+// The rate in bytes per second, and the share of a radio, that messages may take at the priority of commands. Every
+// peer of a multipoint radio or a relay takes its own share.
+constexpr double kStarvedMessageRate = 8000;
+constexpr double kStarvedMessageShare = 0.08;
+constexpr double kSharedStarvedMessageShare = 0.01;
+// A command flow above 400 kbit/s is not control. Each packet also counts its headers.
+constexpr double kMaxCommandRate = 50'000;
+constexpr double kPacketOverhead = 40;
+constexpr double kMinVideoDemand = 25'000;
+
+bool is_sheddable(const PacketTraits& traits) {
+  return !traits.is_urgent && (traits.supersession_key != 0 || traits.is_deferrable);
+}
+
+OfferedPacket remove_counter(OfferedPacket packet, std::uint64_t implied_counter) {
+  ByteReader reader(packet.payload);
+  packet.is_uncompressed = reader.read_varint() != implied_counter || reader.get_remaining_size() == 0;
+  if (!packet.is_uncompressed) packet.payload = reader.read_remaining_bytes();
+  return packet;
+}
+
+}  // namespace
+
+OutboundFlows::Flow* OutboundFlows::find_flow(const Key& key) {
+  if (recent_flow_ != nullptr && recent_flow_->key == key) return recent_flow_;
+  const auto entry = flows_by_key_.find(key);
+  return entry == flows_by_key_.end() ? nullptr : recent_flow_ = entry->second;
+}
+
+OutboundFlows::Flow& OutboundFlows::create_flow(const Key& key, Policy policy, FlowKind kind, Bytes context) {
+  const FlowId id = make_flow_id(key.traffic_class, created_flow_counts_[to_index(key.traffic_class)]++);
+  FlowDescription description{id, kind, std::move(context), policy, key.priority, key.required_link};
+  std::unique_ptr<FlowSender> sender;
+  if (policy == Policy::kFec) {
+    sender = std::make_unique<BlockSender>(context_, std::move(description),
+                                           [this](const BlockSender& stream) { return get_committed_rate(stream); });
+  } else if (policy == Policy::kDuplicate) {
+    sender = std::make_unique<BundleSender>(context_, std::move(description));
+  } else {
+    sender = std::make_unique<RetransmitSender>(context_, std::move(description));
+  }
+  Flow& flow =
+      flows_.emplace(id, Flow{std::move(sender), key, std::nullopt, Pacer(kMaxCommandRate, 300ms)}).first->second;
+  flows_by_key_[key] = &flow;
+  ++live_flow_counts_[to_index(key.traffic_class)];
+  if (key.traffic_class == TrafficClass::kVideo) video_flows_.push_back(&flow);
+  if (key.traffic_class == TrafficClass::kVideo && policy == Policy::kFec && !key.service) {
+    flow.media_parser = std::make_unique<MediaParser>();
+  }
+  return flow;
+}
+
+void OutboundFlows::unregister_flow(const Flow& flow) {
+  recent_flow_ = nullptr;
+  if (&flow == messages_) messages_ = nullptr;
+  flows_by_key_.erase(flow.key);
+  --live_flow_counts_[to_index(flow.key.traffic_class)];
+  std::erase(video_flows_, &flow);
+}
+
+OutboundFlows::Flow& OutboundFlows::get_ip_flow(const PacketInfo& info, const Classification& classification,
+                                                const std::optional<UdpTemplate>& udp_template) {
+  const TrafficClass traffic_class = classification.traffic_class;
+  Key key{.flow = info.key, .traffic_class = traffic_class, .priority = classification.priority};
+  Flow* flow = find_flow(key);
+  if (flow == nullptr && live_flow_counts_[to_index(traffic_class)] >= kMaxFlowCounts[to_index(traffic_class)]) {
+    key.flow = {};
+    flow = find_flow(key);
+  }
+  const bool is_self_repairing = classification.is_self_repairing && key.flow == info.key;
+  const Policy policy = is_self_repairing ? Policy::kStripe : state_.node.get_class(traffic_class).policy;
+  if (flow != nullptr) {
+    // A new policy needs a new sender, whose packets could overtake any that the old one still has.
+    if (flow->get_policy() == policy || flow->is_active) return *flow;
+    unregister_flow(*flow);
+    flows_.erase(FlowId(flow->sender->get_description().id));
+  }
+  if (!udp_template || key.flow != info.key) return create_flow(key, policy, FlowKind::kIpPackets, {});
+  Bytes context(get_template_size(*udp_template));
+  ByteWriter writer(context);
+  write_template(writer, *udp_template);
+  flow = &create_flow(key, policy, FlowKind::kUdpPayloads, std::move(context));
+  flow->udp_template = udp_template;
+  return *flow;
+}
+
+void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
+                                    TimePoint ingress_time) {
+  const TimePoint now = state_.get_now();
+  const std::optional<UdpTemplate> udp_template = extract_udp_template(packet, info);
+  Flow& flow = get_ip_flow(info, classification, udp_template);
+  const bool is_compressed = udp_template && udp_template == flow.udp_template;
+  // A pure TCP acknowledgement is cumulative: it need not wait for older ones, and it replaces those still queued.
+  const bool is_cumulative = info.is_pure_tcp_ack && flow.key.flow == info.key;
+  OfferedPacket offered{.payload = is_compressed ? info.payload : packet,
+                        .ingress_time = ingress_time,
+                        .is_uncompressed = flow.udp_template && !is_compressed,
+                        .is_unordered = is_cumulative,
+                        .supersession_key = is_cumulative ? 1U : 0U,
+                        .prefers_radio = classification.accepts_radio_status,
+                        .is_deferrable = classification.is_self_repairing};
+  if (classification.traffic_class == TrafficClass::kCommand) {
+    const auto size = static_cast<double>(offered.payload.size());
+    if (!flow.policer.try_add_bytes(size + kPacketOverhead, now)) {
+      return state_.count_drop(TrafficClass::kCommand, DropReason::kPoliced);
+    }
+    command_count_.add_value(1, now);
+    command_bytes_.add_value(size, now);
+    context_.selector.protect_command_paths();
+  }
+  if (flow.media_parser) return offer_video_packet(flow, info, offered);
+  queue_packet(flow, offered, classification);
+  if (classification.accepts_radio_status) {
+    deliver_feedback(state_.node.classifier.build_radio_status(info.key, flow.queue.get_fill_ratio(now), now));
+  }
+}
+
+void OutboundFlows::offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered) {
+  offered.media = flow.media_parser->parse_packet(info);
+  OfferedPacket auxiliary{.ingress_time = offered.ingress_time, .media = {.has_auxiliary_data = true}};
+  std::array<std::uint8_t, kMaxPayloadSize> storage;
+  if (offered.media.has_auxiliary_data) {
+    auxiliary.payload = flow.media_parser->get_auxiliary_payload();
+    if (!flow.udp_template) {
+      const UdpTemplate header{info.key, info.traffic_class_byte, info.hop_limit};
+      auxiliary.payload = ByteView(storage).first(build_udp_packet(header, 0, auxiliary.payload, storage));
+    }
+    if (!auxiliary.payload.empty() && auxiliary.payload.size() <= kMaxPayloadSize) offered.auxiliary = &auxiliary;
+  }
+  offer_packet(flow, offered);
+  if (offered.media.starts_frame && static_cast<const BlockSender&>(*flow.sender).needs_keyframe() &&
+      !context_.selector.get_paths(TrafficClass::kVideo).usable.empty()) {
+    deliver_feedback(state_.node.classifier.build_keyframe_request(info.key, state_.get_now()));
+  }
+}
+
+void OutboundFlows::deliver_feedback(const std::optional<Bytes>& packet) {
+  if (packet) state_.node.output.deliver_packet(*packet, kNever);
+}
+
+void OutboundFlows::offer_service_packet(const ServicePacket& packet) {
+  const ByteView prefix = packet.payload.first(packet.prefix_size);
+  Key key{
+      {}, packet.traffic_class, packet.policy, 0, packet.service, packet.required_link, {prefix.begin(), prefix.end()}};
+  Flow* flow = find_flow(key);
+  if (flow == nullptr &&
+      live_flow_counts_[to_index(key.traffic_class)] >= kMaxFlowCounts[to_index(key.traffic_class)]) {
+    key.service_prefix.clear();
+    flow = find_flow(key);
+  }
+  if (flow == nullptr) {
+    std::optional<std::uint64_t> first_counter;
+    if (packet.has_counter && !key.service_prefix.empty()) {
+      first_counter = ByteReader(packet.payload.subspan(packet.prefix_size)).read_varint();
+    }
+    const std::uint64_t counter_field = first_counter ? *first_counter + 1 : 0;
+    Bytes context(1 + (key.service_prefix.empty() ? 0 : get_varint_size(counter_field) + key.service_prefix.size()));
+    ByteWriter writer(context);
+    writer.write_byte(static_cast<std::uint8_t>(packet.service));
+    if (!key.service_prefix.empty()) {
+      writer.write_varint(counter_field);
+      writer.write_bytes(key.service_prefix);
+    }
+    flow = &create_flow(key, packet.policy, FlowKind::kService, std::move(context));
+    flow->first_counter = first_counter;
+  }
+  if (packet.service == Service::kMessage && packet.policy == Policy::kBest) messages_ = flow;
+  queue_packet(*flow,
+               {.payload = packet.payload.subspan(key.service_prefix.size()),
+                .ingress_time = packet.ingress_time,
+                .is_unordered = packet.is_unordered},
+               packet.traits);
+}
+
+void OutboundFlows::queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits) {
+  const TrafficClass traffic_class = flow.key.traffic_class;
+  offered.is_deferrable |= traits.is_deferrable;
+  if ((flow.queue.empty() && !is_sheddable(traits)) || flow.get_policy() == Policy::kFec) {
+    flow.is_last_packet_urgent = traits.is_urgent;
+    return offer_packet(flow, offered);
+  }
+  const auto on_drop = [&](const QueuedPacket& packet, QueueDrop reason) { drop_queued_packet(flow, packet, reason); };
+  if (!flow.queue.empty() &&
+      (flow.queue.size() >= kMaxQueuedPacketCount ||
+       context_.memory.is_full(traffic_class, kMaxHeldMebibytes[to_index(traffic_class)] << 20))) {
+    flow.queue.drop_packet(on_drop);
+  }
+  const ClassPaths& paths = context_.selector.get_paths(traffic_class);
+  const ClassSettings& settings = state_.node.get_class(traffic_class);
+  Duration lifetime = paths.is_extended ? *paths.extended_deadline : settings.deadline;
+  if (traits.is_deferrable) lifetime = settings.max_deadline;
+  if (const PathOption* radio =
+          offered.prefers_radio ? context_.selector.find_preferred_radio(traffic_class) : nullptr) {
+    lifetime -= radio->base_delay;
+  } else if (!paths.usable.empty()) {
+    lifetime -= std::ranges::min(paths.usable, {}, &PathOption::base_delay).base_delay;
+  }
+  const ByteView payload = std::exchange(offered.payload, {});
+  context_.memory.add_bytes(payload.size());
+  flow.queue.push_packet({{payload.begin(), payload.end()}, offered}, traits, state_.get_now(),
+                         offered.ingress_time + lifetime, on_drop);
+  activate_flow(flow);
+}
+
+// Passes packets to the sender: any that may not be shed, and others only while it has less than a frame to send.
+bool OutboundFlows::read_queue(Flow& flow) {
+  const auto on_drop = [&](const QueuedPacket& packet, QueueDrop reason) { drop_queued_packet(flow, packet, reason); };
+  bool has_read = false;
+  while (flow.queue.select_packet(state_.get_now(), on_drop) != nullptr &&
+         !(is_sheddable(flow.queue.get_selected_traits()) && flow.sender->has_full_frame())) {
+    flow.is_last_packet_urgent = flow.queue.get_selected_traits().is_urgent;
+    QueuedPacket packet = flow.queue.pop_packet(state_.get_now());
+    context_.memory.remove_bytes(packet.bytes.size());
+    packet.offered.payload = packet.bytes;
+    offer_packet(flow, packet.offered);
+    has_read = true;
+  }
+  return has_read;
+}
+
+void OutboundFlows::drop_queued_packet(const Flow& flow, const QueuedPacket& packet, QueueDrop reason) {
+  constexpr std::array kReasons = {DropReason::kSuperseded, DropReason::kExpired, DropReason::kPoliced};
+  context_.memory.remove_bytes(packet.bytes.size());
+  if (!flow.key.service) state_.count_drop(flow.key.traffic_class, kReasons[to_index(reason)]);
+}
+
+void OutboundFlows::offer_packet(Flow& flow, const OfferedPacket& offered) {
+  FlowSender& sender = *flow.sender;
+  const TrafficClass traffic_class = sender.get_class();
+  if (&flow != channel_ && (offered.payload.size() > kMaxPayloadSize || sender.is_window_full(kMaxFlowBytes) ||
+                            context_.memory.is_full(traffic_class, kMaxHeldMebibytes[to_index(traffic_class)] << 20))) {
+    return state_.count_drop(traffic_class, DropReason::kPoliced);
+  }
+  sender.offer_packet(flow.first_counter ? remove_counter(offered, *flow.first_counter + sender.get_next_sequence())
+                                         : offered);
+  sender.count_offer(offered.payload.size());
+  activate_flow(flow);
+}
+
+void OutboundFlows::activate_flow(Flow& flow) {
+  if (std::exchange(flow.is_active, true)) return;
+  // A flow that was idle goes first, so that sparse flows do not wait behind busy ones.
+  auto& active = active_flows_[to_index(flow.key.traffic_class)];
+  active.insert(active.begin(), &flow);
+}
+
+// A revocation must arrive although the default class has no path, or only a radio that commands' repeats fill.
+void OutboundFlows::send_starved_message() {
+  if (active_flows_[to_index(TrafficClass::kDefault)].empty() || messages_ == nullptr || messages_->sender->is_idle()) {
+    return;
+  }
+  const auto is_thin = [](const PathOption& option) {
+    return option.path->link.get_traits().is_reserved_for_commands || option.path->link.is_relayed();
+  };
+  const auto& command_paths = context_.selector.get_paths(TrafficClass::kCommand).usable;
+  if (command_paths.empty() ||
+      !std::ranges::all_of(context_.selector.get_paths(TrafficClass::kDefault).usable, is_thin)) {
+    return;
+  }
+  if (state_.get_now() < message_turn_time_) return state_.schedule_wakeup(message_turn_time_);
+  messages_->sender->start_pass();
+  if (!static_cast<RetransmitSender&>(*messages_->sender).send_next_as(TrafficClass::kCommand)) return;
+  Duration interval{};
+  for (const PathOption& option : command_paths) {
+    const Link& link = option.path->link;
+    const bool is_shared = link.is_relayed() || link.get_settings().is_multipoint;
+    const double rate = std::min(kStarvedMessageRate,
+                                 link.get_rate() * (is_shared ? kSharedStarvedMessageShare : kStarvedMessageShare));
+    const auto size = static_cast<double>(context_.writer.get_max_record_size(*option.path, TrafficClass::kCommand));
+    interval = std::max(interval, from_seconds(size / rate));
+  }
+  message_turn_time_ = state_.get_now() + interval;
+  state_.schedule_wakeup(message_turn_time_);
+}
+
+void OutboundFlows::handle_item_outcome(PeerPath& path, const SentItem& item, bool has_arrived) {
+  if (recent_flow_ == nullptr || recent_flow_->sender->get_description().id != item.flow) {
+    const auto entry = flows_.find(item.flow);
+    if (entry == flows_.end()) return;
+    recent_flow_ = &entry->second;
+  }
+  recent_flow_->sender->handle_item_outcome(path, item, has_arrived);
+}
+
+void OutboundFlows::handle_grant(const GrantRecord& record) {
+  if (const auto entry = flows_.find(record.flow); entry != flows_.end()) {
+    entry->second.sender->handle_grant(record);
+  }
+}
+
+void OutboundFlows::run_pass() {
+  send_starved_message();
+  for (std::size_t index = 0; index < kClassCount; ++index) {
+    const auto traffic_class = static_cast<TrafficClass>(index);
+    // Urgent frames stay small, because large ones are lost more often on some radios.
+    if (traffic_class == TrafficClass::kVideo) context_.writer.flush_frames();
+    if (traffic_class == TrafficClass::kBulk && is_channel_readable_ &&
+        (channel_ == nullptr || !channel_->sender->has_unsent_packets())) {
+      read_channel();
+    }
+    if (!active_flows_[index].empty()) send_class(traffic_class);
+  }
+  report_channel_state();
+  if (state_.get_now() >= retire_time_) retire_idle_flows();
+}
+
+void OutboundFlows::send_class(TrafficClass traffic_class) {
+  std::vector<Flow*>& flows = active_flows_[to_index(traffic_class)];
+  context_.backlog_bytes = 0;
+  for (Flow* flow : flows) {
+    flow->sender->start_pass();
+    // A sender plans a pass only if it has packets, which expiry may just have made room for.
+    if (read_queue(*flow)) flow->sender->start_pass();
+  }
+  // The lighter of two urgent flows has priority, so that a flood gets only what control leaves.
+  const auto get_rank = [&](const Flow* flow) {
+    if (traffic_class == TrafficClass::kPosition &&
+        (flow->queue.has_urgent_packet() || (flow->is_last_packet_urgent && flow->sender->has_unsent_packets()))) {
+      return 0.0;
+    }
+    return get_tier(traffic_class) == Tier::kUrgent ? flow->sender->get_offered_rate()
+                                                    : -static_cast<double>(flow->key.priority);
+  };
+  if (flows.size() > 1) {
+    for (Flow* flow : flows) flow->rank = get_rank(flow);
+    if (is_real_time(traffic_class)) std::ranges::stable_sort(flows, {}, &Flow::rank);
+  }
+  for (auto first = flows.begin(); first != flows.end();) {
+    const auto last =
+        std::find_if(first + 1, flows.end(), [&](const Flow* flow) { return flow->rank != (*first)->rank; });
+    // Flows of one rank take turns. The one after the last sender starts the next pass.
+    auto next = first;
+    std::ptrdiff_t blocked_count = 0;
+    for (auto current = first; blocked_count < last - first;) {
+      FlowSender& sender = *(*current)->sender;
+      const bool has_sent = sender.send_next() || (*current == channel_ ? !sender.has_unsent_packets() && read_channel()
+                                                                        : read_queue(**current));
+      if (++current == last) current = first;
+      blocked_count = has_sent ? 0 : blocked_count + 1;
+      if (has_sent) next = current;
+    }
+    std::rotate(first, next, last);
+    first = last;
+  }
+  std::erase_if(flows, [](Flow* flow) {
+    flow->is_active = !flow->sender->is_idle() || !flow->queue.empty();
+    return !flow->is_active;
+  });
+}
+
+// Queues one segment of the bulk channel, sized for the usable paths.
+bool OutboundFlows::read_channel() {
+  ChannelHandler* handler = state_.node.channel_handler;
+  if (!is_channel_readable_ || handler == nullptr) return false;
+  const ClassPaths& paths = context_.selector.get_paths(TrafficClass::kBulk);
+  if (paths.usable.empty() || (channel_ != nullptr && channel_->sender->is_window_full(kChannelWindowBytes))) {
+    return false;
+  }
+  if (channel_ == nullptr) {
+    channel_ = &create_flow({{}, TrafficClass::kBulk}, state_.node.get_class(TrafficClass::kBulk).policy,
+                            FlowKind::kChannel, {});
+  }
+  std::size_t size = kMaxPayloadSize;
+  for (const PathOption& option : paths.usable) {
+    size = std::min(size, context_.writer.get_max_record_size(*option.path, TrafficClass::kBulk));
+  }
+  std::array<std::uint8_t, kMaxPayloadSize> segment;
+  size -= channel_->sender->get_record_overhead() + (channel_->get_policy() == Policy::kFec ? 8 : 0);
+  size = handler->read_channel_bytes(state_.peer, MutableByteView(segment).first(size), state_.get_now());
+  is_channel_readable_ = size > 0;
+  if (size == 0) {
+    channel_period_start_ = kNever;
+    return false;
+  }
+  state_.update_counters(TrafficClass::kBulk, [&](ClassCounters& totals) {
+    ++totals.offered_packets;
+    totals.offered_bytes += size;
+  });
+  offer_packet(*channel_, {.payload = ByteView(segment).first(size), .ingress_time = state_.get_now()});
+  return true;
+}
+
+void OutboundFlows::report_channel_state() {
+  ChannelHandler* handler = state_.node.channel_handler;
+  if (handler == nullptr) return;
+  const TimePoint now = state_.get_now();
+  const bool is_reachable =
+      std::ranges::any_of(state_.paths, [&](const auto& path) { return path->get_state(now) != PathState::kDead; });
+  const bool has_changed = std::exchange(is_reported_reachable_, is_reachable) != is_reachable;
+  const bool is_backlogged = is_channel_readable_ && is_reachable && channel_ != nullptr;
+  const std::uint64_t acknowledged_bytes = is_backlogged ? channel_->sender->get_acknowledged_bytes() : 0;
+  const Duration elapsed = now - channel_period_start_;
+  const bool has_sample = is_backlogged && !has_changed && elapsed >= 1s;
+  if (has_changed || has_sample) {
+    const double rate =
+        has_sample ? static_cast<double>(acknowledged_bytes - channel_period_bytes_) / to_seconds(elapsed) : 0;
+    handler->handle_channel_state(state_.peer, {is_reachable, rate}, now);
+  }
+  if (has_changed || has_sample || !is_backlogged || channel_period_start_ == kNever) {
+    channel_period_start_ = is_backlogged ? now : kNever;
+    channel_period_bytes_ = acknowledged_bytes;
+  }
+}
+
+double OutboundFlows::get_video_demand() const {
+  double rate = 0;
+  for (const Flow* flow : video_flows_) {
+    if (state_.get_now() - flow->sender->get_offer_time() < 1s) rate += flow->sender->get_offered_rate();
+  }
+  return rate > 0 ? std::max(kMinVideoDemand, rate) : 0;
+}
+
+std::optional<double> OutboundFlows::get_fair_rate(const PeerPath& path) const {
+  std::optional<double> sum;
+  for (const Flow* flow : video_flows_) {
+    if (const std::optional<double> rate = flow->sender->get_fair_rate(path)) sum = sum.value_or(0) + *rate;
+  }
+  return sum;
+}
+
+void OutboundFlows::retire_idle_flows() {
+  retire_time_ = state_.get_now() + kIdleFlowLifetime / 4;
+  std::erase_if(flows_, [&](auto& entry) {
+    const Flow& flow = entry.second;
+    if (flow.is_active || &flow == channel_ || state_.get_now() - flow.sender->get_offer_time() < kIdleFlowLifetime) {
+      return false;
+    }
+    unregister_flow(flow);
+    return true;
+  });
+}
+
+double OutboundFlows::get_committed_rate(const BlockSender& stream) const {
+  double rate = 0;
+  for (const Flow* flow : video_flows_) {
+    const FlowSender& other = *flow->sender;
+    if (&other != &stream && !other.is_shedding() && flow->key.priority >= stream.get_description().priority &&
+        state_.get_now() - other.get_offer_time() < 500ms) {
+      rate += other.get_offered_rate();
+    }
+  }
+  return rate;
+}
+
+bool OutboundFlows::is_shedding() const {
+  return std::ranges::any_of(video_flows_, [](const Flow* flow) { return flow->sender->is_shedding(); });
+}
+
+std::pair<double, double> OutboundFlows::get_command_load() const {
+  const TimePoint now = state_.get_now();
+  const double count = command_count_.get_sum(now);
+  // While no commands flow, the prediction is for typical manual control.
+  if (count < 1) return {23, 50};
+  return {command_bytes_.get_sum(now) / count, command_count_.get_rate(now)};
+}
+
+std::vector<StreamStatus> OutboundFlows::list_streams() const {
+  std::vector<StreamStatus> streams;
+  for (const auto& [id, flow] : flows_) {
+    if (flow.get_policy() != Policy::kFec || flow.key.service ||
+        state_.get_now() - flow.sender->get_offer_time() > 2s) {
+      continue;
+    }
+    streams.push_back(static_cast<const BlockSender&>(*flow.sender).get_status());
+    streams.back().flow = format_flow(flow.key.flow);
+  }
+  std::ranges::sort(streams, {}, &StreamStatus::flow);
+  return streams;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,41 @@
+// Finds the rate of group packets at which the members' paths keep a short queue. See journal/multicast.md.
+#pragma once
+
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace kestrel {
+
+class GroupRateController {
+ public:
+  // Rates are in bytes per second.
+  GroupRateController(double rate, double min_rate, Duration target_delay)
+      : rate_(rate), initial_rate_(rate), min_rate_(min_rate), target_delay_(target_delay) {}
+
+  [[nodiscard]] double get_rate() const { return rate_; }
+  // Replaces the rate, unless a sample has already changed it.
+  void set_initial_rate(double rate);
+
+  // Up to `rate`, a queue that keeps draining may be longer, so that the lower classes yield first.
+  void set_protected_rate(double rate) { protected_rate_ = rate; }
+
+  // The rate rises below the target delay while `is_limited`, and falls from `send_rate` above it.
+  void add_sample(Duration queue_delay, double send_rate, bool is_limited, TimePoint now);
+
+ private:
+  double rate_;
+  double initial_rate_;
+  double min_rate_;
+  double protected_rate_ = 0;
+  std::optional<double> congested_rate_;  // Before the last run of decreases.
+  Duration target_delay_;
+  Duration previous_delay_{};
+  TimePoint sample_time_ = kDistantPast;
+  TimePoint drain_time_ = kDistantPast;  // Of the last sample without a queue.
+  TimePoint decrease_time_ = kDistantPast;
+  bool is_measured_ = false;
+  bool has_increased_ = true;  // Since the last decrease.
+};
+
+}  // namespace kestrel

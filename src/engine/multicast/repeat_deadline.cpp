@@ -1,0 +1,77 @@
+#include "engine/multicast/repeat_deadline.hpp"
+
+namespace kestrel {
+namespace {
+
+// Returns the paths that count for a packet that arrives now.
+PathDelays list_current_delays(const ConnectionState& state, const DeadlinePolicy& policy, OffsetBounds bounds) {
+  return state.list_inbound_delays(policy, state.get_now() - bounds.delay, state.get_now());
+}
+
+}  // namespace
+
+bool has_fast_path(const ConnectionState& state, TrafficClass traffic_class, const GroupPacket::Origin& first_hop) {
+  const auto is_fast = [&](const auto& path) { return path->is_alive() && state.is_fast(*path, traffic_class); };
+  if (std::ranges::none_of(state.paths, is_fast)) return false;
+  // The minimum round trip outlasts a rise of the delay, which the inbound references follow.
+  const std::optional<OffsetBounds> bounds = state.clock.get_inbound_bounds(state.get_now());
+  if (!bounds) return true;
+  const DeadlinePolicy policy = state.make_policy(traffic_class, *bounds);
+  // A rise that the repeater has confirmed, and that a direct path's last frame met too, is that of the origin's
+  // uplink.
+  const PathDelays delays = state.list_inbound_delays(policy, state.get_now() - bounds->delay, state.get_now(),
+                                                      first_hop.reference_delay - first_hop.round_trip);
+  return policy.compute_limit(delays).deadline <= state.node.get_class(traffic_class).deadline;
+}
+
+GroupPacket::Origin describe_first_hop(const ConnectionState& origin, const Delivery& delivery) {
+  GroupPacket::Origin hop{.ingress_time = delivery.ingress_time};
+  const std::optional<OffsetBounds> bounds = origin.clock.get_inbound_bounds(origin.get_now());
+  if (!bounds) return hop;
+  hop.round_trip = hop.reference_delay = bounds->get_round_trip();
+  std::optional<Duration> reference;
+  for (const PathDelay& path :
+       list_current_delays(origin, origin.make_policy(delivery.traffic_class, *bounds), *bounds)) {
+    keep_minimum(reference, path.is_confirmed ? path.reference : bounds->delay);
+  }
+  if (reference) hop.reference_delay = *reference + bounds->opposite_delay;
+  return hop;
+}
+
+// The raw delays of the two hops add up, and so do their bounds.
+bool set_repeated_times(Delivery& delivery, const GroupPacket::Origin& first_hop, const ConnectionState& repeater,
+                        bool is_origin_fast) {
+  const std::optional<OffsetBounds> bounds = repeater.clock.get_inbound_bounds(repeater.get_now());
+  if (!bounds) return false;
+  const DeadlinePolicy policy =
+      repeater.make_policy(delivery.traffic_class, {bounds->delay + first_hop.round_trip, bounds->opposite_delay});
+  PathDelays delays = list_current_delays(repeater, policy, *bounds);
+  // A loaded second hop may never be confirmed. That cannot make a slow first hop fast.
+  const bool is_first_hop_slow = repeater.make_policy(delivery.traffic_class, {first_hop.round_trip, 0us})
+                                     .compute_limit(std::array{PathDelay{first_hop.reference_delay, true}})
+                                     .is_extended;
+  for (PathDelay& path : delays) {
+    if (is_first_hop_slow && !std::exchange(path.is_confirmed, true)) path.reference = bounds->delay;
+    path.reference += first_hop.reference_delay;
+  }
+  AgeLimit limit = policy.compute_limit(delays);
+  // Two hops whose mean delay is fast for the class keep the repair window, however long their round trip is.
+  const Duration deadline = repeater.node.get_class(delivery.traffic_class).deadline;
+  if (limit.is_extended &&
+      (first_hop.round_trip + bounds->get_round_trip()) / 2 <= deadline - policy.get_repair_window()) {
+    const PathDelay& quickest = *std::ranges::min_element(delays, {}, &PathDelay::reference);
+    if (!policy.is_certainly_slow(quickest)) {
+      limit.raw_age =
+          std::max(policy.compute_limit({}).raw_age, quickest.reference + policy.get_repair_window() - kDeliveryMargin);
+    }
+  }
+  // The way through the repeater must not extend a deadline that the origin's own path can meet.
+  if (limit.deadline > deadline && is_origin_fast) {
+    limit = policy.compute_limit({});
+  }
+  delivery.ingress_time = first_hop.ingress_time - bounds->opposite_delay;
+  delivery.expiry_time = first_hop.ingress_time + limit.raw_age;
+  return true;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,437 @@
+#include "engine/node/node.hpp"
+
+#include <fmt/core.h>
+
+#include "engine/node/ping_service.hpp"
+
+namespace kestrel {
+namespace {
+
+// The engine asks to run this often, so that a longer gap shows that the daemon was paused.
+constexpr Duration kHeartbeatInterval = 100ms;
+constexpr Duration kMinPauseDuration = 150ms;
+constexpr Duration kValidatedEndpointsLifetime = 1s;
+
+// Returns the shard that can open a sealed frame.
+std::size_t find_frame_owner(const ReceivedFrame& frame, ShardId shard) {
+  const std::optional<FrameHeader> header = read_frame_header(frame.bytes);
+  if (header && !header->is_short) return header->session_index % shard.count;
+  return frame.link.short_header_source ? shard.get_owner(frame.link.short_header_source->first) : shard.index;
+}
+
+}  // namespace
+
+Node::Node(const EngineSettings& settings, EngineOutput& output, ChannelHandler* channel_handler, RandomSource& random,
+           TimePoint now, ShardId shard)
+    : context_(settings, output, channel_handler, *this, random, now, shard),
+      relays_(context_, peers_, links_, std::bind_front(&Node::dispatch_frame, this)) {
+  context_.classifier.set_rules(settings.rules);
+  apply_links(settings.links);
+  apply_peers(settings.peers);
+}
+
+void Node::advance_time(TimePoint now) {
+  if (now - context_.now > kMinPauseDuration) context_.resume_time = now;
+  context_.now = std::max(context_.now, now);
+}
+
+TimePoint Node::get_next_timeout() const {
+  return std::clamp(context_.timers.get_next_time(), context_.now, context_.now + kHeartbeatInterval);
+}
+
+void Node::apply_settings(const EngineSettings& settings) {
+  context_.classifier.set_rules(settings.rules);
+  context_.settings = settings;
+  apply_links(settings.links);
+  apply_peers(settings.peers);
+}
+
+void Node::apply_links(const std::vector<LinkSettings>& links) {
+  decltype(links_by_name_) links_by_name;
+  for (LinkSettings settings : links) {
+    // The cap of a UDP link is for the whole node.
+    if (settings.type == LinkType::kUdp) settings.rate_kbit /= static_cast<double>(context_.shards.count);
+    Link* link = find_link(settings.name);
+    if (link == nullptr || link->get_settings().type != settings.type) {
+      const auto run_peer = [this](PeerId id) {
+        if (Peer* peer = find_peer(id)) peer->run_pass();
+      };
+      link =
+          links_.emplace_back(std::make_unique<Link>(static_cast<LinkId>(links_.size()), settings, context_, run_peer))
+              .get();
+    }
+    link->update_settings(settings);
+    links_by_name[settings.name] = link->get_id();
+  }
+  for (const auto& [name, id] : std::exchange(links_by_name_, links_by_name)) {
+    if (const Link* link = find_link(name); link != nullptr && link->get_id() == id) continue;
+    for (const auto& peer : peers_) {
+      if (peer) peer->remove_link(*links_[to_index(id)]);
+    }
+    links_[to_index(id)].reset();
+  }
+}
+
+void Node::apply_peers(const std::vector<PeerSettings>& peers) {
+  context_.directory.update_peers(context_.settings);
+  for (std::unique_ptr<Peer>& peer : peers_) {
+    if (!peer || context_.directory.get_entries().contains(peer->get_id())) continue;
+    forget_remote_index(peer->get_id(), peer->get_remote_index());
+    peer.reset();
+  }
+  peers_.resize(context_.directory.get_id_limit());
+
+  const RouteTable::ActivePeers active_peers = routes_.list_active_peers();
+  routes_ = {};
+  configured_endpoints_.clear();
+  peers_by_link_.assign(links_.size(), {});
+  for (const PeerSettings& settings : peers) {
+    const PeerId id = *context_.directory.find_peer(settings.name);
+    for (const IpPrefix& prefix : settings.allowed_ips) routes_.add_route(prefix, id);
+    if (!context_.shards.owns_peer(id)) continue;
+    std::unique_ptr<Peer>& peer = peers_[to_index(id)];
+    if (!peer) peer = std::make_unique<Peer>(id, settings, context_, static_cast<PeerObserver&>(*this));
+    std::vector<ConfiguredPath> paths;
+    for (const PathSettings& path : settings.paths) {
+      Link* link = find_link(path.link_name);
+      paths.push_back({link, path.endpoint});
+      peers_by_link_[to_index(link->get_id())].push_back(peer->get_id());
+      if (path.endpoint) configured_endpoints_.emplace(link->get_id(), *path.endpoint);
+    }
+    peer->update_settings(settings, std::move(paths));
+  }
+  routes_.restore_active_peers(active_peers);
+  relays_.update_peers();
+  group_members_.update_members(links_);
+  group_receiver_.update_groups();
+}
+
+Link* Node::find_link(LinkId id) const { return to_index(id) < links_.size() ? links_[to_index(id)].get() : nullptr; }
+Peer* Node::find_peer(PeerId id) const { return to_index(id) < peers_.size() ? peers_[to_index(id)].get() : nullptr; }
+
+Link* Node::find_link(std::string_view name) const {
+  const auto entry = links_by_name_.find(name);
+  return entry == links_by_name_.end() ? nullptr : find_link(entry->second);
+}
+
+std::vector<PeerId> Node::list_peers() const {
+  std::vector<PeerId> ids;
+  for (const auto& peer : peers_) {
+    if (peer) ids.push_back(peer->get_id());
+  }
+  return ids;
+}
+
+void Node::set_link_state(Link& link, bool is_up, std::size_t mtu) {
+  if (is_up != link.is_up() && context_.shards.index == kPrimaryShard) {
+    context_.log_event(fmt::format("link {} is {}", link.get_settings().name, is_up ? "up" : "down"));
+  }
+  link.set_state(is_up, mtu);
+  // Peers with a learned path on the link notice at their next timer.
+  for (const PeerId id : peers_by_link_[to_index(link.get_id())]) find_peer(id)->schedule_pass();
+}
+
+void Node::forget_remote_index(PeerId peer, std::optional<std::uint32_t> index) {
+  if (!index) return;
+  const auto [first, last] = peers_by_remote_index_.equal_range(*index);
+  peers_by_remote_index_.erase(std::find_if(first, last, [&](const auto& entry) { return entry.second == peer; }));
+}
+
+void Node::handle_connection(Peer& peer) {
+  group_members_.remove_member(peer.get_id());
+  group_receiver_.handle_connection(peer);
+}
+
+void Node::handle_session_change(Peer& peer, std::optional<std::uint32_t> previous_index) {
+  forget_remote_index(peer.get_id(), previous_index);
+  peers_by_remote_index_.emplace(*peer.get_remote_index(), peer.get_id());
+}
+
+void Node::handle_pass(Peer& peer) { relays_.handle_pass(peer); }
+
+// Of several peers that serve a prefix, the current one keeps it until another is in a better state.
+Peer* Node::choose_peer(RouteTable::Route& route, TrafficClass traffic_class) {
+  const auto get_health = [&](std::size_t index) {
+    Connection* connection = find_peer(route.peers[index])->get_connection();
+    if (connection == nullptr) return 0;
+    const ClassPaths& paths = connection->get_paths(is_real_time(traffic_class) ? traffic_class : TrafficClass::kVideo);
+    if (!paths.usable.empty() && !paths.is_extended) return 2;
+    return find_peer(route.peers[index])->is_reachable() ? 1 : 0;
+  };
+  for (std::size_t index = 0; index < route.peers.size(); ++index) {
+    if (index != route.active_index && get_health(index) > get_health(route.active_index)) {
+      route.active_index = index;
+    }
+  }
+  return find_peer(route.peers[route.active_index]);
+}
+
+void Node::handle_host_packet(ByteView packet, TimePoint ingress_time) {
+  std::optional<PacketInfo> info = parse_ip_packet(packet);
+  RouteTable::Route* route =
+      info && !info->key.destination.is_multicast() ? routes_.find_route(info->key.destination) : nullptr;
+  if (route != nullptr && !context_.shards.owns_peer(route->peers.front())) {
+    return context_.shards.post_to_owner(
+        route->peers.front(), {context_.classifier.is_command(*info) ? TrafficClass::kCommand : TrafficClass::kDefault,
+                               [bytes = copy_bytes(packet), ingress_time](const ShardComponents& shard) {
+                                 shard.node.handle_host_packet(bytes, ingress_time);
+                               }});
+  }
+  const Classification classification =
+      info ? context_.classifier.classify_packet(*info, context_.now) : Classification{};
+  ClassCounters& counters = context_.counters[to_index(classification.traffic_class)];
+  ++counters.offered_packets;
+  counters.offered_bytes += packet.size();
+  ingress_time = std::clamp(ingress_time, TimePoint{}, context_.now);
+  if (info && info->key.destination.is_multicast()) {
+    const auto reason = group_sender_.offer_packet(packet, *info, classification, ingress_time);
+    if (reason) ++counters.dropped_packets[to_index(*reason)];
+    return;
+  }
+  Peer* peer = route != nullptr ? choose_peer(*route, classification.traffic_class) : nullptr;
+  if (peer == nullptr) {
+    ++counters.dropped_packets[to_index(DropReason::kNoRoute)];
+    return;
+  }
+  peer->offer_ip_packet(packet, *info, classification, ingress_time);
+}
+
+std::optional<DropReason> Node::handle_ip_packet(const Delivery& delivery) {
+  const std::optional<PacketInfo> info = parse_ip_packet(delivery.bytes);
+  const RouteTable::Route* route = info ? routes_.find_route(info->key.source) : nullptr;
+  if (route == nullptr || std::ranges::find(route->peers, delivery.peer) == route->peers.end()) {
+    return DropReason::kWrongSource;
+  }
+  const IpAddress& destination = info->key.destination;
+  if (destination.is_multicast() && !group_receiver_.is_member(destination)) return DropReason::kNoRoute;
+  context_.classifier.observe_peer_packet(*info, context_.now);
+  context_.output.deliver_packet(delivery.bytes, delivery.expiry_time);
+  return std::nullopt;
+}
+
+// Any member could have forged a packet under a group key, so it must not be a command or a unicast packet.
+std::optional<DropReason> Node::deliver_group_packet(const Delivery& delivery) {
+  std::optional<PacketInfo> info = parse_ip_packet(delivery.bytes);
+  if (!info || !info->key.destination.is_multicast() || context_.classifier.is_command(*info)) {
+    return DropReason::kWrongSource;
+  }
+  return handle_ip_packet(delivery);
+}
+
+void Node::handle_service_packet(Service service, const Delivery& delivery) {
+  Peer& peer = *find_peer(delivery.peer);
+  switch (service) {
+    case Service::kPing:
+      return handle_ping_packet(context_, peer, find_link(delivery.link), delivery);
+    case Service::kSubscription:
+      return group_members_.handle_subscription(peer, delivery.bytes);
+    case Service::kKeyGrant:
+      return group_receiver_.handle_grant(delivery.peer, delivery.bytes);
+    case Service::kGroupPacket:
+      return group_receiver_.handle_unicast_packet(delivery);
+    case Service::kMessage:
+      return context_.output.handle_message(delivery.peer, delivery.bytes);
+  }
+}
+
+void Node::handle_relay_record(PeerId peer, std::uint8_t return_path_id, const RelayRecord& record,
+                               TimePoint receive_time) {
+  relays_.queue_record(*find_peer(peer), return_path_id, record, receive_time);
+}
+
+void Node::handle_frame(const ReceivedFrame& frame) {
+  frame.link.statistics.received_bytes += frame.bytes.size() + frame.link.get_overhead(frame.source);
+  dispatch_frame(frame, std::nullopt);
+  relays_.process_records();
+}
+
+void Node::handle_host_load(const HostLoad& load) {
+  for (const auto& link : links_) {
+    if (link) link->allocator.handle_host_load(load, context_.now);
+  }
+}
+
+void Node::run_task(const ShardTask& task) {
+  task.run({*this, relays_, relays_.get_neighbors(), group_members_, group_sender_, group_receiver_});
+  relays_.process_records();
+}
+
+template <typename Handler>
+ShardTask Node::make_frame_task(const ReceivedFrame& frame, Handler handle) {
+  return {frame.link.get_traits().is_reserved_for_commands ? TrafficClass::kCommand : TrafficClass::kDefault,
+          [handle, id = frame.link.get_id(), source = frame.source, bytes = copy_bytes(frame.bytes),
+           time = frame.receive_time, is_alternate = frame.is_on_alternate_port](const ShardComponents& shard) {
+            if (Link* link = shard.node.find_link(id)) {
+              std::invoke(handle, shard.node, ReceivedFrame{*link, source, bytes, time, is_alternate});
+            }
+          }};
+}
+
+void Node::handle_shared_frame(const ReceivedFrame& frame) {
+  if (is_group_frame(frame.bytes[0])) return group_receiver_.handle_broadcast_frame(frame);
+  const auto [first, last] =
+      peers_by_remote_index_.equal_range(ByteReader(frame.bytes.subspan(1)).read_integer(kHeaderIndexSize));
+  std::for_each(first, last, [&](const auto& entry) { find_peer(entry.second)->request_handshake(); });
+}
+
+void Node::dispatch_frame(const ReceivedFrame& frame, std::optional<PeerId> origin) {
+  if (frame.bytes.empty() || frame.bytes.size() > kMaxFrameSize) {
+    return context_.count_rejected_frame(FrameError::kMalformed);
+  }
+  if (is_handshake_message(frame.bytes[0])) {
+    handle_handshake(frame);
+    return;
+  }
+  const bool may_cross_shards = context_.shards.count > 1 && !origin;
+  if (frame.bytes[0] == kUnknownSessionType ||
+      (is_group_frame(frame.bytes[0]) && frame.link.get_settings().type == LinkType::kUdp)) {
+    if (may_cross_shards) context_.shards.post_to_others(make_frame_task(frame, &Node::handle_shared_frame));
+    return handle_shared_frame(frame);
+  }
+  if (const std::size_t owner = may_cross_shards ? find_frame_owner(frame, context_.shards) : context_.shards.index;
+      owner != context_.shards.index) {
+    const auto dispatch = [](Node& node, const ReceivedFrame& copy) { node.dispatch_frame(copy, std::nullopt); };
+    return context_.shards.post_task(owner, make_frame_task(frame, dispatch));
+  }
+  // On a multipoint radio, most frames are for other nodes.
+  const std::optional<FrameError> error = handle_sealed_frame(frame, origin);
+  if (error && !(error == FrameError::kUnknownSession && frame.link.get_settings().is_multipoint)) {
+    context_.count_rejected_frame(*error);
+  }
+}
+
+Node::EndpointSet Node::list_path_endpoints() const {
+  EndpointSet endpoints;
+  for (const auto& peer : peers_) {
+    if (!peer || peer->get_connection() == nullptr) continue;
+    for (const auto& path : peer->get_connection()->get_state().paths) {
+      if (path->endpoint) endpoints.emplace(path->link.get_id(), *path->endpoint);
+    }
+  }
+  return endpoints;
+}
+
+// Only a handshake flood calls this, so the index is rebuilt on demand instead of at each path change.
+bool Node::is_validated_source(const ReceivedFrame& frame) {
+  if (context_.now >= validated_endpoints_expiry_) {
+    validated_endpoints_expiry_ = context_.now + kValidatedEndpointsLifetime;
+    validated_endpoints_[context_.shards.index] = list_path_endpoints();
+    context_.shards.post_to_others({.run = [requester = context_.shards.index](const ShardComponents& shard) {
+      const ShardRouter& router = shard.node.context_.shards;
+      router.post_task(
+          requester,
+          {.run = [index = router.index, endpoints = shard.node.list_path_endpoints()](const ShardComponents& target) {
+            target.node.validated_endpoints_[index] = endpoints;
+          }});
+    }});
+  }
+  return std::ranges::any_of(validated_endpoints_, [&](const EndpointSet& endpoints) {
+    return endpoints.contains({frame.link.get_id(), frame.source});
+  });
+}
+
+bool Node::handle_handshake(const ReceivedFrame& frame) {
+  const bool is_known_source = frame.link.get_settings().type != LinkType::kUdp ||
+                               configured_endpoints_.contains({frame.link.get_id(), frame.source});
+  HandshakeResult result = context_.sessions.handle_message(frame.bytes, is_known_source, context_.now, frame.source);
+  if (result.kind == HandshakeResult::Kind::kRateLimited && !is_known_source && is_validated_source(frame)) {
+    result = context_.sessions.handle_message(frame.bytes, /*is_known_source=*/true, context_.now);
+  }
+  switch (result.kind) {
+    case HandshakeResult::Kind::kReply:
+    case HandshakeResult::Kind::kEstablished:
+      find_peer(result.peer)->handle_handshake_result(result, frame);
+      break;
+    case HandshakeResult::Kind::kOtherShard: {
+      // A relayed link belongs to a peer of this shard, so the other shard does not find it.
+      const auto handle = [sender = context_.shards.index](Node& node, const ReceivedFrame& copy) {
+        if (node.handle_handshake(copy)) return;
+        node.context_.shards.post_task(sender,
+                                       {TrafficClass::kDefault, [source = copy.source](const ShardComponents& shard) {
+                                          shard.node.context_.sessions.add_failure(source, shard.node.context_.now);
+                                        }});
+      };
+      context_.shards.post_task(result.shard, make_frame_task(frame, handle));
+      break;
+    }
+    case HandshakeResult::Kind::kOtherVersion:
+      find_peer(result.peer)->handle_other_version(result.protocol_version);
+      [[fallthrough]];
+    case HandshakeResult::Kind::kMalformed:
+      context_.count_rejected_frame(FrameError::kMalformed);
+      break;
+    case HandshakeResult::Kind::kRateLimited:
+      context_.count_rejected_frame(FrameError::kRateLimited);
+      return false;
+    case HandshakeResult::Kind::kForged:
+      if (!frame.link.get_settings().is_multipoint) context_.count_rejected_frame(FrameError::kForged);
+      return false;
+    case HandshakeResult::Kind::kIgnored:
+      break;
+  }
+  return true;
+}
+
+// The primary shard reads the port, so it must know which shard can open short headers.
+void Node::share_short_header_source(const Link& link) {
+  if (context_.shards.index == kPrimaryShard || !link.get_traits().is_byte_stream || link.is_relayed()) return;
+  context_.shards.post_task(
+      kPrimaryShard,
+      {TrafficClass::kCommand, [id = link.get_id(), source = link.short_header_source](const ShardComponents& shard) {
+         if (Link* target = shard.node.find_link(id)) target->short_header_source = source;
+       }});
+}
+
+std::optional<FrameError> Node::handle_sealed_frame(const ReceivedFrame& frame, std::optional<PeerId> origin) {
+  Link& link = frame.link;
+  std::optional<FrameHeader> header = read_frame_header(frame.bytes);
+  if (!header || frame.bytes.size() < header->get_size() + get_tag_size(link.get_cipher()) ||
+      (header->is_short && !link.get_traits().is_byte_stream)) {
+    return FrameError::kMalformed;
+  }
+  if (header->is_short) {
+    Peer* peer = link.short_header_source ? find_peer(link.short_header_source->first) : nullptr;
+    if (peer == nullptr) return FrameError::kUnknownSession;
+    header->path_id = link.short_header_source->second;
+    for (Session* session : context_.sessions.list_receive_sessions(peer->get_id())) {
+      if (peer->handle_frame(frame, *header, *session)) return std::nullopt;
+    }
+    return FrameError::kForged;
+  }
+  Session* session = context_.sessions.find_session(header->session_index);
+  if (session != nullptr && (!origin || origin == session->get_peer()) &&
+      find_peer(session->get_peer())->handle_frame(frame, *header, *session)) {
+    share_short_header_source(link);
+    return std::nullopt;
+  }
+  // After a restart, a peer's old index may name another peer's new session, and the peer must still get its answer.
+  if (session != nullptr && find_peer(session->get_peer())->has_path(link, frame.source)) return FrameError::kForged;
+  // The answer is smaller than the frame, so it cannot amplify a flood.
+  if (!link.get_settings().is_multipoint && link.get_ready_time(TrafficClass::kCommand) <= context_.now &&
+      hint_pacer_.try_add_bytes(1, context_.now)) {
+    std::array<std::uint8_t, 1 + kHeaderIndexSize> hint{};
+    ByteWriter writer(hint);
+    writer.write_byte(kUnknownSessionType);
+    writer.write_integer(header->session_index, kHeaderIndexSize);
+    link.send_unscheduled_frame(std::nullopt, frame.source, hint);
+  }
+  return session != nullptr ? FrameError::kForged : FrameError::kUnknownSession;
+}
+
+EngineStatus Node::get_status() const {
+  EngineStatus status{.name = context_.settings.name,
+                      .classes = context_.counters,
+                      .rejected_frames = context_.rejected_frames,
+                      .relay_drops = context_.relay_drops};
+  for (const LinkSettings& settings : context_.settings.links) {
+    const Link& link = *find_link(settings.name);
+    LinkStatus& link_status = status.links.emplace_back(link.statistics);
+    link_status.name = settings.name;
+    link_status.type = settings.type;
+    link_status.is_up = link.is_up();
+    link_status.is_metered = settings.is_metered;
+  }
+  return status;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,87 @@
+// Owns a node's links and peers, and passes each input to the peer that it concerns.
+#pragma once
+
+#include "engine/multicast/group_receiver.hpp"
+#include "engine/multicast/group_sender.hpp"
+#include "engine/node/route_table.hpp"
+#include "engine/relay/relay_service.hpp"
+
+namespace kestrel {
+
+class Node final : private DeliveryHandler, private PeerObserver {
+ public:
+  Node(const EngineSettings& settings, EngineOutput& output, ChannelHandler* channel_handler, RandomSource& random,
+       TimePoint now, ShardId shard = {});
+
+  [[nodiscard]] NodeContext& get_context() { return context_; }
+  // Call with the time of each input, before the input.
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+  void apply_settings(const EngineSettings& settings);
+
+  // Each returns null if there is none.
+  [[nodiscard]] Link* find_link(LinkId id) const;
+  [[nodiscard]] Link* find_link(std::string_view name) const;
+  [[nodiscard]] Peer* find_peer(PeerId id) const;
+  [[nodiscard]] std::vector<PeerId> list_peers() const;
+
+  void set_link_state(Link& link, bool is_up, std::size_t mtu);
+  void handle_host_packet(ByteView packet, TimePoint ingress_time);
+  void handle_frame(const ReceivedFrame& frame);
+  void handle_host_load(const HostLoad& load);
+  void run_task(const ShardTask& task);
+
+  [[nodiscard]] EngineStatus get_status() const;
+
+ private:
+  using EndpointSet = std::set<std::pair<LinkId, Endpoint>>;
+
+  std::optional<DropReason> handle_ip_packet(const Delivery& delivery) override;
+  void handle_service_packet(Service service, const Delivery& delivery) override;
+  void handle_relay_record(PeerId peer, std::uint8_t return_path_id, const RelayRecord& record,
+                           TimePoint receive_time) override;
+  void handle_connection(Peer& peer) override;
+  void handle_session_change(Peer& peer, std::optional<std::uint32_t> previous_index) override;
+  void handle_pass(Peer& peer) override;
+
+  std::optional<DropReason> deliver_group_packet(const Delivery& delivery);
+  void apply_links(const std::vector<LinkSettings>& links);
+  void apply_peers(const std::vector<PeerSettings>& peers);
+  void forget_remote_index(PeerId peer, std::optional<std::uint32_t> index);
+  Peer* choose_peer(RouteTable::Route& route, TrafficClass traffic_class);
+  // Returns a task that calls `handle` with the other shard's node and a copy of `frame`.
+  template <typename Handler>
+  static ShardTask make_frame_task(const ReceivedFrame& frame, Handler handle);
+  // For the frames that every shard must see.
+  void handle_shared_frame(const ReceivedFrame& frame);
+  [[nodiscard]] EndpointSet list_path_endpoints() const;
+  // `origin` is set for a relayed frame, whose link belongs to that peer alone.
+  void dispatch_frame(const ReceivedFrame& frame, std::optional<PeerId> origin);
+  bool is_validated_source(const ReceivedFrame& frame);
+  // Returns false if the message is forged or rate-limited.
+  bool handle_handshake(const ReceivedFrame& frame);
+  void share_short_header_source(const Link& link);
+  std::optional<FrameError> handle_sealed_frame(const ReceivedFrame& frame, std::optional<PeerId> origin);
+
+  NodeContext context_;
+  // Indexed by identifier. Removal leaves a null entry.
+  std::vector<std::unique_ptr<Link>> links_;
+  RelayService relays_;  // Owns links, so it outlives the peers.
+  PeerList peers_;
+  MemberTable group_members_{context_, peers_,
+                             [this](std::optional<PeerId> peer) { group_receiver_.renew_subscriptions(peer); }};
+  GroupSender group_sender_{context_, peers_, group_members_};
+  GroupReceiver group_receiver_{context_, peers_, group_members_, group_sender_,
+                                std::bind_front(&Node::deliver_group_packet, this)};
+  std::map<std::string, LinkId, std::less<>> links_by_name_;
+  std::vector<std::vector<PeerId>> peers_by_link_;
+  std::unordered_multimap<std::uint32_t, PeerId> peers_by_remote_index_;
+  EndpointSet configured_endpoints_;
+  std::vector<EndpointSet> validated_endpoints_{context_.shards.count};  // By shard.
+  TimePoint validated_endpoints_expiry_ = kDistantPast;
+  RouteTable routes_;
+  Pacer hint_pacer_{20'000, 100ms};
+};
+
+}  // namespace kestrel

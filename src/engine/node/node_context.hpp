@@ -1,0 +1,98 @@
+// What the peers and links of one node share.
+#pragma once
+
+#include "congestion/pacer.hpp"
+#include "crypto/session_table.hpp"
+#include "deadline/outage_detector.hpp"
+#include "engine/engine.hpp"
+#include "engine/node/peer_directory.hpp"
+#include "engine/node/shard_router.hpp"
+#include "engine/node/timer_queue.hpp"
+#include "traffic/classifier.hpp"
+#include "wire/frame_header.hpp"
+#include "wire/records.hpp"
+
+namespace kestrel {
+
+class Link;
+
+inline constexpr std::size_t kMaxFrameSize = 2200;
+
+// Protocols between engines that travel as flows, with the deadlines and policies of a traffic class.
+enum class Service : std::uint8_t { kPing, kSubscription, kKeyGrant, kGroupPacket, kMessage };
+
+// A payload that a flow has put in order and checked against its deadline.
+struct Delivery {
+  PeerId peer{};
+  TrafficClass traffic_class{};
+  ByteView bytes;
+  TimePoint ingress_time;  // On the local clock, and no later than the true time. Real-time classes only.
+  TimePoint expiry_time = kNever;
+  LinkId link{};  // Of the frame that arrived last.
+};
+
+// The calls from a connection to the node. They may queue packets on any connection, but must not send frames.
+class DeliveryHandler {
+ public:
+  virtual ~DeliveryHandler() = default;
+  // Returns the reason if the packet is dropped.
+  virtual std::optional<DropReason> handle_ip_packet(const Delivery& delivery) = 0;
+  virtual void handle_service_packet(Service service, const Delivery& delivery) = 0;
+  // `return_path_id` leads back to where the record came from.
+  virtual void handle_relay_record(PeerId peer, std::uint8_t return_path_id, const RelayRecord& record,
+                                   TimePoint receive_time) = 0;
+};
+
+struct NodeContext {
+  NodeContext(const EngineSettings& initial_settings, EngineOutput& engine_output, ChannelHandler* channel,
+              DeliveryHandler& delivery, RandomSource& random_source, TimePoint start_time, ShardId shard = {});
+
+  [[nodiscard]] const ClassSettings& get_class(TrafficClass traffic_class) const {
+    return settings.classes[to_index(traffic_class)];
+  }
+  void count_rejected_frame(FrameError error) { ++rejected_frames[to_index(error)]; }
+  void count_relay_drop(RelayDrop reason) { ++relay_drops[to_index(reason)]; }
+  void log_event(std::string_view message);
+
+  EngineSettings settings;
+  EngineOutput& output;
+  ChannelHandler* channel_handler;
+  DeliveryHandler& delivery_handler;
+  RandomSource& random;
+  SeededRandom jitter;
+  ShardRouter shards;
+  PeerDirectory directory{shards};
+  SessionTable sessions;
+  TimerQueue timers;
+  Classifier classifier{{}};
+
+  TimePoint now;
+  // Acknowledgements that arrived this recently may still wait in a socket, so they are not yet overdue.
+  Duration backlog_age{};
+  Duration pass_interval{};  // See TimeoutOptions.
+  TimePoint next_pass_time = kDistantPast;
+  // When the daemon last resumed after a pause. Silence before this time is its own, and says nothing about a link.
+  TimePoint resume_time = kDistantPast;
+  // A packet that waited during a pause is late by no fault of the fast paths. To a peer the pause looks like an
+  // outage, whose grace period starts when the first frame arrives.
+  [[nodiscard]] bool may_extend_deadline(TimePoint ingress_time) const {
+    return ingress_time > resume_time + kConfirmationTime + OutageDetector::kGracePeriod;
+  }
+
+  std::array<ClassCounters, kClassCount> counters{};
+  std::array<std::uint64_t, kFrameErrorNames.size()> rejected_frames{};
+  std::array<std::uint64_t, kRelayDropNames.size()> relay_drops{};
+  // The sums of all peers' MemoryAccounts.
+  std::size_t inbound_flow_bytes = 0;
+  std::size_t outbound_flow_bytes = 0;
+
+  // Scratch space. One connection at a time builds frames, at most one for each path.
+  std::array<std::array<std::uint8_t, kMaxFrameSize>, kPathIdCount> frame_buffers{};
+  std::array<std::uint8_t, kMaxFrameSize> plaintext_buffer{};
+  std::vector<Record> records;
+
+ private:
+  Pacer log_pacer_{10, 20s};
+};
+
+}  // namespace kestrel

@@ -1,0 +1,388 @@
+#include "engine/node/peer.hpp"
+
+#include <fmt/core.h>
+
+#include "base/prefetch.hpp"
+
+namespace kestrel {
+namespace {
+
+// Several times the longest interval between a peer's initiations.
+constexpr Duration kOtherVersionTimeout = 120s;
+constexpr std::size_t kMaxHeldPacketCount = 32;
+// Far below the limits of AES-GCM and AES-CCM for one key.
+constexpr std::uint64_t kRekeyFrameCount = std::uint64_t{1} << 26;
+constexpr Duration kHandshakeRequestLifetime = 3s;
+constexpr unsigned kFirstContactAttemptCount = 2;
+constexpr unsigned kPromptAttemptCount = 12;
+// No daemon restarts within this time.
+constexpr Duration kMinRestartDuration = 20ms;
+constexpr Duration kMinSparseGap = 1s;
+// The bulk channel of a new connection sends less than this without any message.
+constexpr std::uint64_t kMaxGreetingSize = 256;
+constexpr Duration kMaxResponseDelay = 1s;
+// Timers closer than this are not worth a wake-up of their own.
+constexpr Duration kMinPassInterval = 50us;
+// For this long after its use, a peer's state is still in the CPU's cache.
+constexpr Duration kCacheLifetime = 2ms;
+
+}  // namespace
+
+Peer::Peer(PeerId id, PeerSettings settings, NodeContext& node, PeerObserver& observer)
+    : id_(id), settings_(std::move(settings)), node_(node), observer_(observer), timer_(node.timers, [this] {
+        run_pass();
+      }) {
+  offer_times_.fill(kDistantPast);
+  node_.sessions.add_peer(id_, settings_.public_key);
+}
+
+Peer::~Peer() {
+  for (const ConfiguredPath& path : configured_paths_) path.link->get_overhead_budget().remove_peer(id_);
+  if (connection_) {
+    for (const auto& path : connection_->get_state().paths) path->link.get_overhead_budget().remove_peer(id_);
+  }
+  node_.sessions.remove_peer(id_);
+}
+
+bool Peer::is_reachable() const {
+  return connection_ && std::ranges::any_of(connection_->get_state().paths, &PeerPath::is_alive);
+}
+
+bool Peer::has_tried_direct_paths() const {
+  return connection_ || std::ranges::all_of(attempts_, [&](const Attempts& attempts) {
+           return attempts.count >= kFirstContactAttemptCount + (node_.now - attempts.time > kMaxResponseDelay ? 0 : 4);
+         });
+}
+
+TimePoint Peer::get_offer_time(TrafficClass traffic_class) const {
+  const std::size_t index = to_index(traffic_class);
+  if (traffic_class != TrafficClass::kBulk || !connection_ ||
+      counters_[index].offered_bytes - initial_bulk_bytes_ <= kMaxGreetingSize) {
+    return offer_times_[index];
+  }
+  return std::max(offer_times_[index], connection_->get_state().offer_times[index]);
+}
+
+const PeerPath* Peer::find_path(const Link& link) const {
+  if (!connection_) return nullptr;
+  const auto& paths = connection_->get_state().paths;
+  const auto path = std::ranges::find_if(paths, [&](const auto& candidate) { return &candidate->link == &link; });
+  return path == paths.end() ? nullptr : path->get();
+}
+
+bool Peer::has_path(const Link& link, const Endpoint& endpoint) const {
+  return connection_ && std::ranges::any_of(connection_->get_state().paths, [&](const auto& path) {
+           return &path->link == &link && (link.get_traits().is_byte_stream || path->endpoint == endpoint);
+         });
+}
+
+void Peer::update_settings(const PeerSettings& settings, std::vector<ConfiguredPath> paths) {
+  if (settings.paths != settings_.paths) attempts_.clear();
+  for (const ConfiguredPath& path : paths) path.link->get_overhead_budget().add_peer(id_);
+  settings_ = settings;
+  std::ranges::copy_if(configured_paths_, std::back_inserter(paths),
+                       [](const ConfiguredPath& path) { return path.link->is_relayed(); });
+  configured_paths_ = std::move(paths);
+  if (connection_) connection_->get_path_table().set_configured_paths(configured_paths_);
+  schedule_pass();
+}
+
+void Peer::add_relayed_link(Link& link) {
+  configured_paths_.push_back({&link, Endpoint{}});
+  if (connection_) connection_->get_path_table().set_configured_paths(configured_paths_);
+  schedule_pass();
+}
+
+void Peer::remove_link(const Link& link) {
+  std::erase_if(configured_paths_, [&](const ConfiguredPath& path) { return path.link == &link; });
+  std::erase_if(attempts_, [&](const Attempts& attempts) { return attempts.link == &link; });
+  if (connection_) connection_->get_path_table().remove_paths(link);
+  schedule_pass();
+}
+
+void Peer::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
+                           TimePoint ingress_time) {
+  prefetch_state();
+  const std::size_t class_index = to_index(classification.traffic_class);
+  ++counters_[class_index].offered_packets;
+  counters_[class_index].offered_bytes += packet.size();
+  const bool is_sparse = node_.now - std::exchange(offer_times_[class_index], node_.now) > kMinSparseGap;
+  schedule_pass();
+  if (!connection_) return hold_packet({{packet.begin(), packet.end()}, classification, ingress_time});
+  if (is_sparse && node_.now - handshake_request_time_ > kHandshakeRequestLifetime) {
+    unconfirmed_packet_ = {{packet.begin(), packet.end()}, classification, ingress_time};
+  }
+  connection_->get_outbound_flows().offer_ip_packet(packet, info, classification, ingress_time);
+}
+
+bool Peer::is_expired(const HeldPacket& packet) const {
+  const TrafficClass traffic_class = packet.classification.traffic_class;
+  return is_real_time(traffic_class) && node_.now - packet.ingress_time > node_.get_class(traffic_class).deadline;
+}
+
+void Peer::count_unsent_packet(const HeldPacket& packet) {
+  for (auto* counters : {&counters_, &node_.counters}) {
+    ++(*counters)[to_index(packet.classification.traffic_class)].dropped_packets[to_index(DropReason::kNoSession)];
+  }
+}
+
+// A full queue drops an expired packet, or else the oldest one of the lowest class.
+void Peer::hold_packet(HeldPacket packet) {
+  // The start of a video frame is useless without the rest, which would not fit.
+  if (packet.classification.traffic_class == TrafficClass::kVideo) return count_unsent_packet(packet);
+  held_packets_.push_back(std::move(packet));
+  if (held_packets_.size() <= kMaxHeldPacketCount) return;
+  const auto dropped = std::ranges::max_element(held_packets_, {}, [&](const HeldPacket& held) {
+    return is_expired(held) ? kClassCount : to_index(held.classification.traffic_class);
+  });
+  count_unsent_packet(*dropped);
+  held_packets_.erase(dropped);
+}
+
+void Peer::release_held_packets() {
+  for (const HeldPacket& held : std::exchange(held_packets_, {})) {
+    if (is_expired(held)) {
+      count_unsent_packet(held);
+      continue;
+    }
+    connection_->get_outbound_flows().offer_ip_packet(held.bytes, *parse_ip_packet(held.bytes), held.classification,
+                                                      held.ingress_time);
+  }
+}
+
+bool Peer::offer_service_packet(const ServicePacket& packet) {
+  if (!connection_) return false;
+  if (packet.service == Service::kPing || packet.service == Service::kGroupPacket) {
+    // One of many copies must not start a search for standby routes, which is outside the link's budget.
+    const bool is_routine = packet.service == Service::kGroupPacket && packet.policy == Policy::kBest;
+    offer_times_[to_index(is_routine ? TrafficClass::kPosition : packet.traffic_class)] = node_.now;
+  }
+  connection_->get_outbound_flows().offer_service_packet(packet);
+  schedule_pass();
+  return true;
+}
+
+bool Peer::handle_frame(const ReceivedFrame& frame, const FrameHeader& header, Session& session) {
+  prefetch_state();
+  const bool is_known = connection_ && connection_->get_peer_incarnation() == session.get_peer_incarnation();
+  const CipherKind cipher = frame.link.get_cipher();
+  const ByteView ciphertext = frame.bytes.subspan(header.get_size());
+  const MutableByteView plaintext =
+      MutableByteView(node_.plaintext_buffer).first(ciphertext.size() - get_tag_size(cipher));
+  for (int wrap_count = 0; wrap_count < (header.is_short ? 2 : 1); ++wrap_count) {
+    const FrameHeader expanded = expand_frame_header(
+        header, is_known ? connection_->get_largest_received(header.path_id) : 0,
+        is_known ? connection_->estimate_peer_time(session) : node_.now + session.get_clock_offset_hint(), wrap_count);
+    if (!session.open(cipher, {expanded.path_id, expanded.packet_number}, make_associated_data(expanded), ciphertext,
+                      plaintext)) {
+      continue;
+    }
+    if (is_known) {
+      unconfirmed_packet_.reset();
+      held_packets_.clear();
+    }
+    if (node_.sessions.confirm_session(session)) adopt_session(session);
+    if (const auto error = connection_->handle_frame(frame, expanded, plaintext)) {
+      node_.count_rejected_frame(*error);
+    } else if (frame.link.get_traits().is_byte_stream) {
+      frame.link.short_header_source = {id_, header.path_id};
+    } else {
+      frame.link.ports.select_port(frame.source, frame.is_on_alternate_port);
+    }
+    schedule_pass();
+    return true;
+  }
+  return false;
+}
+
+void Peer::handle_handshake_result(const HandshakeResult& result, const ReceivedFrame& frame) {
+  if (connection_) connection_->handle_contact(frame.link);
+  if (result.kind == HandshakeResult::Kind::kEstablished) {
+    frame.link.get_overhead_budget().charge_connection();
+    frame.link.ports.select_port(frame.source, frame.is_on_alternate_port);
+    return adopt_session(*result.session);
+  }
+  frame.link.send_unscheduled_frame(id_, frame.source, result.reply);
+  // Repeated initiations suggest that the way back has failed, so some replies take every path.
+  if (++reply_count_ % 6 != 0) return;
+  for (const ConfiguredPath& path : configured_paths_) {
+    if (path.link != &frame.link && (path.endpoint || path.link->get_traits().is_byte_stream)) {
+      path.link->send_unscheduled_frame(id_, path.endpoint.value_or(Endpoint{}), result.reply);
+    }
+  }
+}
+
+void Peer::handle_other_version(std::uint8_t protocol_version) {
+  if (is_reachable()) return;
+  other_version_ = protocol_version;
+  if (node_.now - std::exchange(other_version_time_, node_.now) < kOtherVersionTimeout) return;
+  node_.log_event(fmt::format("peer {}: uses wire protocol version {}, and this node version {}", settings_.name,
+                              protocol_version, kProtocolVersion));
+}
+
+void Peer::adopt_session(Session& session) {
+  other_version_time_ = kDistantPast;
+  attempts_.clear();
+  reply_count_ = 0;
+  handshake_request_time_ = kDistantPast;
+  if (!connection_ || connection_->get_peer_incarnation() != session.get_peer_incarnation()) {
+    node_.log_event(fmt::format("peer {}: {}", settings_.name, connection_ ? "restarted" : "connected"));
+    // Whatever was queued for the old incarnation is stale, and may have been delivered to it.
+    connection_.reset();
+    initial_bulk_bytes_ = counters_[to_index(TrafficClass::kBulk)].offered_bytes;
+    connection_ = std::make_unique<Connection>(node_, session, settings_.name, counters_);
+    connection_->get_path_table().set_configured_paths(configured_paths_);
+    observer_.handle_connection(*this);
+    if (node_.channel_handler != nullptr) node_.channel_handler->handle_channel_open(id_, node_.now);
+    unconfirmed_packet_.reset();
+    release_held_packets();
+  }
+  connection_->set_session(session);
+  observer_.handle_session_change(*this, std::exchange(remote_index_, session.get_remote_index()));
+  schedule_pass();
+}
+
+void Peer::request_handshake() {
+  if (node_.now - handshake_request_time_ > kHandshakeRequestLifetime) attempts_.clear();
+  // An answer within one round trip leaves no time for the old incarnation to deliver the packet and then restart. The
+  // packet is sent again only if a handshake does find a new incarnation.
+  const auto is_prompt = [&](const auto& path) {
+    const std::optional<Duration> round_trip = path->model.delay.get_min_round_trip();
+    return !round_trip || node_.now - unconfirmed_packet_->ingress_time < *round_trip + kMinRestartDuration;
+  };
+  if (unconfirmed_packet_ && is_reachable() && std::ranges::all_of(connection_->get_state().paths, is_prompt)) {
+    hold_packet(std::move(*unconfirmed_packet_));
+  }
+  unconfirmed_packet_.reset();
+  handshake_request_time_ = node_.now;
+  schedule_pass();
+}
+
+bool Peer::needs_handshake() const {
+  if (!connection_ || node_.now - handshake_request_time_ < kHandshakeRequestLifetime) return true;
+  const ConnectionState& state = connection_->get_state();
+  // The responder waits longer, so that the two do not rekey at once.
+  const double limit = state.session->is_initiator() ? 1 : 1.2;
+  if (node_.now - state.session->get_creation_time() > scale_duration(node_.settings.rekey_interval, limit) ||
+      static_cast<double>(state.session->get_sealed_count()) > limit * kRekeyFrameCount) {
+    return true;
+  }
+  // A multipoint radio carries no hint that the peer has restarted, and a one-way link may lose it.
+  return node_.now - state.start_time > 5s && !is_reachable() &&
+         std::ranges::none_of(state.inbound_paths,
+                              [&](const auto& inbound) { return inbound && node_.now - inbound->receive_time < 60s; });
+}
+
+std::optional<TrafficClass> Peer::get_waiting_class() const {
+  for (std::size_t index = 0; index < kClassCount; ++index) {
+    const auto traffic_class = static_cast<TrafficClass>(index);
+    if (node_.now - get_offer_time(traffic_class) < kWaitingDataLifetime) return traffic_class;
+  }
+  return std::nullopt;
+}
+
+Peer::Attempts& Peer::find_attempts(const Link& link) {
+  const auto attempts = std::ranges::find(attempts_, &link, &Attempts::link);
+  return attempts != attempts_.end() ? *attempts : attempts_.emplace_back(Attempts{&link});
+}
+
+std::vector<ConfiguredPath> Peer::list_handshake_targets() const {
+  std::vector<ConfiguredPath> targets;
+  if (connection_) {
+    for (const auto& path : connection_->get_state().paths) targets.push_back({&path->link, path->endpoint});
+  }
+  for (const ConfiguredPath& path : configured_paths_) {
+    const auto is_same = [&](const ConfiguredPath& target) {
+      return target.link == path.link && (target.endpoint == path.endpoint || path.link->get_traits().is_byte_stream);
+    };
+    if (std::ranges::none_of(targets, is_same)) targets.push_back(path);
+  }
+  std::erase_if(targets, [](const ConfiguredPath& target) {
+    return !target.link->is_up() || (!target.endpoint && !target.link->get_traits().is_byte_stream);
+  });
+  return targets;
+}
+
+// Returns when to call again. While a link's budget has the peer queued, the budget runs it.
+TimePoint Peer::send_initiations() {
+  const std::vector<ConfiguredPath> targets = list_handshake_targets();
+  TimePoint wakeup_time = kNever;
+  for (const ConfiguredPath& target : targets) {
+    if (&*std::ranges::find(targets, target.link, &ConfiguredPath::link) != &target) continue;
+    wakeup_time = std::min(wakeup_time, send_initiation(*target.link, targets));
+  }
+  return wakeup_time;
+}
+
+TimePoint Peer::send_initiation(Link& link, std::span<const ConfiguredPath> targets) {
+  Attempts& attempts = find_attempts(link);
+  const std::optional<TrafficClass> waiting_class = get_waiting_class();
+  const bool is_routine = is_reachable() && node_.now - handshake_request_time_ >= kHandshakeRequestLifetime;
+  const auto get_interval = [&]() -> Duration {
+    // A routine rekey leaves room for the commands on a radio.
+    if (link.get_traits().is_reserved_for_commands && is_routine) return 1500ms;
+    if (attempts.count < kPromptAttemptCount) return link.get_settings().is_multipoint ? 250ms : 80ms;
+    if (waiting_class) return 250ms;
+    if (link.get_settings().is_metered) return 25s;
+    return attempts.count < 40 ? 250ms : 1500ms;
+  };
+  // It also tries the other links first.
+  if (link.get_traits().is_reserved_for_commands && is_routine && attempts.time == kDistantPast) {
+    attempts.time = node_.now - 900ms;
+  }
+  if (node_.now < attempts.time + get_interval()) return attempts.time + get_interval();
+
+  OverheadPurpose purpose = is_routine ? OverheadPurpose::kKeepalive : OverheadPurpose::kRecovery;
+  if (!is_routine && attempts.count < kFirstContactAttemptCount) purpose = OverheadPurpose::kFirstContact;
+  if (waiting_class) purpose = get_overhead_purpose(*waiting_class);
+  if (!link.get_overhead_budget().acquire_turn(id_, purpose)) return kNever;
+
+  const ByteView initiation = node_.sessions.get_initiation(id_, node_.now);
+  const auto send = [&](const Endpoint& endpoint) { link.send_unscheduled_frame(id_, endpoint, initiation); };
+  for (const ConfiguredPath& target : targets) {
+    if (target.link != &link || initiation.empty()) continue;
+    send(target.endpoint.value_or(Endpoint{}));
+    if (link.get_settings().type == LinkType::kUdp && attempts.count >= kPromptAttemptCount &&
+        attempts.count % 2 == 0) {
+      link.ports.use_other_ports(*target.endpoint, attempts.count / 2, send);
+    }
+  }
+  ++attempts.count;
+  attempts.time = node_.now;
+  return node_.now + get_interval();
+}
+
+void Peer::prefetch_state() {
+  if (!connection_ || node_.now - std::exchange(prefetch_time_, node_.now) < kCacheLifetime) return;
+  prefetch_objects(*this);
+  connection_->prefetch_state();
+}
+
+void Peer::run_pass() {
+  prefetch_state();
+  TimePoint wakeup_time = connection_ ? std::min(connection_->run_pass(), node_.now + 5s) : kNever;
+  if (needs_handshake()) wakeup_time = std::min(wakeup_time, send_initiations());
+  timer_.schedule(std::max(wakeup_time, node_.now + kMinPassInterval));
+  observer_.handle_pass(*this);
+}
+
+PeerStatus Peer::get_status() const {
+  PeerStatus status{.name = settings_.name, .classes = counters_};
+  for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
+    status.deadlines[index] = node_.settings.classes[index].deadline;
+  }
+  if (node_.now - other_version_time_ < kOtherVersionTimeout) status.other_protocol_version = other_version_;
+  if (connection_) {
+    connection_->fill_status(status);
+    return status;
+  }
+  status.command_warning = "commands cannot be delivered: the peer has not answered a handshake";
+  for (const ConfiguredPath& path : configured_paths_) {
+    PathStatus& path_status = status.paths.emplace_back(PathStatus{.link_name = path.link->get_settings().name});
+    if (path.endpoint) path_status.endpoint = format_endpoint(*path.endpoint);
+    path_status.avoidance_reasons.fill(path.link->is_up() ? "the peer does not answer" : "the link is down");
+  }
+  return status;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,116 @@
+// Another node: its handshakes, and the connection to its current incarnation.
+#pragma once
+
+#include "engine/connection/connection.hpp"
+
+namespace kestrel {
+
+class Peer;
+
+// Indexed by identifier. Removal leaves a null entry.
+using PeerList = std::vector<std::unique_ptr<Peer>>;
+
+class PeerObserver {
+ public:
+  virtual ~PeerObserver() = default;
+  // The peer has connected for the first time, or has restarted.
+  virtual void handle_connection(Peer& peer) = 0;
+  // The send session has changed. `previous_index` is the peer's index for the old one.
+  virtual void handle_session_change(Peer& peer, std::optional<std::uint32_t> previous_index) = 0;
+  // Called after each pass, in which paths may have changed state.
+  virtual void handle_pass(Peer& peer) = 0;
+};
+
+class Peer {
+ public:
+  Peer(PeerId id, PeerSettings settings, NodeContext& node, PeerObserver& observer);
+  ~Peer();
+
+  [[nodiscard]] PeerId get_id() const { return id_; }
+  [[nodiscard]] const PeerSettings& get_settings() const { return settings_; }
+  // Returns null before the first handshake.
+  [[nodiscard]] Connection* get_connection() const { return connection_.get(); }
+  [[nodiscard]] std::optional<std::uint32_t> get_remote_index() const { return remote_index_; }
+  [[nodiscard]] bool is_reachable() const;
+  // True once a handshake has completed, or each link that could carry one has had its first attempts.
+  [[nodiscard]] bool has_tried_direct_paths() const;
+  // Returns when `traffic_class` last had a packet for this peer, other than a message of the engine itself.
+  [[nodiscard]] TimePoint get_offer_time(TrafficClass traffic_class) const;
+  // Returns the first path on `link`, or null.
+  [[nodiscard]] const PeerPath* find_path(const Link& link) const;
+  [[nodiscard]] bool has_path(const Link& link, const Endpoint& endpoint) const;
+
+  void update_settings(const PeerSettings& settings, std::vector<ConfiguredPath> paths);
+  void add_relayed_link(Link& link);
+  void remove_link(const Link& link);
+
+  void offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
+                       TimePoint ingress_time);
+  // Returns false if there is no connection.
+  bool offer_service_packet(const ServicePacket& packet);
+
+  // Returns true if `session` authenticates the frame. `header` is as read_frame_header returns it.
+  bool handle_frame(const ReceivedFrame& frame, const FrameHeader& header, Session& session);
+  void handle_handshake_result(const HandshakeResult& result, const ReceivedFrame& frame);
+  void handle_other_version(std::uint8_t protocol_version);
+  // The peer, or someone else, says that it does not know the current session.
+  void request_handshake();
+
+  // Makes the peer run before process_timeouts returns.
+  void schedule_pass() { timer_.schedule(node_.now); }
+  void run_pass();
+
+  [[nodiscard]] PeerStatus get_status() const;
+
+ private:
+  struct HeldPacket {
+    Bytes bytes;
+    Classification classification;
+    TimePoint ingress_time;
+  };
+
+  // The initiations that one link has carried since the last handshake.
+  struct Attempts {
+    const Link* link = nullptr;
+    unsigned count = 0;
+    TimePoint time = kDistantPast;
+  };
+
+  void prefetch_state();
+  void hold_packet(HeldPacket packet);
+  void release_held_packets();
+  void count_unsent_packet(const HeldPacket& packet);
+  [[nodiscard]] bool is_expired(const HeldPacket& packet) const;
+  void adopt_session(Session& session);
+  [[nodiscard]] bool needs_handshake() const;
+  [[nodiscard]] std::optional<TrafficClass> get_waiting_class() const;
+  [[nodiscard]] std::vector<ConfiguredPath> list_handshake_targets() const;
+  Attempts& find_attempts(const Link& link);
+  TimePoint send_initiations();
+  TimePoint send_initiation(Link& link, std::span<const ConfiguredPath> targets);
+
+  const PeerId id_;
+  PeerSettings settings_;
+  NodeContext& node_;
+  PeerObserver& observer_;
+  std::vector<ConfiguredPath> configured_paths_;  // Relayed routes included.
+  std::array<ClassCounters, kClassCount> counters_{};
+  std::unique_ptr<Connection> connection_;
+  TimePoint prefetch_time_;
+  std::optional<std::uint32_t> remote_index_;
+  Timer timer_;
+  // What waits for the first handshake, so that a program's first packet is not lost.
+  std::deque<HeldPacket> held_packets_;
+  // A packet that followed a silence, until the peer is heard. If the peer has restarted, this packet finds that out.
+  std::optional<HeldPacket> unconfirmed_packet_;
+  std::array<TimePoint, kClassCount> offer_times_;
+  TimePoint handshake_request_time_ = kDistantPast;
+  std::vector<Attempts> attempts_;
+  std::uint64_t initial_bulk_bytes_ = 0;  // Offered before the current connection.
+  int reply_count_ = 0;
+  // Of the last initiation that had another protocol version.
+  std::uint8_t other_version_ = 0;
+  TimePoint other_version_time_ = kDistantPast;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,73 @@
+// Longest-prefix match from an overlay address to the peers that serve it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/address.hpp"
+#include "base/identifiers.hpp"
+
+namespace kestrel {
+
+class RouteTable {
+ public:
+  using RouteKey = std::tuple<std::array<std::uint8_t, 16>, std::uint8_t, bool>;
+
+  struct Route {
+    std::vector<PeerId> peers;  // In the order of the configuration.
+    std::size_t active_index = 0;
+  };
+
+  void add_route(const IpPrefix& prefix, PeerId peer) {
+    lengths_[prefix.address.is_ipv6 ? 1 : 0].insert(prefix.length);
+    routes_[make_key(prefix)].peers.push_back(peer);
+  }
+
+  // The peer in use for each prefix that several serve.
+  using ActivePeers = std::vector<std::pair<RouteKey, PeerId>>;
+
+  [[nodiscard]] ActivePeers list_active_peers() const {
+    ActivePeers active_peers;
+    for (const auto& [key, route] : routes_) {
+      if (route.peers.size() > 1) active_peers.emplace_back(key, route.peers[route.active_index]);
+    }
+    return active_peers;
+  }
+
+  // Skips a peer that no longer serves its prefix.
+  void restore_active_peers(const ActivePeers& active_peers) {
+    for (const auto& [key, peer] : active_peers) {
+      const auto entry = routes_.find(key);
+      if (entry == routes_.end()) continue;
+      Route& route = entry->second;
+      const auto position = std::ranges::find(route.peers, peer);
+      if (position != route.peers.end()) route.active_index = position - route.peers.begin();
+    }
+  }
+
+  // Returns null if no prefix contains `address`.
+  Route* find_route(const IpAddress& address) {
+    if (recent_route_ != nullptr && address == recent_address_) return recent_route_;
+    for (const std::uint8_t length : lengths_[address.is_ipv6 ? 1 : 0]) {
+      const auto entry = routes_.find(make_key({address, length}));
+      if (entry == routes_.end()) continue;
+      recent_address_ = address;
+      return recent_route_ = &entry->second;
+    }
+    return nullptr;
+  }
+
+ private:
+  static RouteKey make_key(const IpPrefix& prefix) {
+    return {prefix.get_network_address().bytes, prefix.length, prefix.address.is_ipv6};
+  }
+
+  absl::flat_hash_map<RouteKey, Route> routes_;
+  std::array<std::set<std::uint8_t, std::greater<>>, 2> lengths_;
+  IpAddress recent_address_;
+  Route* recent_route_ = nullptr;  // Routes are added only before the first look-up.
+};
+
+}  // namespace kestrel

@@ -1,0 +1,307 @@
+#include "engine/scheduler/bundle_sender.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kFailedPathInterval = 45ms;
+// In bytes per second. The path may only be congested, and no congestion control applies to its probes.
+constexpr double kMaxProbeRate = 25'000;
+// At high packet rates, only frames this far apart repeat older packets.
+constexpr Duration kMinBundleSpacing = 2ms;
+// Only the newest packets are repeated, which bounds the work and the bundle of a flow that floods.
+constexpr std::uint64_t kMaxBundleSpan = 64;
+constexpr std::uint64_t kMaxRepairSpan = 8;
+constexpr Duration kMaxCatchUp = 25ms;
+// Longer repeats at the full rate would only fill the buffer of a radio that has stalled.
+constexpr Duration kMaxFalseAlarmDuration = 300ms;
+constexpr Duration kFreshAge = 10ms;
+constexpr Duration kMaxDoubtfulQueue = 70ms;
+// The bytes that a packet takes on a serial link, over its own.
+constexpr double kFramingFactor = 1.3;
+constexpr double kSerialPacketOverhead = 18;
+// Of the rate of a radio with turns. Its repeats leave about a third idle.
+constexpr double kMaxRepeatedFlowShare = 1.0 / 3;
+
+// Repeats that follow each other closely would share the air packet of a radio with turns.
+Duration get_max_catch_up(const Link& link) { return link.get_turn_wait() > 0us ? 0us : kMaxCatchUp; }
+
+// With less than one repeat for each packet, the longer air packets of a radio with turns cost more than they repair.
+void remove_harmful_repeats(RedundancyPlan& plan, double payload_size, const auto& get_offered_rate) {
+  for (RedundancyPlan::Entry& entry : plan.entries) {
+    const Link& link = entry.option.path->link;
+    if (!entry.is_fast_radio || link.get_turn_wait() == 0us) continue;
+    const double wire_rate = get_offered_rate() * (1 + kSerialPacketOverhead / payload_size);
+    if (wire_rate > kMaxRepeatedFlowShare * link.get_rate()) entry.repeat_interval.reset();
+  }
+}
+
+void increment_count(std::uint8_t& count) { count += count < UINT8_MAX ? 1 : 0; }
+
+}  // namespace
+
+void BundleSender::offer_packet(const OfferedPacket& offered) {
+  expected_offer_time_ = get_now() + std::min<Duration>(get_now() - get_offer_time(), 1s);
+  append_packet(offered);
+}
+
+void BundleSender::start_pass() {
+  expire_packets();
+  // The channel gains packets during a pass, and an earlier plan may name a path that no longer exists.
+  if (!packets_.empty() || get_class() == TrafficClass::kBulk) {
+    const std::size_t size = packets_.empty() ? kMaxPayloadSize : packets_.back().get_payload().size();
+    plan_ = plan_redundancy(state_, get_paths(), get_class(), static_cast<double>(size));
+    if (size > 0) remove_harmful_repeats(plan_, static_cast<double>(size), [&] { return get_offered_rate(); });
+  }
+}
+
+void BundleSender::handle_extension(std::uint64_t sequence) {
+  Packet& packet = packets_[sequence];
+  for (std::uint8_t& count : packet.send_counts) count = std::min<std::uint8_t>(count, 1);
+  packet.timeout = kNever;
+  for (PathProgress& progress : progress_) progress.next_new = std::min(progress.next_new, sequence);
+}
+
+void BundleSender::handle_outcome(PeerPath& /*path*/, const SentItem& item, bool has_arrived) {
+  if (item.kind == SentItem::Kind::kParity) {
+    // Each parity symbol that arrives recovers one packet of its window, whose size is in the tag.
+    for (std::uint64_t sequence = item.sequence; has_arrived && sequence < item.sequence + item.tag; ++sequence) {
+      if (packets_.contains(sequence) && !packets_[sequence].is_counted) return count_arrival(packets_[sequence]);
+    }
+    return;
+  }
+  if (!packets_.contains(item.sequence)) return;
+  Packet& packet = packets_[item.sequence];
+  if (has_arrived) {
+    packet.missing_units &= ~item.units;
+    if (packet.missing_units == 0) finish_packet(packet, std::nullopt);
+  } else if (!is_real_time(get_class()) && packet.missing_units != 0) {
+    // Without a deadline, a packet is sent until it arrives.
+    packet.send_counts.fill(0);
+    handle_extension(item.sequence);
+  }
+}
+
+bool BundleSender::is_timely(const Packet& packet, Duration delay) const {
+  return packet.missing_units != 0 && get_now() + delay <= get_deadline(packet);
+}
+
+// The queue may be shorter by now than it was measured, so a packet that has just arrived gets the benefit of the
+// doubt.
+bool BundleSender::is_worthwhile(const Packet& packet, const PathOption& option) const {
+  const bool is_fresh = get_now() - packet.ingress_time < kFreshAge && option.queue_delay < kMaxDoubtfulQueue &&
+                        plan_.entries.size() == 1;
+  return is_timely(packet, (is_fresh ? option.base_delay : option.get_delay()) - option.path->link.get_turn_wait() / 2);
+}
+
+bool BundleSender::is_backlog(const Packet& packet, const RedundancyPlan::Entry& entry) const {
+  return entry.is_fast_radio && !packet.is_deferrable && get_now() - packet.ingress_time > plan_.max_spread;
+}
+
+bool BundleSender::needs_repeat(const Packet& packet, const RedundancyPlan::Entry& entry) const {
+  return (entry.price == 0us || packet.send_counts[entry.option.path->id] < entry.send_count) &&
+         get_now() <= packet.timeout && !is_backlog(packet, entry) && is_worthwhile(packet, entry.option);
+}
+
+std::uint64_t BundleSender::get_scan_start() const {
+  return packets_.get_end() - std::min(packets_.size(), kMaxBundleSpan);
+}
+
+bool BundleSender::send_next() {
+  if (packets_.empty()) return false;
+  bool has_sent = false;
+  const std::optional<LinkId> required_link = get_description().required_link;
+  for (const RedundancyPlan::Entry& entry : plan_.entries) {
+    if (required_link ? required_link == entry.option.path->link.get_id() : entry.send_count > 0) {
+      has_sent |= send_on_path(entry);
+    }
+  }
+  if (!required_link && (get_class() == TrafficClass::kCommand || get_paths().is_extended || plan_.entries.empty())) {
+    for (PeerPath* path : get_paths().failed_fast) has_sent |= send_on_failed_path(*path);
+  }
+  return has_sent;
+}
+
+bool BundleSender::send_on_path(const RedundancyPlan::Entry& entry) {
+  PeerPath& path = *entry.option.path;
+  PathProgress& progress = progress_[path.id];
+  if (progress.partial_units != 0 && (!packets_.contains(progress.partial_sequence) ||
+                                      !is_timely(packets_[progress.partial_sequence], entry.option.base_delay))) {
+    progress.partial_units = 0;
+  }
+  if (progress.partial_units != 0) {
+    if (!context_.selector.acquire_path(path, get_class())) return false;
+    progress.partial_units &=
+        ~send_source(path, progress.partial_sequence, progress.partial_units, ByteUse::kRedundancy, 0);
+    return true;
+  }
+
+  // A busy driver would run a repeat's timer too late, so the repeat leaves in the pass before it, in a frame of its
+  // own.
+  const Duration lead_time = path.link.get_traits().has_fixed_rate ? 0us : state_.node.pass_interval;
+  // The estimate of the queue may be stale, so the first transmission ignores it.
+  for (progress.next_new = std::max(progress.next_new, packets_.get_begin()); progress.next_new < packets_.get_end();
+       ++progress.next_new) {
+    const Packet& packet = packets_[progress.next_new];
+    // An overloaded stream gives up its oldest packets, or each would start just in time and end too late.
+    const bool has_successor = progress.next_new + 1 < packets_.get_end() && path.link.is_paced();
+    const Duration airtime =
+        from_seconds(kFramingFactor * static_cast<double>(packet.symbol.size()) / path.link.get_rate());
+    const std::size_t backlog_size = (packets_.get_end() - progress.next_new) * packet.symbol.size();
+    if (packet.send_counts[path.id] == 0 &&
+        (path.link.get_traits().has_fixed_rate || !is_overdue(packet, backlog_size)) &&
+        is_timely(packet, entry.option.base_delay + (has_successor ? airtime : 0us)) && !is_backlog(packet, entry)) {
+      break;
+    }
+  }
+  if (progress.next_new < packets_.get_end()) {
+    const TimePoint release_time = packets_[progress.next_new].ingress_time + entry.hold_time;
+    if (release_time > get_now() && progress.send_time != get_now()) {
+      state_.schedule_wakeup(release_time);
+      return false;
+    }
+    // A pause must lower the load, or the receiver cannot confirm a longer delay.
+    const bool can_preempt = entry.is_fast_radio && path.link.can_preempt() && !path.is_paused(get_now());
+    if (!can_preempt && !context_.selector.acquire_path(path, get_class())) {
+      return false;
+    }
+    const TimePoint due_time = std::max({progress.send_time, release_time, get_now() - lead_time});
+    if (!path.link.get_traits().repeats_with_parity) send_bundle(entry, progress.next_new);
+    send_packet(entry, progress.next_new++);
+    if (lead_time > 0us) progress.send_time = due_time;
+    if (get_class() == TrafficClass::kCommand && path.link.get_traits().is_reserved_for_commands) {
+      path.link.reserve_turn();
+    }
+    return true;
+  }
+
+  if (!entry.repeat_interval) return false;
+  std::uint64_t first = get_scan_start();
+  while (first < packets_.get_end() && !needs_repeat(packets_[first], entry)) ++first;
+  if (first == packets_.get_end()) return false;
+  TimePoint repeat_time = progress.send_time + *entry.repeat_interval;
+  // The bundle of the next packet repeats the others for free, so a repeat that is due just before it waits.
+  if (!path.link.get_traits().repeats_with_parity && expected_offer_time_ >= repeat_time &&
+      expected_offer_time_ < repeat_time + *entry.repeat_interval / 2) {
+    repeat_time = expected_offer_time_ + kMinBundleSpacing;
+  }
+  if (lead_time > 0us && repeat_time + entry.option.base_delay > get_deadline(packets_.back())) return false;
+  const TimePoint next_pass_time = lead_time > 0us ? state_.node.next_pass_time : get_now();
+  if (repeat_time > next_pass_time) {
+    state_.schedule_wakeup(std::max(repeat_time - lead_time, next_pass_time));
+    return false;
+  }
+  if (!context_.selector.acquire_path(path, get_class())) return false;
+  if (lead_time > 0us && std::exchange(progress.bundle_time, kDistantPast) == get_now()) {
+    context_.writer.flush_frame(path);
+  }
+  path.link.get_traits().repeats_with_parity ? send_serial_repair(entry, first)
+                                             : send_bundle(entry, packets_.get_end());
+  // A fragment of another class cannot be preempted, so the repeats that it delayed are made up for.
+  progress.send_time = std::max(
+      repeat_time, get_now() - (path.link.get_traits().repeats_with_parity ? get_max_catch_up(path.link) : 0us));
+  return true;
+}
+
+// Repeats the packets before `end`, oldest first, within about one frame.
+void BundleSender::send_bundle(const RedundancyPlan::Entry& entry, std::uint64_t end) {
+  PeerPath& path = *entry.option.path;
+  PathProgress& progress = progress_[path.id];
+  if (get_now() - progress.bundle_time < kMinBundleSpacing) return;
+  progress.bundle_time = get_now();
+  std::size_t size = 0;
+  for (std::uint64_t sequence = get_scan_start(); sequence < end && progress.partial_units == 0; ++sequence) {
+    const Packet& packet = packets_[sequence];
+    const bool is_oldest = size == 0 && packet.send_counts[path.id] < entry.send_count;
+    // Transmissions beyond the plan are cheap, because they need no frame of their own, and may outlast a fade.
+    const bool is_covered = packet.send_counts[path.id] > entry.send_count && !path.model.loss.has_fades();
+    if (is_covered || !is_worthwhile(packet, entry.option) || (get_now() > packet.timeout && !is_oldest)) {
+      continue;
+    }
+    if (size > 0 && size + packet.symbol.size() > context_.writer.get_max_record_size(path, get_class())) break;
+    size += packet.symbol.size();
+    send_packet(entry, sequence);
+  }
+}
+
+// One parity symbol repairs whichever packet of the window is missing, at the size of one packet.
+void BundleSender::send_serial_repair(const RedundancyPlan::Entry& entry, std::uint64_t first) {
+  PeerPath& path = *entry.option.path;
+  const std::uint64_t end = std::min(packets_.get_end(), first + kMaxRepairSpan);
+  std::size_t missing_count = 0;
+  std::size_t size = 0;
+  for (std::uint64_t sequence = first; sequence < end; ++sequence) {
+    missing_count += packets_[sequence].missing_units != 0 ? 1 : 0;
+    size = std::max(size, packets_[sequence].symbol.size());
+  }
+  if (missing_count == 1 || size + get_record_overhead() > context_.writer.get_max_record_size(path, get_class())) {
+    return send_packet(entry, first);
+  }
+  send_parity(path, first, end - first, std::nullopt, end - first);
+  for (std::uint64_t sequence = first; sequence < end; ++sequence) {
+    increment_count(packets_[sequence].send_counts[path.id]);
+  }
+}
+
+void BundleSender::send_packet(const RedundancyPlan::Entry& entry, std::uint64_t sequence) {
+  PeerPath& path = *entry.option.path;
+  PathProgress& progress = progress_[path.id];
+  Packet& packet = packets_[sequence];
+  const ByteUse use = std::exchange(packet.unsent_units, 0) != 0 ? ByteUse::kSource : ByteUse::kRedundancy;
+  // A repeat on a stalled path is probably lost in a fade.
+  if (entry.option.stall_delay == 0us || packet.send_counts[path.id] == 0) increment_count(packet.send_counts[path.id]);
+  packet.timeout = std::min(packet.timeout, get_now() + plan_.max_spread);
+  const bool is_behind = path.link.get_traits().repeats_with_parity && entry.repeat_interval &&
+                         get_now() - progress.send_time < get_max_catch_up(path.link) + 2 * *entry.repeat_interval;
+  progress.send_time = is_behind ? std::min(get_now(), progress.send_time + *entry.repeat_interval) : get_now();
+  progress.partial_sequence = sequence;
+  progress.partial_units = packet.missing_units & ~send_source(path, sequence, packet.missing_units, use, 0);
+}
+
+// Reports on a radio are far apart, so it often seems to have failed when only a few of them were lost. While that is
+// in doubt it repeats at its full rate, and scores nothing.
+bool BundleSender::send_on_failed_path(PeerPath& path) {
+  // A route usually ends on the slow link that is in use, and its pings show when it returns.
+  if (path.link.is_relayed() && get_paths().is_extended) return false;
+  // The reports may also have been sent on another path that has failed.
+  const auto is_suspect = [&](const auto& other) { return other->get_state(get_now()) == PathState::kSuspect; };
+  const bool is_in_doubt = get_now() - path.model.liveness.get_last_failure_time() < kMaxFalseAlarmDuration ||
+                           (is_suspect(&path) && std::ranges::count_if(state_.paths, is_suspect) > 1);
+  if (!path.link.get_traits().has_paced_acks() || !is_in_doubt) {
+    probe_failed_path(path);
+    return false;
+  }
+  return send_on_path({.option = {.path = &path, .base_delay = path.get_one_way_delay() + kDeliveryMargin},
+                       .repeat_interval = kMinBundleSpacing,
+                       .is_fast_radio = true});
+}
+
+// The first frame on a path that returns brings the unacknowledged packets, oldest first.
+void BundleSender::probe_failed_path(PeerPath& path) {
+  PathProgress& progress = progress_[path.id];
+  const bool is_recent = !path.link.get_traits().has_paced_acks() && path.get_state(get_now()) == PathState::kSuspect &&
+                         (plan_.entries.empty() || get_paths().is_extended);
+  const Duration interval = is_recent ? kFailedPathInterval / 6 : kFailedPathInterval;
+  const auto is_waiting = [&](std::uint64_t sequence) { return is_timely(packets_[sequence], 10ms); };
+  if (!is_waiting(packets_.get_end() - 1)) return;
+  const auto get_probe_time = [&] {
+    // A backlog would keep the receiver from confirming a longer delay, which looks like a failure at first.
+    return std::max(path.model.get_queue_end_time(),
+                    progress.send_time +
+                        std::max(interval, from_seconds(static_cast<double>(progress.probe_size) / kMaxProbeRate)));
+  };
+  if (get_probe_time() > get_now()) return state_.schedule_wakeup(get_probe_time());
+  if (path.link.get_ready_time(get_class()) > get_now()) return path.link.add_waiter(state_.peer, get_class());
+  progress.send_time = get_now();
+  progress.probe_size = 0;
+  for (std::uint64_t sequence = path.link.get_traits().repeats_with_parity ? packets_.get_end() - 1 : get_scan_start();
+       sequence < packets_.get_end(); ++sequence) {
+    if (!is_waiting(sequence)) continue;
+    const std::size_t size = progress.probe_size + packets_[sequence].symbol.size();
+    if (size > context_.writer.get_max_record_size(path, get_class())) break;
+    progress.probe_size = size;
+    send_source(path, sequence, packets_[sequence].missing_units, ByteUse::kRedundancy, 0);
+  }
+  state_.schedule_wakeup(get_probe_time());
+}
+
+}  // namespace kestrel

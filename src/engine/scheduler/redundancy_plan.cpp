@@ -1,0 +1,208 @@
+#include "engine/scheduler/redundancy_plan.hpp"
+
+#include "congestion/tuning.hpp"
+
+namespace kestrel {
+namespace {
+
+// The miss ratios down to which transmissions are added on free paths, and on those that cost airtime or money.
+struct MissTarget {
+  double free;
+  double costly;
+};
+
+// Far below the promise, because a link can fill up before that is measured.
+constexpr MissTarget kCommandTarget{1e-6, 1e-4};
+constexpr MissTarget kOtherTarget{3e-4, 2e-3};
+// Without any one path, for the time that it takes to notice its failure.
+constexpr MissTarget kCommandFailoverTarget{3e-4, 0.03};
+constexpr MissTarget kOtherFailoverTarget{0.03, 0.5};
+// Half of the price of a shared or metered link.
+constexpr Duration kMinCostlyPrice = 30ms;
+// In bytes per second. On a slower path, the copies of one stream would take a large share.
+constexpr double kMinFreeCapacity = 150'000;
+// Loss can rise without notice.
+constexpr double kMinFreeLoss = 0.08;
+constexpr double kMinCostlyLoss = 0.008;
+constexpr Duration kMinRepeatInterval = 2ms;
+constexpr Duration kBurstyQueueDelay = 1ms;
+constexpr Duration kAssumedFadeDuration = 20ms;
+constexpr double kSerialFrameOverhead = 18;
+constexpr double kContendedWindowShare = 0.4;
+constexpr int kMaxSendCount = 32;
+// Below this loss or above this utilization, a repeat that shares an air packet costs more commands than it saves.
+constexpr double kMinRepairedLoss = 0.01;
+constexpr double kMaxRepeatUtilization = 0.7;
+// Above 1, because few commands wait for a whole turn.
+constexpr double kMaxAirtimePerSlack = 1.3;
+// Of a UDP path's rate, for the timed repeats of one flow.
+constexpr double kMaxRepeatShare = 0.5;
+constexpr double kDatagramOverhead = 60;
+// A parity symbol repairs only one packet. Spread over a long deadline, the symbols would be fewer than the losses.
+constexpr Duration kMaxRadioSpread = 60ms;
+
+Duration get_max_spread(const ConnectionState& state, TrafficClass traffic_class) {
+  return is_real_time(traffic_class) ? state.node.get_class(traffic_class).deadline * 3 / 4 : 50ms;
+}
+
+bool is_fast_radio(const ClassPaths& paths, TrafficClass traffic_class, const PathOption& option) {
+  return option.path->link.get_traits().is_reserved_for_commands && traffic_class == TrafficClass::kCommand &&
+         !paths.is_extended;
+}
+
+// Returns the time during which a packet can be sent on the path and still arrive.
+double get_window_seconds(const ConnectionState& state, const ClassPaths& paths, TrafficClass traffic_class,
+                          const PathOption& option) {
+  const Duration max_spread = get_max_spread(state, traffic_class);
+  if (!is_real_time(traffic_class)) return to_seconds(max_spread);
+  const Duration deadline = paths.is_extended ? *paths.extended_deadline : state.node.get_class(traffic_class).deadline;
+  const Duration spread =
+      is_fast_radio(paths, traffic_class, option) ? std::min(max_spread, kMaxRadioSpread) : max_spread;
+  return to_seconds(std::min(spread, deadline - option.get_delay() - 2ms));
+}
+
+using Entry = RedundancyPlan::Entry;
+
+// A radio merges the frames that wait for its turn into one air packet, whose airtime must fit into `slack`. Its air
+// rate is twice the link's. An interval of a whole cycle leaves no repeat within a command's deadline.
+Duration get_turn_repeat_interval(const PeerPath& path, double payload_size, Duration slack) {
+  const Duration turn_wait = path.link.get_turn_wait();
+  if (path.model.loss.get_loss() < kMinRepairedLoss || slack <= 0us) return 2 * turn_wait;
+  const double utilization =
+      std::min(kMaxRepeatUtilization, kMaxAirtimePerSlack * 2 * to_seconds(slack) / to_seconds(turn_wait));
+  return std::min(2 * turn_wait,
+                  from_seconds((payload_size + kSerialFrameOverhead) / (utilization * path.link.get_rate())));
+}
+
+Duration get_min_repeat_interval(const PeerPath& path, double payload_size, Duration slack) {
+  if (path.link.get_turn_wait() > 0us) {
+    return std::max(kMinRepeatInterval, get_turn_repeat_interval(path, payload_size, slack));
+  }
+  // A serial link's queue is in the daemon, where new packets pass the repeats.
+  if (path.link.get_traits().has_fixed_rate) return kMinRepeatInterval;
+  const double rate =
+      std::min(path.link.get_rate(), path.model.get_capacity() > 0 ? path.model.get_capacity() : HUGE_VAL);
+  return std::max(kMinRepeatInterval, from_seconds((payload_size + kDatagramOverhead) / (kMaxRepeatShare * rate)));
+}
+
+Entry make_entry(const ConnectionState& state, const ClassPaths& paths, TrafficClass traffic_class,
+                 const PathOption& option, double payload_size) {
+  const PeerPath& path = *option.path;
+  const Duration slack = from_seconds(get_window_seconds(state, paths, traffic_class, option));
+  // The path's delay includes the longest wait for a turn, and most frames wait less than half as long.
+  const Duration window =
+      slack < 0us ? slack : std::max(slack, std::min(kMaxRadioSpread, slack + path.link.get_turn_wait() / 2));
+  Entry entry{.option = option,
+              .price = path.link.get_traits().is_reserved_for_commands ? 0us : PathSelector::get_price(path),
+              .window = window,
+              .min_interval = get_min_repeat_interval(path, payload_size, slack),
+              .is_fast_radio = is_fast_radio(paths, traffic_class, option)};
+  if (entry.price < kMinCostlyPrice) entry.price = 0us;
+  if (!path.link.get_traits().has_fixed_rate && path.model.get_capacity() > 0 &&
+      path.model.get_capacity() < kMinFreeCapacity) {
+    entry.price = std::max(entry.price, kMinCostlyPrice);
+  }
+  const double loss = std::clamp(path.model.loss.get_loss(), entry.price > 0us ? kMinCostlyLoss : kMinFreeLoss, 0.9);
+  // Transmissions that share a fade, or a parity symbol, are worth less than independent copies.
+  entry.score = -std::log(loss) * (path.model.loss.has_fades() ? 0.6 : 1) *
+                (path.link.get_traits().repeats_with_parity ? 0.8 : 1);
+  return entry;
+}
+
+// Adds transmissions to the entries that satisfy `is_counted`, cheapest first, until those alone meet `target`.
+void add_transmissions(RedundancyPlan& plan, MissTarget target, const auto& is_counted) {
+  const double free_score = -std::log(target.free);
+  const double costly_score = -std::log(target.costly);
+  double score = 0;
+  for (const Entry& entry : plan.entries) score += is_counted(entry) ? entry.get_total_score() : 0;
+  // Paths of one price get transmissions in proportion to their windows.
+  const auto get_rank = [](const Entry& entry) {
+    return std::tuple(entry.window < 0us, entry.price, entry.send_count / std::max(to_seconds(entry.window), 1e-3),
+                      entry.option.get_delay());
+  };
+  while (score < free_score) {
+    Entry* best = nullptr;
+    for (Entry& entry : plan.entries) {
+      const bool is_full =
+          entry.send_count * entry.min_interval > std::max(entry.window, 0us) || entry.send_count >= kMaxSendCount;
+      if (is_full || !is_counted(entry) || (entry.price > 0us && score >= costly_score)) continue;
+      if (best == nullptr || get_rank(entry) < get_rank(*best)) best = &entry;
+    }
+    if (best == nullptr) return;
+    ++best->send_count;
+    if (best->window >= 0us) score += best->score;
+  }
+}
+
+Duration get_repeat_interval(const Entry& entry, bool is_command) {
+  const Path& model = entry.option.path->model;
+  // Another node's burst can lengthen the queue before that is measured, so repeats on a contended path come early.
+  const bool is_early = is_command && model.get_contention() > kBurstyQueueDelay && !model.loss.has_fades();
+  // The repeats in one air packet count as one, so the plan would be too low.
+  if (entry.is_fast_radio && entry.option.path->link.get_turn_wait() > 0us) return entry.min_interval;
+  // Half of an interval is left over at the end of the window.
+  return std::max(entry.min_interval,
+                  scale_duration(entry.window, (is_early ? kContendedWindowShare : 1) / (entry.send_count - 0.5)));
+}
+
+}  // namespace
+
+RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& paths, TrafficClass traffic_class,
+                               double payload_size) {
+  const bool is_command = traffic_class == TrafficClass::kCommand;
+  RedundancyPlan plan{.max_spread = get_max_spread(state, traffic_class)};
+  // One fade can take all transmissions on a path, so only another path adds much.
+  const bool has_fades =
+      std::ranges::any_of(paths.usable, [](const PathOption& option) { return option.path->model.loss.has_fades(); });
+  for (const PathOption& option : paths.usable) {
+    Entry& entry = plan.entries.emplace_back(make_entry(state, paths, traffic_class, option, payload_size));
+    if (!is_real_time(traffic_class) || (is_command && (entry.price == 0us || has_fades))) entry.send_count = 1;
+  }
+  add_transmissions(plan, is_command ? kCommandTarget : kOtherTarget, [](const Entry&) { return true; });
+
+  const auto is_stalled = [](const Entry& entry) { return entry.option.stall_delay > 0us; };
+  for (Entry& entry : plan.entries) {
+    if (!is_command && entry.price > 0us && entry.send_count == 0) entry.hold_time = entry.window / 2;
+  }
+  for (const Entry& failed : plan.entries) {
+    add_transmissions(
+        plan, is_command ? MissTarget{kCommandFailoverTarget.free, tuning.paid_failover_miss} : kOtherFailoverTarget,
+        [&](const Entry& entry) { return &entry != &failed && !is_stalled(entry); });
+  }
+  // A radio is the link that remains when all others fail together, and while they work it carries nothing else.
+  for (const Entry& radio : plan.entries) {
+    if (!radio.is_fast_radio) continue;
+    add_transmissions(plan, kCommandTarget, [&](const Entry& entry) { return &entry == &radio; });
+  }
+  for (Entry& entry : plan.entries) {
+    if (entry.send_count > 1) entry.repeat_interval = get_repeat_interval(entry, is_command);
+  }
+  return plan;
+}
+
+double predict_miss_ratio(const ConnectionState& state, const ClassPaths& paths, TrafficClass traffic_class,
+                          double payload_size, double packet_rate) {
+  double miss_ratio = 1;
+  for (const RedundancyPlan::Entry& entry : plan_redundancy(state, paths, traffic_class, payload_size).entries) {
+    const PeerPath& path = *entry.option.path;
+    const double window = to_seconds(entry.window);
+    if (window < 0 || entry.send_count == 0) continue;
+    const double loss = std::clamp(path.model.loss.get_loss(), 0.001, 1.0);
+    double count =
+        1 + window * std::max(packet_rate, entry.repeat_interval ? 1 / to_seconds(*entry.repeat_interval) : 0);
+    double overload = 0;
+    if (path.link.get_traits().repeats_with_parity) {
+      // The sliding-window code spends one arriving frame on each packet, and only the surplus repairs.
+      const double frame_rate = path.link.get_rate() / (payload_size + kSerialFrameOverhead);
+      const double load = packet_rate / (frame_rate * (1 - loss));
+      count = std::min(count, std::max(1.0, window * frame_rate * (1 - load)));
+      overload = std::max(0.0, 1 - 1 / std::max(load, 1.0));
+    }
+    const double fade_floor =
+        path.model.loss.has_fades() ? loss * std::exp(-window / to_seconds(kAssumedFadeDuration)) : 0;
+    miss_ratio *= std::max({std::pow(loss, count), fade_floor, overload});
+  }
+  return miss_ratio;
+}
+
+}  // namespace kestrel

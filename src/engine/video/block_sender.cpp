@@ -1,0 +1,261 @@
+#include "engine/video/block_sender.hpp"
+
+#include "congestion/tuning.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kIdleCloseDelay = 2ms;
+constexpr Duration kMaxBlockDuration = 20ms;
+// An item's tag holds the low bits of its block's index above the index of its shard.
+constexpr int kShardIndexBits = 12;
+constexpr std::size_t kMaxShardCount = std::size_t{1} << kShardIndexBits;
+// Large enough to exclude a serial link for anything but small packets.
+constexpr std::size_t kMinPathRecordSize = 300;
+
+}  // namespace
+
+BlockSender::BlockSender(SendContext& context, FlowDescription description,
+                         std::function<double(const BlockSender&)> get_committed_rate)
+    : FlowSender(context, std::move(description)),
+      get_committed_rate_(std::move(get_committed_rate)),
+      admission_(state_, context.selector, get_description().id, context.pending_demands),
+      shedder_(admission_, [this] { return get_load(); }),
+      planner_(state_, context.selector, get_class()) {}
+
+StreamLoad BlockSender::get_load() const {
+  return {get_offered_rate(), get_committed_rate_(*this),
+          get_description().priority + state_.node.settings.video_priority,
+          backlog_bytes_ > 0 ? planner_.get_backlog_delay() : 0us, admission_.get_scarcity()};
+}
+
+void BlockSender::offer_packet(const OfferedPacket& offered) {
+  const TimePoint now = get_now();
+  if (get_class() == TrafficClass::kVideo) {
+    stream_deadline_.add_packet(offered.payload.size(), get_offered_rate(), get_paths(), state_.node);
+    set_allowance(stream_deadline_.get_allowance());
+  }
+  const FrameShedder::Verdict verdict =
+      get_class() == TrafficClass::kVideo ? shedder_.judge_packet(offered.media, now) : FrameShedder::Verdict{};
+  if (!blocks_.empty() && (verdict.starts_frame || verdict.is_shed || blocks_.back().close_time <= now)) {
+    close_newest_block();
+  }
+  const bool is_excess = verdict.is_unparsed && backlog_bytes_ > 0 &&
+                         planner_.get_backlog_delay() > state_.node.get_class(get_class()).deadline / 3;
+  if (verdict.is_shed || is_excess) {
+    state_.count_drop(get_class(), DropReason::kShed);
+    if (offered.auxiliary != nullptr) offer_packet(*offered.auxiliary);
+    return;
+  }
+  if (get_class() == TrafficClass::kDefault &&
+      limiter_.should_drop(planner_.get_backlog_delay(), backlog_bytes_ / (offered.payload.size() + 1), now)) {
+    return state_.count_drop(get_class(), DropReason::kPoliced);
+  }
+
+  Packet& packet = append_packet(offered);
+  // Parity recovers a payload without its flags.
+  packet.is_unordered = false;
+  if (is_real_time(get_class())) {
+    packet.is_extended = get_paths().is_extended && state_.node.may_extend_deadline(offered.ingress_time);
+  }
+  if (blocks_.empty() || blocks_.back().is_closed) {
+    blocks_.push_back({.first_sequence = packets_.get_end() - 1, .deadline = get_deadline(packet)});
+  }
+  Block& block = blocks_.back();
+  // A delimiter can precede the packet that shows a keyframe, so the group may change within a block.
+  if (block.source_count++ == 0 || block.group_index != shedder_.get_group_index()) {
+    block.group_index = shedder_.get_group_index();
+    block.value = verdict.is_reference ? shedder_.count_dependent_frames(now) : 1;
+  }
+  block.symbol_size = std::max(block.symbol_size, packet.symbol.size());
+  block.is_reference |= verdict.is_reference;
+  block.close_time = packets_[block.first_sequence].ingress_time + kMaxBlockDuration;
+  if (!verdict.has_frame_bounds) block.close_time = std::min(block.close_time, now + kIdleCloseDelay);
+  block.close_time = std::max(block.close_time, now + 1us);
+  next_block_ = std::min(next_block_, blocks_.get_end() - 1);
+  backlog_bytes_ += packet.symbol.size();
+  if (verdict.ends_frame || block.source_count == kMaxWindowSize) close_newest_block();
+}
+
+void BlockSender::close_newest_block() {
+  if (!std::exchange(blocks_.back().is_closed, true)) blocks_.back().review_time = kDistantPast;
+}
+
+void BlockSender::start_pass() {
+  const TimePoint now = get_now();
+  if (blocks_.empty()) return;
+  planner_.assess_paths(get_load(), std::exchange(backlog_bytes_, 0));
+  if (blocks_.back().close_time <= now) close_newest_block();
+  if (!blocks_.back().is_closed) state_.schedule_wakeup(blocks_.back().close_time);
+  for (std::uint64_t index = blocks_.get_begin(); index < blocks_.get_end(); ++index) {
+    Block& block = blocks_[index];
+    // Real-time blocks are few, and any report or path change may concern them.
+    if (!block.is_finished && block.is_closed && (block.review_time <= now || is_real_time(get_class()))) {
+      review_block(block);
+    }
+    if (block.is_finished) continue;
+    state_.schedule_wakeup(block.review_time);
+    if (!block.has_unsent_shards()) continue;
+    backlog_bytes_ += (block.get_unsent_source_count() + block.pending_parity) * block.symbol_size;
+    next_block_ = std::min(next_block_, index);
+  }
+  context_.backlog_bytes += backlog_bytes_;
+  for (; !blocks_.empty() && blocks_.front().is_finished; blocks_.pop_front()) {
+    for (std::size_t index = 0; index < blocks_.front().source_count; ++index) pop_packet();
+  }
+}
+
+void BlockSender::review_block(Block& block) {
+  const ParityPlanner::Outcome outcome = planner_.review_block(block);
+  if (outcome == ParityPlanner::Outcome::kPending) return;
+  finished_blocks_.add_value(1, get_now());
+  if (outcome == ParityPlanner::Outcome::kArrived) return release_block(block, std::nullopt);
+  missed_blocks_.add_value(1, get_now());
+  const bool was_sent = block.get_unsent_source_count() == 0;
+  release_block(block, was_sent ? DropReason::kExpired : DropReason::kShed);
+  if (block.is_reference) shedder_.mark_picture_damaged(block.group_index);
+  if (outcome == ParityPlanner::Outcome::kUnconfirmed) return;
+  // With capacity to spare, the dependent frames are still sent, because a decoder conceals the damage.
+  if (block.is_reference && !(was_sent && planner_.has_spare_capacity()) && shedder_.has_groups(get_now())) {
+    drop_dependent_blocks(block);
+  }
+}
+
+void BlockSender::release_block(Block& block, std::optional<DropReason> reason) {
+  for (std::size_t index = 0; index < block.source_count; ++index) {
+    finish_packet(packets_[block.first_sequence + index], reason);
+  }
+  block.is_closed = block.is_finished = true;
+  block.is_sendable = false;
+}
+
+void BlockSender::drop_dependent_blocks(const Block& lost) {
+  shedder_.handle_lost_reference(lost.group_index, get_now());
+  for (std::uint64_t index = blocks_.get_begin(); index < blocks_.get_end(); ++index) {
+    Block& block = blocks_[index];
+    if (block.group_index == lost.group_index && block.first_sequence > lost.first_sequence && !block.is_finished) {
+      release_block(block, DropReason::kShed);
+    }
+  }
+}
+
+bool BlockSender::send_next() {
+  for (next_block_ = std::max(next_block_, blocks_.get_begin()); next_block_ < blocks_.get_end(); ++next_block_) {
+    Block& block = blocks_[next_block_];
+    if (block.has_unsent_shards() && send_shard(block, next_block_)) return true;
+    if (block.has_unsent_shards()) return false;
+  }
+  return false;
+}
+
+bool BlockSender::send_shard(Block& block, std::uint64_t block_index) {
+  const bool is_source = block.get_unsent_source_count() > 0;
+  PathRequest request = make_request(block.symbol_size, block.deadline);
+  request.backlog_bytes = context_.backlog_bytes;
+  request.min_record_size = get_class() == TrafficClass::kVideo ? std::min(block.symbol_size, kMinPathRecordSize) : 0;
+  if (get_class() == TrafficClass::kBulk) request.backlog_duration = 100ms;
+  if (!is_source) {
+    // A few shards that complete an older frame are worth more than the queue that they add.
+    if (block.arrived_count > 0 || block.is_final) request.advance = from_seconds(tuning.repair_advance_seconds);
+    request.avoided_path_id = block.avoided_path_id;
+    request.avoidance_penalty = block.must_avoid_path ? 10s : 200ms;
+    request.needs_best_path = block.must_avoid_path;
+  }
+  const PathChoice choice = context_.selector.choose_path(request);
+  if (choice.option == nullptr) {
+    if (!choice.is_feasible) {
+      block.pending_parity = 0;
+      // No report is outstanding that would bring the block up again when a path returns.
+      block.review_time = block.is_closed ? kDistantPast : kNever;
+    }
+    return false;
+  }
+  PeerPath& path = *choice.option->path;
+  // Only a block without a deadline lives long enough to use every tag, and then it forgets its oldest shards.
+  const std::size_t shard_index = (block.sent_source_count + block.parity_count) % kMaxShardCount;
+  const auto tag = static_cast<std::uint32_t>(block_index << kShardIndexBits | shard_index);
+  Block::Shard shard{get_now(), get_now() + path.model.estimate_queue_delay(get_now()),
+                     path.model.log.get_cumulative_bytes() + block.symbol_size,
+                     path.model.get_presumed_loss_time(get_now()), path.id};
+  if (is_source) {
+    source_shards_.add_value(1, get_now());
+    send_missing_units(path, block.first_sequence + block.sent_source_count++, ByteUse::kSource, tag);
+  } else {
+    --block.pending_parity;
+    shard.row = block.parity_count++ % kParityRowCount;
+    parity_shards_.add_value(1, get_now());
+    send_repair(path, block, shard.row, tag);
+  }
+  // The parity is sized for independent losses, so small shards with a deadline must not share a frame.
+  if (is_real_time(get_class())) context_.writer.flush_frame(path);
+  if (block.shards.empty()) block.shards.reserve(2 * block.source_count + 8);
+  (shard_index < block.shards.size() ? block.shards[shard_index] : block.shards.emplace_back()) = shard;
+  for (std::size_t* backlog : {&backlog_bytes_, &context_.backlog_bytes}) {
+    *backlog -= std::min(*backlog, block.symbol_size);
+  }
+  if (planner_.needs_review(block, is_source)) review_block(block);
+  if (is_real_time(get_class()) && !block.has_unsent_shards()) {
+    state_.schedule_wakeup(std::min(shard.overdue_time, block.review_time));
+  }
+  return true;
+}
+
+void BlockSender::send_missing_units(PeerPath& path, std::uint64_t sequence, ByteUse use, std::uint32_t tag) {
+  for (std::uint64_t units = packets_[sequence].missing_units; units != 0;) {
+    units &= ~send_source(path, sequence, units, use, tag);
+  }
+}
+
+// Parity that exceeds the MTU is useless unless all of its pieces arrive in order. Each fragment of a source counts by
+// itself, so a block that has time for acknowledgements resends its missing sources in turn.
+void BlockSender::send_repair(PeerPath& path, Block& block, std::uint8_t row, std::uint32_t tag) {
+  // If only one source is missing, it repairs as well as parity does, and may be smaller.
+  const bool has_one_gap = block.arrived_count - block.arrived_rows.count() + 1 == block.source_count;
+  if (has_one_gap || (!is_real_time(get_class()) && block.symbol_size > context_.writer.get_frame_capacity(path))) {
+    for (std::size_t count = 0; count < block.source_count; ++count) {
+      const std::uint64_t sequence = block.first_sequence + block.resend_cursor++ % block.source_count;
+      if (packets_[sequence].missing_units != 0) return send_missing_units(path, sequence, ByteUse::kRedundancy, tag);
+    }
+  }
+  send_parity(path, block.first_sequence, block.source_count, row, tag);
+}
+
+void BlockSender::handle_outcome(PeerPath& path, const SentItem& item, bool has_arrived) {
+  const auto block_index = static_cast<std::uint64_t>(expand_low_bits(item.tag >> kShardIndexBits, 32 - kShardIndexBits,
+                                                                      static_cast<std::int64_t>(blocks_.get_begin())));
+  if (!blocks_.contains(block_index) || !packets_.contains(item.sequence) || blocks_[block_index].is_finished) return;
+  // A failed path gives up on its frames without a report, and they may have arrived.
+  if (!has_arrived && !path.is_alive() && is_real_time(get_class())) return;
+  Block& block = blocks_[block_index];
+  Block::Shard& shard = block.shards[item.tag % kMaxShardCount];
+  shard.is_resolved = true;
+  if (block.is_closed) block.review_time = kDistantPast;
+  if (!has_arrived) return;
+  if (item.kind == SentItem::Kind::kParity) {
+    // Rows repeat after kParityRowCount, and a repeated row adds nothing.
+    if (!block.arrived_rows[shard.row]) ++block.arrived_count;
+    block.arrived_rows.set(shard.row);
+    return;
+  }
+  Packet& packet = packets_[item.sequence];
+  if (packet.missing_units != 0) {
+    packet.missing_units &= ~item.units;
+    if (packet.missing_units == 0) ++block.arrived_count;
+  }
+}
+
+StreamStatus BlockSender::get_status() const {
+  const TimePoint now = get_now();
+  const StreamLoad load = get_load();
+  StreamStatus status{.priority = load.priority,
+                      .offered_rate_kbit = load.offered_rate / 125,
+                      .parity_ratio = parity_shards_.get_sum(now) / std::max(1.0, source_shards_.get_sum(now)),
+                      .measured_miss_ratio = missed_blocks_.get_sum(now) / std::max(1.0, finished_blocks_.get_sum(now)),
+                      .shed_ratio = shedder_.get_shed_ratio(now)};
+  if (const auto reason = shedder_.get_recent_reason(now)) status.shed_reason = describe_shed_reason(*reason);
+  planner_.describe_protection(load, status);
+  status.keyframe_allowance = stream_deadline_.get_allowance();
+  return status;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,56 @@
+// The fec policy. Each video frame is one systematic Reed-Solomon block. Source shards leave at once, and parity
+// follows in rounds until the acknowledgements show that the block decodes.
+#pragma once
+
+#include "engine/flow/flow_sender.hpp"
+#include "engine/video/frame_shedder.hpp"
+#include "engine/video/parity_planner.hpp"
+#include "engine/video/stream_deadline.hpp"
+
+namespace kestrel {
+
+class BlockSender final : public FlowSender {
+ public:
+  // `get_committed_rate` returns what the connection's other running streams of at least this priority offer.
+  BlockSender(SendContext& context, FlowDescription description,
+              std::function<double(const BlockSender&)> get_committed_rate);
+
+  void offer_packet(const OfferedPacket& offered) override;
+  void start_pass() override;
+  bool send_next() override;
+
+  void handle_grant(const GrantRecord& grant) override { admission_.handle_grant(grant); }
+  [[nodiscard]] std::optional<double> get_fair_rate(const PeerPath& path) const override {
+    return admission_.get_fair_rate(path);
+  }
+  [[nodiscard]] bool is_shedding() const override { return shedder_.is_shedding(); }
+  [[nodiscard]] bool needs_keyframe() const { return shedder_.needs_keyframe(); }
+  [[nodiscard]] StreamStatus get_status() const;
+
+ private:
+  void handle_outcome(PeerPath& path, const SentItem& item, bool has_arrived) override;
+
+  [[nodiscard]] StreamLoad get_load() const;
+  void close_newest_block();
+  void review_block(Block& block);
+  void release_block(Block& block, std::optional<DropReason> reason);
+  void drop_dependent_blocks(const Block& lost);
+  bool send_shard(Block& block, std::uint64_t block_index);
+  void send_missing_units(PeerPath& path, std::uint64_t sequence, ByteUse use, std::uint32_t tag);
+  void send_repair(PeerPath& path, Block& block, std::uint8_t row, std::uint32_t tag);
+
+  std::function<double(const BlockSender&)> get_committed_rate_;
+  StreamAdmission admission_;
+  FrameShedder shedder_;
+  ParityPlanner planner_;
+  StreamDeadline stream_deadline_;
+  SequenceRing<Block> blocks_;
+  std::uint64_t next_block_ = 0;  // No earlier block has anything to send.
+  std::size_t backlog_bytes_ = 0;
+  DecayingSum source_shards_{2s};
+  DecayingSum parity_shards_{2s};
+  DecayingSum finished_blocks_{5s};
+  DecayingSum missed_blocks_{5s};
+};
+
+}  // namespace kestrel

@@ -1,0 +1,235 @@
+#include "engine/video/stream_admission.hpp"
+
+#include "congestion/tuning.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kGrantLifetime = 1500ms;
+// A stream that has the paths to itself tries even if they seem a little slow, because trying corrects the estimate.
+constexpr double kLoneStreamFactor = 0.75;
+// In bytes per second. A smaller stream frees no capacity by stopping, because its pings would replace it.
+constexpr double kMinYieldingRate = 2000;
+// Capacity is ample if the fair rate is this many times what the stream needs.
+constexpr double kAmpleRateFactor = 1.3;
+// In bytes per second.
+constexpr double kLongPathBandwidth = 180'000;
+constexpr double kCalmLevel = 0.15;
+constexpr double kMinCalmSeconds = 3;
+
+// Returns the share of a path's bytes that are source data. Parity that arrives needlessly grows with the loss.
+double get_efficiency(const PeerPath& path) {
+  const double loss = std::min(0.7, path.model.get_radio_loss());
+  return (1 - loss) / (tuning.video_overhead + tuning.video_overhead_per_loss * loss);
+}
+
+}  // namespace
+
+std::string_view describe_shed_reason(ShedReason reason) {
+  constexpr std::array<std::string_view, 5> kDescriptions = {
+      "no live link is fast enough for video", "the usable links are congested",
+      "the usable links are slower than the stream", "other streams of equal or higher priority use the capacity",
+      "a frame missed its deadline, and the frames up to the next keyframe depend on it"};
+  return kDescriptions[to_index(reason)];
+}
+
+StreamAdmission::Supply StreamAdmission::assess_supply(const StreamLoad& load) const {
+  Supply supply;
+  double best_rate = 0;
+  for (const PathOption& option : selector_.get_paths(TrafficClass::kVideo).usable) {
+    const Path& model = option.path->model;
+    const double shared_capacity = model.get_shared_capacity(state_.get_now());
+    supply.shared_rate += shared_capacity * get_efficiency(*option.path);
+    if (shared_capacity > 0 ||
+        option.queue_delay + option.stall_delay > scale_duration(130ms, model.get_delay_scale())) {
+      continue;
+    }
+    const double rate = selector_.get_nominal_rate(*option.path, TrafficClass::kVideo) * get_efficiency(*option.path);
+    supply.private_rate += rate;
+    const double useful_rate = std::min(rate, kLoneStreamFactor * load.offered_rate);
+    if (useful_rate < best_rate) continue;
+    // Streams of this size make a queue of about one keyframe long before they fill the link.
+    const double tolerance =
+        model.get_delay_scale() * tuning.stop_contention_seconds * std::pow(1.5, std::clamp(load.priority, -3, 4)) +
+        std::min(0.02, 0.2 * load.offered_rate / model.congestion.get_link_rate(state_.get_now()));
+    const double scale =
+        model.congestion.has_foreign_queue() || load.offered_rate < kMinYieldingRate ? 0 : 1 / tolerance;
+    const double level = to_seconds(model.get_contention()) * scale;
+    if (useful_rate == std::exchange(best_rate, useful_rate) && level > supply.contention_level) continue;
+    supply.contention_level = level;
+    supply.queue_delay = scale_duration(option.queue_delay, 1 / model.get_delay_scale());
+    supply.stream_count =
+        std::min(200.0, model.congestion.get_link_rate(state_.get_now()) / std::max(1.0, load.offered_rate));
+  }
+  supply.missing_rate =
+      std::clamp(load.committed_rate + load.offered_rate - tuning.private_rate_share * supply.private_rate, 0.0,
+                 load.offered_rate);
+  return supply;
+}
+
+const GrantRecord* StreamAdmission::find_grant(const PeerPath& path) const {
+  const ReceivedGrant& grant = grants_[path.id];
+  const TimePoint now = state_.get_now();
+  return now - grant.time < kGrantLifetime && path.model.get_shared_capacity(now) > 0 ? &grant.record : nullptr;
+}
+
+std::optional<double> StreamAdmission::get_fair_rate(const PeerPath& path) const {
+  const GrantRecord* grant = find_grant(path);
+  return grant != nullptr ? std::optional(grant->fair_rate * get_efficiency(path)) : std::nullopt;
+}
+
+double StreamAdmission::compute_scarcity(const Supply& supply) const {
+  if (supply.shared_rate == 0) return std::min(1.0, supply.contention_level);
+  if (supply.missing_rate == 0) return 0;
+  double fair_rate = 0;
+  for (const PathOption& option : selector_.get_paths(TrafficClass::kVideo).usable) {
+    fair_rate += get_fair_rate(*option.path).value_or(0);
+  }
+  return std::clamp((kAmpleRateFactor - fair_rate / supply.missing_rate) / (kAmpleRateFactor - 1), 0.0, 1.0);
+}
+
+// On a long path, the first group's deadlines pass before any report measures the rate. A guess that is too high makes
+// a queue, so it is not risked beside commands or voice.
+void StreamAdmission::raise_initial_estimates() {
+  const TimePoint urgent_time = std::max(state_.offer_times[to_index(TrafficClass::kCommand)],
+                                         state_.offer_times[to_index(TrafficClass::kVoice)]);
+  if (state_.get_now() - urgent_time < 10s) return;
+  for (const PathOption& option : selector_.get_paths(TrafficClass::kVideo).usable) {
+    if (option.path->model.get_delay_scale() > 2) option.path->model.congestion.assume_bandwidth(kLongPathBandwidth);
+  }
+}
+
+std::optional<ShedReason> StreamAdmission::admit_group(const StreamLoad& load, Duration group_duration) {
+  if (!state_.node.settings.controls_congestion) return std::nullopt;
+  const TimePoint now = group_start_ = state_.get_now();
+  raise_initial_estimates();
+  selector_.invalidate_cache();
+  const ClassPaths& paths = selector_.get_paths(TrafficClass::kVideo);
+  if (paths.usable.empty()) {
+    // A path that has only just failed is probably in a fade.
+    const auto is_recent = [&](const PeerPath* path) {
+      return now - path->model.liveness.get_last_failure_time() < 100ms;
+    };
+    return std::ranges::any_of(paths.failed_fast, is_recent) ? std::nullopt : std::optional(ShedReason::kNoPath);
+  }
+
+  const Supply supply = assess_supply(load);
+  if (supply.shared_rate > 0) {
+    const auto is_denied = [&](const PathOption& option) {
+      const GrantRecord* grant = find_grant(*option.path);
+      return grant != nullptr && !grant->is_admitted;
+    };
+    return supply.missing_rate > 0 && std::ranges::any_of(paths.usable, is_denied)
+               ? std::optional(ShedReason::kCongestion)
+               : std::nullopt;
+  }
+  const double seconds = std::min(2.0, to_seconds(group_duration));
+  if (remaining_wait_seconds_ > 0) {
+    // A small stream waits for minutes, in case it has hundreds of competitors. A medium that stays calm has none.
+    calm_seconds_ = supply.contention_level < kCalmLevel ? calm_seconds_ + seconds : 0;
+    remaining_wait_seconds_ -= seconds * std::exp2(std::max(0.0, calm_seconds_ - kMinCalmSeconds)) *
+                               std::max(0.0, 1 - supply.contention_level) /
+                               std::max(supply.contention_level, tuning.min_wait_level);
+  } else {
+    backoff_seconds_ *= std::exp(-seconds / tuning.backoff_time_constant);
+  }
+  if (remaining_wait_seconds_ > 0 || try_back_off(supply, (supply.contention_level - 1) * tuning.stop_rate * seconds)) {
+    return ShedReason::kCongestion;
+  }
+  if (load.committed_rate > 0 && supply.private_rate < load.committed_rate + load.offered_rate) {
+    return ShedReason::kOtherStreams;
+  }
+  return supply.private_rate < kLoneStreamFactor * load.offered_rate ? std::optional(ShedReason::kCapacity)
+                                                                     : std::nullopt;
+}
+
+// Streams that share a queue have their keyframes at different times, so they stop one by one until it is short. The
+// waits are random so that they do not return together, and run more slowly on a busier medium.
+void StreamAdmission::handle_failure(const StreamLoad& load) {
+  starvation_time_ = state_.get_now();
+  demand_time_ = kDistantPast;
+  if (const Supply supply = assess_supply(load); supply.shared_rate == 0) {
+    try_back_off(supply,
+                 std::min(tuning.max_failure_stop_probability, supply.contention_level - tuning.failure_stop_level));
+  }
+}
+
+bool StreamAdmission::try_back_off(const Supply& supply, double probability) {
+  if (probability <= 0 || state_.node.jitter.draw_uniform() > probability) return false;
+  calm_seconds_ = 0;
+  const double unit = 1 + tuning.backoff_seconds_per_stream * supply.stream_count;
+  backoff_seconds_ = std::min(tuning.max_backoff_units * unit, tuning.backoff_factor * backoff_seconds_ + unit);
+  remaining_wait_seconds_ = backoff_seconds_ * state_.node.jitter.draw_uniform();
+  return true;
+}
+
+bool StreamAdmission::handle_frame(const StreamLoad& load, bool is_admitted, GroupTiming timing) {
+  if (!state_.node.settings.controls_congestion) return false;
+  const TimePoint now = state_.get_now();
+  if (!is_admitted || load.backlog_delay > from_seconds(tuning.starved_backlog_seconds)) starvation_time_ = now;
+  const Supply supply = assess_supply(load);
+  scarcity_ = compute_scarcity(supply);
+  // A grant that left before the allocator heard of this group concerns the previous one.
+  const auto demands_stop = [&](const PathOption& option) {
+    const GrantRecord* grant = find_grant(*option.path);
+    return grant != nullptr && grant->must_stop && grants_[option.path->id].time > group_start_;
+  };
+  const bool must_stop = is_admitted && supply.missing_rate > 0 &&
+                         std::ranges::any_of(selector_.get_paths(TrafficClass::kVideo).usable, demands_stop);
+  // Other nodes' commands wait in the same queue.
+  if (is_admitted && supply.shared_rate == 0 && supply.contention_level > tuning.immediate_stop_level &&
+      try_back_off(supply, tuning.immediate_stop_gain *
+                               to_seconds(supply.queue_delay - from_seconds(tuning.immediate_stop_queue_seconds)))) {
+    return true;
+  }
+  const bool is_deciding = is_admitted || (timing.next_start > now && timing.next_start - now < 350ms);
+  const bool is_awaited = supply.shared_rate > 0 || starvation_time_ == now;
+  if (now - demand_time_ >= (is_awaited && is_deciding ? 25ms : 250ms)) {
+    queue_demands(load, supply, is_admitted && !must_stop, timing);
+  }
+  return must_stop;
+}
+
+// Shared paths split the need by their capacities. The demands for other paths let their allocators start.
+void StreamAdmission::queue_demands(const StreamLoad& load, const Supply& supply, bool is_admitted,
+                                    GroupTiming timing) {
+  const TimePoint now = demand_time_ = state_.get_now();
+  const bool is_starved = now - starvation_time_ < 1s;
+  std::erase_if(pending_demands_, [&](const DemandRecord& demand) { return demand.flow == flow_; });
+  for (const PathOption& option : selector_.get_paths(TrafficClass::kVideo).usable) {
+    PeerPath& path = *option.path;
+    const double whole_rate = load.offered_rate / get_efficiency(path);
+    const double shared_capacity = path.model.get_shared_capacity(now);
+    const double share = shared_capacity > 0 ? shared_capacity / supply.shared_rate : 0;
+    const bool is_used =
+        is_starved || path.model.get_send_rate(now) - path.elastic_bytes.get_rate(now) > whole_rate / 4;
+    if (const double rate = share * (load.offered_rate + load.committed_rate); rate > 0) {
+      const GrantRecord* grant = find_grant(path);
+      path.model.congestion.reserve_rate(rate,
+                                         std::max(tuning.pacing_gain * std::max(rate, 0.8 * whole_rate),
+                                                  grant != nullptr ? grant->fair_rate * tuning.fair_pacing_share : 0),
+                                         now);
+    }
+    pending_demands_.push_back({.flow = flow_,
+                                .path_id = path.id,
+                                .rate = shared_capacity == 0 && is_used ? whole_rate : share * supply.missing_rate,
+                                .standby_rate = share * (load.offered_rate - supply.missing_rate),
+                                .path_capacity = selector_.get_nominal_rate(path, TrafficClass::kVideo),
+                                .time_to_group = timing.next_start - now,
+                                .group_duration = timing.duration,
+                                .priority = std::clamp(load.priority, -3, 4),
+                                .weight = state_.node.settings.video_weight,
+                                .is_running = is_admitted,
+                                .is_starved = is_starved});
+  }
+}
+
+bool StreamAdmission::has_idle_path() const {
+  return std::ranges::any_of(selector_.get_paths(TrafficClass::kVideo).usable, [&](const PathOption& option) {
+    const Path& model = option.path->model;
+    return model.get_shared_capacity(state_.get_now()) == 0 &&
+           model.get_contention() < scale_duration(2ms, model.get_delay_scale());
+  });
+}
+
+}  // namespace kestrel

@@ -1,0 +1,349 @@
+#include "files/file_channel.hpp"
+
+#include <algorithm>
+
+#include "base/arithmetic.hpp"
+
+namespace kestrel {
+namespace {
+
+enum class MessageType : std::uint8_t { kRequest, kReply };
+
+constexpr std::size_t kSizeBytes = 3;
+constexpr std::size_t kHeaderBytes = 1 + kSizeBytes;
+// The key of the request listener among the sessions' listeners.
+constexpr std::uint64_t kReceiverId = 0;
+
+Bytes encode_header(MessageType type, std::size_t size) {
+  Bytes header(kHeaderBytes);
+  ByteWriter writer(header);
+  writer.write_byte(to_index(type));
+  writer.write_integer(size, kSizeBytes);
+  return header;
+}
+
+template <typename Value>
+Value take_front(std::deque<Value>& queue) {
+  Value value = std::move(queue.front());
+  queue.pop_front();
+  return value;
+}
+
+}  // namespace
+
+class FileChannel::Transport final : public FileTransport {
+ public:
+  Transport(FileChannel& channel, std::string peer, SessionId id)
+      : channel_(channel), peer_(std::move(peer)), id_(id) {}
+
+  ~Transport() override {
+    channel_.set_listener(id_, {});
+    const std::lock_guard lock(channel_.mutex_);
+    if (const auto entry = channel_.peer_ids_.find(peer_); entry != channel_.peer_ids_.end()) {
+      channel_.peers_.at(entry->second).sessions.erase(id_);
+    }
+  }
+
+  BulkResult<> post_request(Bytes payload) override {
+    if (payload.empty() || payload.size() > kMaxPayloadBytes) {
+      return tl::unexpected(BulkError{BulkErrorCode::kInvalidArgument,
+                                      fmt::format("a request must have 1 to {} bytes", kMaxPayloadBytes)});
+    }
+    const std::lock_guard lock(channel_.mutex_);
+    return admit_session().and_then([&](PeerId id) -> BulkResult<> {
+      Peer& peer = channel_.peers_.at(id);
+      Session& session = peer.sessions.at(id_);
+      TransportState& state = session.state;
+      if (state.queued_bytes >= kMaxQueuedBytes || state.pending_count + state.replies.size() >= kMaxRequestCount) {
+        return tl::unexpected(BulkError{BulkErrorCode::kBacklogFull, "too many requests are waiting"});
+      }
+      ++state.pending_count;
+      state.queued_bytes += payload.size();
+      session.requests.push_back(std::move(payload));
+      channel_.wake_engine(id, peer);
+      return {};
+    });
+  }
+
+  BulkResult<TransportState> take_state() override {
+    const std::lock_guard lock(channel_.mutex_);
+    return admit_session().map([&](PeerId id) {
+      Peer& peer = channel_.peers_.at(id);
+      TransportState& state = peer.sessions.at(id_).state;
+      return TransportState{std::exchange(state.replies, {}), state.pending_count, state.queued_bytes,
+                            peer.is_reachable, peer.stream.sent_request_bytes};
+    });
+  }
+
+ private:
+  // Adds the session to its peer, unless it is there.
+  BulkResult<PeerId> admit_session() {
+    const auto entry = channel_.peer_ids_.find(peer_);
+    if (entry == channel_.peer_ids_.end()) {
+      return tl::unexpected(BulkError{BulkErrorCode::kUnknownPeer, fmt::format("no peer is named {:?}", peer_)});
+    }
+    auto& sessions = channel_.peers_.at(entry->second).sessions;
+    if (sessions.size() == kMaxSenderCount && !sessions.contains(id_)) {
+      return tl::unexpected(BulkError{BulkErrorCode::kBacklogFull,
+                                      fmt::format("{} other transfers to the peer are running", kMaxSenderCount)});
+    }
+    sessions.try_emplace(id_);
+    return entry->second;
+  }
+
+  FileChannel& channel_;
+  std::string peer_;
+  SessionId id_;
+};
+
+FileChannel::FileChannel(std::function<void(PeerId)> notify_readable)
+    : notify_readable_(std::move(notify_readable)), thread_(std::bind_front(&FileChannel::run_listeners, this)) {}
+
+void FileChannel::set_peers(const std::vector<BulkPeer>& peers) {
+  const std::lock_guard lock(mutex_);
+  peer_ids_.clear();
+  for (const BulkPeer& peer : peers) peer_ids_[peer.name] = peer.id;
+  for (auto entry = peers_.begin(); entry != peers_.end();) {
+    auto& [id, peer] = *entry;
+    const auto current = peer_ids_.find(peer.name);
+    if (current != peer_ids_.end() && current->second == id) {
+      ++entry;
+      continue;
+    }
+    reset_stream(peer);
+    requesters_.erase(id);
+    entry = peers_.erase(entry);
+  }
+  for (const BulkPeer& peer : peers) peers_[peer.id].name = peer.name;
+}
+
+std::unique_ptr<FileTransport> FileChannel::open_transport(std::string peer, Listener listener) {
+  std::unique_lock lock(mutex_);
+  const SessionId id = ++last_serial_number_;
+  lock.unlock();
+  set_listener(id, std::move(listener));
+  return std::make_unique<Transport>(*this, std::move(peer), id);
+}
+
+void FileChannel::set_request_listener(Listener listener) { set_listener(kReceiverId, std::move(listener)); }
+
+std::optional<FileChannel::Requester> FileChannel::select_requester() {
+  const std::lock_guard lock(mutex_);
+  while (!requesters_.empty()) {
+    const auto next = requesters_.upper_bound(last_requester_);
+    last_requester_ = next == requesters_.end() ? *requesters_.begin() : *next;
+    const Peer& peer = peers_.at(last_requester_);
+    if (!peer.stream.requests.empty()) return Requester{last_requester_, peer.stream.generation, peer.name};
+    requesters_.erase(last_requester_);
+  }
+  return std::nullopt;
+}
+
+std::optional<Bytes> FileChannel::take_request(const Requester& requester) {
+  const std::lock_guard lock(mutex_);
+  Stream* stream = find_stream(requester);
+  if (stream == nullptr || stream->requests.empty()) return std::nullopt;
+  add_held_bytes(*stream, -std::ssize(stream->requests.front()));
+  return take_front(stream->requests);
+}
+
+void FileChannel::post_reply(const Requester& requester, Bytes payload) {
+  const std::lock_guard lock(mutex_);
+  Stream* stream = find_stream(requester);
+  if (stream == nullptr) return;
+  add_held_bytes(*stream, std::ssize(payload));
+  stream->replies.push_back(std::move(payload));
+  wake_engine(requester.id, peers_.at(requester.id));
+}
+
+// N senders that each fill their window settle at kMaxHeldBytes / (N + 2).
+std::uint64_t FileChannel::get_receive_window() const {
+  const std::lock_guard lock(mutex_);
+  return std::max<std::uint64_t>(subtract_saturating(kMaxHeldBytes, held_bytes_) / 2, kMinPeerWindowBytes);
+}
+
+void FileChannel::handle_channel_open(PeerId id, TimePoint /*now*/) {
+  const std::lock_guard lock(mutex_);
+  Peer* peer = find_peer(id);
+  if (peer == nullptr) return;
+  reset_stream(*peer);
+  peer->is_reachable = peer->is_idle = true;
+  wake_engine(id, *peer);
+}
+
+std::size_t FileChannel::read_channel_bytes(PeerId id, MutableByteView output, TimePoint /*now*/) {
+  const std::lock_guard lock(mutex_);
+  Peer* peer = find_peer(id);
+  if (peer == nullptr) return 0;
+  Stream& stream = peer->stream;
+  ByteWriter writer(output);
+  while (writer.get_remaining_size() > 0 && (!stream.output.empty() || begin_output(*peer))) {
+    const ByteView rest = ByteView(stream.output.front()).subspan(stream.output_offset);
+    const std::size_t size = std::min(rest.size(), writer.get_remaining_size());
+    writer.write_bytes(rest.first(size));
+    stream.output_offset += size;
+    if (stream.is_sending_request) stream.sent_request_bytes += size;
+    if (size < rest.size()) break;
+    stream.output.pop_front();
+    stream.output_offset = 0;
+  }
+  peer->is_idle = writer.get_size() == 0;
+  return writer.get_size();
+}
+
+void FileChannel::write_channel_bytes(PeerId id, ByteView bytes, TimePoint /*peer_time*/, TimePoint /*now*/) {
+  const std::lock_guard lock(mutex_);
+  Peer* peer = find_peer(id);
+  if (peer == nullptr) return;
+  Stream& stream = peer->stream;
+  for (ByteReader reader(bytes); reader.get_remaining_size() > 0 && !stream.is_invalid;) {
+    if (stream.input_header.size() < kHeaderBytes) {
+      stream.input_header.push_back(reader.read_byte());
+      if (stream.input_header.size() < kHeaderBytes) continue;
+      begin_input(stream);
+    } else {
+      const ByteView part = reader.read_bytes(std::min(stream.remaining_input_size, reader.get_remaining_size()));
+      stream.remaining_input_size -= part.size();
+      if (stream.reserved_input_size > 0) stream.input.insert(stream.input.end(), part.begin(), part.end());
+    }
+    if (stream.remaining_input_size == 0 && !stream.is_invalid) finish_input(id, *peer);
+  }
+}
+
+void FileChannel::handle_channel_state(PeerId id, const ChannelState& state, TimePoint /*now*/) {
+  const std::lock_guard lock(mutex_);
+  Peer* peer = find_peer(id);
+  if (peer == nullptr || std::exchange(peer->is_reachable, state.is_reachable) == state.is_reachable) return;
+  for (const auto& [session_id, session] : peer->sessions) notify_listener(session_id);
+  // The unfinished messages of peers that never return must not take the memory from the others.
+  if (!state.is_reachable && held_bytes_ > kMaxHeldBytes / 2) drop_input(peer->stream);
+}
+
+FileChannel::Peer* FileChannel::find_peer(PeerId id) {
+  const auto entry = peers_.find(id);
+  return entry == peers_.end() ? nullptr : &entry->second;
+}
+
+FileChannel::Stream* FileChannel::find_stream(const Requester& requester) {
+  Peer* peer = find_peer(requester.id);
+  return peer != nullptr && peer->stream.generation == requester.generation ? &peer->stream : nullptr;
+}
+
+void FileChannel::reset_stream(Peer& peer) {
+  held_bytes_ -= peer.stream.held_bytes;
+  peer.stream = {.generation = ++last_serial_number_};
+  for (auto& [id, session] : peer.sessions) {
+    session.state.pending_count = session.requests.size();
+    notify_listener(id);
+  }
+}
+
+// Replies go first, because the peer's senders wait for them.
+bool FileChannel::begin_output(Peer& peer) {
+  Stream& stream = peer.stream;
+  stream.is_sending_request = stream.replies.empty();
+  if (!stream.is_sending_request) {
+    --stream.owed_reply_count;
+    add_held_bytes(stream, -std::ssize(stream.replies.front()));
+    stream.output.push_back(encode_header(MessageType::kReply, stream.replies.front().size()));
+    stream.output.push_back(take_front(stream.replies));
+    return true;
+  }
+  if (stream.unanswered_sessions.size() == kMaxUnansweredCount) return false;
+  auto entry = peer.sessions.upper_bound(peer.last_session_id);
+  for (std::size_t count = 0; count < peer.sessions.size(); ++count, ++entry) {
+    if (entry == peer.sessions.end()) entry = peer.sessions.begin();
+    auto& [id, session] = *entry;
+    if (session.requests.empty()) continue;
+    peer.last_session_id = id;
+    stream.unanswered_sessions.push_back(id);
+    session.state.queued_bytes -= session.requests.front().size();
+    stream.output.push_back(encode_header(MessageType::kRequest, session.requests.front().size()));
+    stream.output.push_back(take_front(session.requests));
+    notify_listener(id);
+    return true;
+  }
+  return false;
+}
+
+void FileChannel::begin_input(Stream& stream) {
+  ByteReader reader(stream.input_header);
+  const auto type = static_cast<MessageType>(reader.read_byte());
+  const std::size_t size = stream.remaining_input_size = reader.read_integer(kSizeBytes);
+  const bool is_expected = (type == MessageType::kRequest && stream.owed_reply_count < kMaxUnansweredCount) ||
+                           (type == MessageType::kReply && !stream.unanswered_sessions.empty());
+  stream.is_invalid = !is_expected || size > kMaxPayloadBytes;
+  if (stream.is_invalid) return;
+  // A reply is not dropped, so that this node's senders do not depend on its inbox.
+  if (type == MessageType::kRequest && held_bytes_ + size > kMaxHeldBytes &&
+      stream.held_bytes + size > kGuaranteedBytes) {
+    return;
+  }
+  stream.input.reserve(size);
+  stream.reserved_input_size = size;
+  add_held_bytes(stream, static_cast<std::ptrdiff_t>(size));
+}
+
+void FileChannel::finish_input(PeerId id, Peer& peer) {
+  Stream& stream = peer.stream;
+  Bytes payload = std::exchange(stream.input, {});
+  const bool is_request = stream.input_header.front() == to_index(MessageType::kRequest);
+  stream.input_header.clear();
+  stream.reserved_input_size = 0;
+  if (is_request) {
+    ++stream.owed_reply_count;
+    stream.requests.push_back(std::move(payload));
+    requesters_.insert(id);
+    return notify_listener(kReceiverId);
+  }
+  add_held_bytes(stream, -std::ssize(payload));
+  if (stream.unanswered_sessions.size() == kMaxUnansweredCount) wake_engine(id, peer);
+  const auto entry = peer.sessions.find(take_front(stream.unanswered_sessions));
+  if (entry == peer.sessions.end()) return;
+  TransportState& state = entry->second.state;
+  --state.pending_count;
+  if (!payload.empty()) state.replies.push_back(std::move(payload));
+  notify_listener(entry->first);
+}
+
+void FileChannel::drop_input(Stream& stream) {
+  add_held_bytes(stream, -static_cast<std::ptrdiff_t>(std::exchange(stream.reserved_input_size, 0)));
+  stream.input = Bytes();
+}
+
+void FileChannel::add_held_bytes(Stream& stream, std::ptrdiff_t size) {
+  stream.held_bytes += size;
+  held_bytes_ += size;
+}
+
+void FileChannel::wake_engine(PeerId id, Peer& peer) {
+  if (std::exchange(peer.is_idle, false)) notify_readable_(id);
+}
+
+void FileChannel::notify_listener(SessionId id) {
+  if (notified_ids_.empty()) wakeup_.notify_thread();
+  notified_ids_.insert(id);
+}
+
+void FileChannel::set_listener(SessionId id, Listener listener) {
+  const std::lock_guard lock(listener_mutex_);
+  listeners_.erase(id);
+  if (listener) listeners_[id] = std::move(listener);
+}
+
+void FileChannel::run_listeners(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "kestrel-files");
+  const std::stop_callback wake_thread(stop_token, [this] { wakeup_.notify_thread(); });
+  while (!stop_token.stop_requested()) {
+    wakeup_.wait_for(1h);
+    std::unique_lock lock(mutex_);
+    const std::set<SessionId> ids = std::exchange(notified_ids_, {});
+    lock.unlock();
+    const std::lock_guard listener_lock(listener_mutex_);
+    for (const SessionId id : ids) {
+      if (const auto entry = listeners_.find(id); entry != listeners_.end()) entry->second();
+    }
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,119 @@
+#include "fleet/stream_monitor.hpp"
+
+#include <cmath>
+
+namespace kestrel {
+namespace {
+
+// Longer than the gap between the frames of a camera at 1 Hz.
+constexpr Duration kStopTimeout = 1400ms;
+// A slower flow on a video port is RTCP or a stray packet.
+constexpr double kMinStreamRateKbit = 32;
+constexpr double kStoppedRateKbit = 1;
+constexpr Duration kRateTimeConstant = 2s;
+constexpr std::size_t kMaxStreamCount = 16;
+
+StreamCause get_stream_cause(const StreamStatus& stream) {
+  const std::string_view reason = stream.shed_reason;
+  if (reason.empty()) return StreamCause::kNone;
+  if (reason.starts_with("no live link")) return StreamCause::kNoLink;
+  if (reason.starts_with("the usable links are slower")) return StreamCause::kTooSlow;
+  if (reason.starts_with("other streams")) return StreamCause::kLowerPriority;
+  return reason.starts_with("a frame missed") ? StreamCause::kLateFrames : StreamCause::kCongested;
+}
+
+std::uint32_t round_rate(double rate_kbit) { return std::lround(std::clamp(rate_kbit, 0.0, 1e9)); }
+
+}  // namespace
+
+StreamAdvice get_stream_advice(StreamCause cause) {
+  constexpr std::array<StreamAdvice, kStreamCauseNames.size()> kAdvice = {{
+      {},
+      {"its encoder sends nothing", "check the camera and the encoder on that node; the links are not the cause"},
+      {"no live link is fast enough for video",
+       "restore a mesh or LTE link, or move the node nearer to a relay; a serial radio never carries video"},
+      {"the usable links are congested",
+       "choose the picture that matters with `kestrel video focus NODE`, or lower the encoders' bit rates"},
+      {"the usable links are slower than the stream", "lower the encoder's bit rate to the usable rate"},
+      {"other streams of equal or higher priority use the capacity",
+       "choose the picture that matters with `kestrel video focus NODE`, or lower the encoders' bit rates"},
+      {"a frame missed its deadline, and the frames up to the next keyframe depend on it",
+       "use smaller and more frequent keyframes, or a lower bit rate"},
+      {"a link that could carry it has spent its allowance",
+       "raise allowance_bytes, run `kestrel allowance reset LINK` on that node, or restore another link"},
+      {"another node's video has the focus", "run `kestrel video focus NODE`, or `kestrel video focus --clear`"},
+      {"its sender and its receiver have no contact", "check the power, the daemon and the radio coverage of both"},
+      {"it is sent, but does not arrive", "check the loss and the delay of its links with `kestrel status NODE`"},
+  }};
+  return kAdvice[to_index(cause)];
+}
+
+void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
+  const ClassCounters& counters = peer.classes[to_index(TrafficClass::kVideo)];
+  if (now_ && now > *now_ && counters.delivered_bytes >= received_.count) {
+    const double seconds = to_seconds(now - *now_);
+    const double rate_kbit = static_cast<double>(counters.delivered_bytes - received_.count) / 125 / seconds;
+    // The first interval of a stream gives its rate at once.
+    const double weight =
+        now - received_.time > kStopTimeout ? 1 : -std::expm1(-seconds / to_seconds(kRateTimeConstant));
+    received_rate_kbit_ += weight * (rate_kbit - received_rate_kbit_);
+  }
+  now_ = now;
+  offered_.add_sample(counters.offered_packets, now);
+  acknowledged_.add_sample(counters.acknowledged_packets, now);
+  received_.add_sample(counters.delivered_bytes, now);
+  has_incoming_stream_ =
+      (has_incoming_stream_ || received_rate_kbit_ >= kMinStreamRateKbit) && now - received_.time < kStreamLifetime;
+  update_outgoing_streams(peer);
+}
+
+void StreamMonitor::update_outgoing_streams(const PeerStatus& peer) {
+  const TimePoint now = *now_;
+  for (auto& [destination, stream] : outgoing_streams_) {
+    stream.summary.cause = StreamCause::kNone;
+    stream.summary.offered_rate_kbit = 0;
+  }
+  for (const StreamStatus& status : peer.streams) {
+    const std::string destination = status.flow.substr(status.flow.rfind(' ') + 1);
+    const bool is_known = outgoing_streams_.contains(destination);
+    if (status.offered_rate_kbit < (is_known ? kStoppedRateKbit : kMinStreamRateKbit)) continue;
+    if (!is_known && outgoing_streams_.size() == kMaxStreamCount) continue;
+    OutgoingStream& stream =
+        outgoing_streams_.try_emplace(destination, StreamSummary{peer.name, destination}).first->second;
+    stream.offer_time = offered_.time;
+    stream.summary.offered_rate_kbit += round_rate(status.offered_rate_kbit);
+    stream.summary.cause = std::max(stream.summary.cause, get_stream_cause(status));
+  }
+  for (auto& [destination, stream] : outgoing_streams_) {
+    StreamSummary& summary = stream.summary;
+    // Without a session the engine lists no stream, although the encoder may run.
+    if (!peer.is_connected && now - offered_.time < kStopTimeout) stream.offer_time = offered_.time;
+    const bool has_input = now - stream.offer_time < kStopTimeout;
+    summary.usable_rate_kbit = round_rate(peer.usable_video_rate_kbit);
+    summary.is_stopped = !has_input || !peer.is_connected || now - acknowledged_.time >= kStopTimeout;
+    if (!has_input) {
+      summary.cause = StreamCause::kNoInput;
+      summary.offered_rate_kbit = 0;
+    } else if (!peer.is_connected) {
+      summary.cause = StreamCause::kUnreachable;
+    } else if (summary.is_stopped && summary.cause == StreamCause::kNone) {
+      summary.cause = StreamCause::kNotArriving;
+    }
+  }
+  std::erase_if(outgoing_streams_, [&](const auto& entry) { return now - entry.second.offer_time >= kStreamLifetime; });
+}
+
+std::vector<StreamSummary> StreamMonitor::list_outgoing_streams() const {
+  std::vector<StreamSummary> streams;
+  streams.reserve(outgoing_streams_.size());
+  for (const auto& [destination, stream] : outgoing_streams_) streams.push_back(stream.summary);
+  return streams;
+}
+
+std::optional<IncomingVideo> StreamMonitor::get_incoming_video() const {
+  if (!has_incoming_stream_) return std::nullopt;
+  const bool is_stopped = *now_ - received_.time >= kStopTimeout;
+  return IncomingVideo{is_stopped ? 0 : received_rate_kbit_, is_stopped};
+}
+
+}  // namespace kestrel

@@ -1,0 +1,71 @@
+#include "traffic/mavlink_flow.hpp"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+// Random bytes resemble a run of frames now and then, so after this many datagrams only a checksum is evidence.
+constexpr std::size_t kProbeDatagramCount = 16;
+constexpr std::size_t kMinRunLength = 3;
+
+}  // namespace
+
+void MavlinkFlow::parse_datagram(ByteView datagram) {
+  highest_kind_ = MavlinkKind::kTransfer;
+  has_only_state_ = true;
+  may_be_overtaken_ = !parser_.has_partial_frame();
+  has_urgent_frame_ = false;
+  first_state_key_ = 0;
+  const std::size_t skipped_size =
+      parser_.parse_datagram(datagram, [this](const MavlinkFrame& frame) { handle_frame(frame); });
+  may_be_overtaken_ &= skipped_size == 0 && !parser_.has_partial_frame();
+  if (!is_recognized_ && !datagram.empty() && ++datagram_count_ <= kProbeDatagramCount) {
+    is_recognized_ = parser_.get_run_length() >= kMinRunLength ||
+                     (skipped_size == 0 && (datagram_count_ == 1 || !parser_.has_partial_frame()));
+  }
+  if (!is_recognized_) {
+    vehicle_systems_.reset();
+    has_ground_station_ = has_controller_ = has_control_stream_ = false;
+  } else if (has_controller_) {
+    traffic_class_ = TrafficClass::kCommand;
+  } else if (has_vehicle()) {
+    traffic_class_ = TrafficClass::kPosition;
+  } else if (!traffic_class_) {
+    traffic_class_ = has_ground_station_ ? TrafficClass::kCommand : TrafficClass::kPosition;
+  }
+}
+
+void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
+  using enum MavlinkKind;
+  const MavlinkKind kind = frame.get_kind();
+  is_recognized_ = is_recognized_ || frame.is_verified_heartbeat();
+  highest_kind_ = std::max(highest_kind_, kind);
+  may_be_overtaken_ &= !frame.is_signed;
+  has_only_state_ &= kind == kState;
+  has_urgent_frame_ |= kind == kEvent || kind == kCommand;
+  if (kind == kState && first_state_key_ == 0) first_state_key_ = frame.compute_state_key();
+
+  // While the parser resynchronizes, payload bytes can pass for a frame, which must not change the class.
+  if (!frame.is_reliable) return;
+  constexpr std::uint8_t kAutopilotComponentId = 1;
+  if (frame.is_from_ground_station()) {
+    has_ground_station_ = true;
+  } else if (kind <= kEvent && frame.component_id == kAutopilotComponentId) {
+    vehicle_systems_.set(frame.system_id);
+  }
+  // A vehicle's commands to its own camera or gimbal are copied into its telemetry.
+  has_controller_ |= kind == kControl || (kind == kCommand && !vehicle_systems_.test(frame.system_id));
+  has_control_stream_ |= kind == kControl;
+}
+
+PacketTraits MavlinkFlow::get_traits(TrafficClass traffic_class) const {
+  const bool is_command_class = traffic_class == TrafficClass::kCommand;
+  if (highest_kind_ == MavlinkKind::kControl) return {.is_urgent = has_urgent_frame_};
+  if (has_urgent_frame_) return {.is_urgent = true, .is_deferrable = !(is_command_class && has_command())};
+  // A key guarantees state a turn under overload, which would delay stick input.
+  return {.supersession_key = has_control_stream_ ? 0 : first_state_key_,
+          .is_deferrable = is_command_class || first_state_key_ == 0 || !has_only_state_};
+}
+
+}  // namespace kestrel

@@ -1,0 +1,50 @@
+// Decides whether a flow is MAVLink, which class it has, and what each of its datagrams is. See
+// journal/flow-classes.md.
+#pragma once
+
+#include <bitset>
+#include <optional>
+
+#include "base/identifiers.hpp"
+#include "traffic/mavlink.hpp"
+#include "traffic/packet_traits.hpp"
+
+namespace kestrel {
+
+class MavlinkFlow {
+ public:
+  void parse_datagram(ByteView datagram);
+
+  [[nodiscard]] bool is_recognized() const { return is_recognized_; }
+  // kCommand for a ground station's flow, and kPosition for a vehicle's. Requires is_recognized().
+  [[nodiscard]] TrafficClass get_class() const { return *traffic_class_; }
+  // The flow carries an autopilot's telemetry.
+  [[nodiscard]] bool has_vehicle() const { return vehicle_systems_.any(); }
+  // The last datagram has a command or control message.
+  [[nodiscard]] bool has_command() const { return highest_kind_ >= MavlinkKind::kCommand; }
+  // The last datagram is whole unsigned frames, so the receiver accepts it although others overtake it.
+  [[nodiscard]] bool may_be_overtaken() const { return may_be_overtaken_; }
+  // Returns the traits of the last datagram, if it is sent in `traffic_class`.
+  [[nodiscard]] PacketTraits get_traits(TrafficClass traffic_class) const;
+
+ private:
+  void handle_frame(const MavlinkFrame& frame);
+
+  MavlinkParser parser_;
+  std::size_t datagram_count_ = 0;
+  bool is_recognized_ = false;
+  std::optional<TrafficClass> traffic_class_;
+  std::bitset<256> vehicle_systems_;
+  bool has_ground_station_ = false;
+  bool has_controller_ = false;
+  bool has_control_stream_ = false;
+
+  // Of the last datagram.
+  MavlinkKind highest_kind_ = MavlinkKind::kTransfer;
+  bool may_be_overtaken_ = false;
+  bool has_only_state_ = false;
+  bool has_urgent_frame_ = false;
+  std::uint64_t first_state_key_ = 0;
+};
+
+}  // namespace kestrel

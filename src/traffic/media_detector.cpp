@@ -1,0 +1,108 @@
+#include "traffic/media_detector.hpp"
+
+#include <algorithm>
+
+#include "base/strings.hpp"
+#include "traffic/media_parser.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t kSrtHeaderSize = 16;
+
+bool is_audio_payload_type(std::uint8_t payload_type) {
+  constexpr std::uint8_t kLastStaticAudioType = 23;
+  constexpr std::uint8_t kCustomaryOpusType = 111;
+  return payload_type <= kLastStaticAudioType || payload_type == kCustomaryOpusType;
+}
+
+bool is_transport_stream_start(ByteView datagram) {
+  return is_transport_stream(datagram) || count_transport_packets(datagram) >= 2;
+}
+
+}  // namespace
+
+MediaKind MediaDetector::detect_kind(ByteView datagram, bool expects_media) {
+  if (kind_ == MediaKind::kRtpAudio && detect_rtp(datagram, false) == MediaKind::kRtpVideo) {
+    kind_ = MediaKind::kRtpVideo;
+  }
+  if (kind_ != MediaKind::kUnknown) return kind_;
+  if (detect_srt(datagram)) {
+    kind_ = MediaKind::kSrt;
+  } else if (kind_ = detect_rtp(datagram, expects_media); kind_ == MediaKind::kUnknown) {
+    const bool is_stream = ((is_first_datagram_ || expects_media) && is_transport_stream_start(datagram)) ||
+                           find_transport_packet(datagram);
+    if (is_stream) kind_ = MediaKind::kTransportStream;
+  }
+  is_first_datagram_ = false;
+  return kind_;
+}
+
+// Both directions start with a handshake. After a restart of the daemon, only data and acknowledgements are seen.
+bool MediaDetector::detect_srt(ByteView datagram) {
+  constexpr std::uint32_t kControlBit = 0x8000'0000;
+  constexpr std::uint32_t kHandshake = kControlBit;
+  constexpr std::uint32_t kAcknowledgement = kControlBit | 2 << 16;
+  constexpr std::size_t kMinHandshakeSize = kSrtHeaderSize + 48;
+  constexpr std::size_t kAcknowledgementSize = kSrtHeaderSize + 28;
+  if (datagram.size() < kSrtHeaderSize) return false;
+  ByteReader reader(datagram);
+  const std::uint32_t type_or_sequence = reader.read_integer(4);
+  const std::uint32_t message = reader.read_integer(4);
+  reader.read_bytes(4);  // The timestamp.
+  const std::uint32_t socket_id = reader.read_integer(4);
+  if (type_or_sequence == kHandshake) {
+    const std::uint64_t version = reader.read_integer(4);
+    return datagram.size() >= kMinHandshakeSize && (version == 4 || version == 5);
+  }
+  if (type_or_sequence == kAcknowledgement) return datagram.size() == kAcknowledgementSize;
+
+  // In live mode, each data packet is a whole message.
+  if (type_or_sequence & kControlBit || message >> 30 != 3 || socket_id == 0) return false;
+  const std::optional<Header> previous = std::exchange(previous_srt_, Header{socket_id, type_or_sequence, message});
+  const bool is_consecutive = previous && previous->stream_id == socket_id &&
+                              previous->sequence + 1 == type_or_sequence && previous->frame_id + 1 == message;
+  const ByteView payload = reader.read_remaining_bytes();
+  return is_consecutive || (is_transport_stream(payload) && find_transport_packet(payload));
+}
+
+MediaKind MediaDetector::detect_rtp(ByteView datagram, bool expects_media) {
+  const std::optional<RtpPacket> rtp = parse_rtp_packet(datagram);
+  if (!rtp) return MediaKind::kUnknown;
+  if (is_transport_stream(rtp->payload) && find_transport_packet(rtp->payload)) return MediaKind::kRtpVideo;
+  // A datagram from the middle of a transport stream can start like an RTP header.
+  if (find_transport_packet(datagram)) return MediaKind::kTransportStream;
+  if (expects_media) return is_audio_payload_type(rtp->payload_type) ? MediaKind::kRtpAudio : MediaKind::kRtpVideo;
+
+  if (is_audio_payload_type(rtp->payload_type)) return MediaKind::kUnknown;
+  const std::optional<Header> previous = std::exchange(previous_rtp_, Header{rtp->ssrc, rtp->sequence, rtp->timestamp});
+  const bool was_large = std::exchange(was_large_, rtp->payload.size() >= kMinVideoFragmentSize);
+  if (!previous) return is_first_datagram_ && is_first_video_packet(*rtp) ? MediaKind::kRtpVideo : MediaKind::kUnknown;
+  if (previous->stream_id != rtp->ssrc || static_cast<std::uint16_t>(previous->sequence + 1) != rtp->sequence) {
+    return MediaKind::kUnknown;
+  }
+  // Only video has frames that need several packets, whatever the codec or encryption. The class changes between
+  // frames, so that no frame is split over two classes.
+  if (previous->frame_id != rtp->timestamp) return has_split_frame_ ? MediaKind::kRtpVideo : MediaKind::kUnknown;
+  has_split_frame_ |= was_large;
+  return MediaKind::kUnknown;
+}
+
+bool is_rtsp_segment(ByteView payload) {
+  constexpr std::size_t kMinSize = 16;
+  if (payload.size() < kMinSize) return false;
+  if (payload[0] == '$') {
+    constexpr std::uint8_t kChannelCount = 8;
+    const std::size_t end = 4 + (payload[2] << 8 | payload[3]);
+    return payload[1] < kChannelCount && payload[4] >> 6 == 2 && end >= kMinSize &&
+           (end == payload.size() || (end < payload.size() && payload[end] == '$'));
+  }
+  const std::string_view text = to_text(payload);
+  if (payload[0] < 'A' || payload[0] > 'Z') return false;
+  constexpr std::array<std::string_view, 9> kPrefixes = {"RTSP/1.0 ",       "RTSP/2.0 ",          "OPTIONS rtsp",
+                                                         "OPTIONS * RTSP/", "DESCRIBE rtsp",      "SETUP rtsp",
+                                                         "PLAY rtsp",       "GET_PARAMETER rtsp", "ANNOUNCE rtsp"};
+  return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return text.starts_with(prefix); });
+}
+
+}  // namespace kestrel

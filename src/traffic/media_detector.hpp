@@ -1,0 +1,41 @@
+// Recognizes audio and video flows by their content, on any port.
+#pragma once
+
+#include <optional>
+
+#include "traffic/ip_packet.hpp"
+
+namespace kestrel {
+
+enum class MediaKind : std::uint8_t { kUnknown, kRtpAudio, kRtpVideo, kTransportStream, kSrt };
+
+// Examines the datagrams of one UDP flow. A test that random bytes can pass by chance applies only to the first.
+class MediaDetector {
+ public:
+  // A kind other than kUnknown is final, except that video can join audio. `expects_media` says that the port or DSCP
+  // is one that media tools use, so that any RTP header is evidence.
+  MediaKind detect_kind(ByteView datagram, bool expects_media);
+
+ private:
+  // The fields that tie consecutive packets of one RTP or SRT stream together.
+  struct Header {
+    std::uint32_t stream_id = 0;
+    std::uint32_t sequence = 0;
+    std::uint32_t frame_id = 0;  // The RTP timestamp, or the SRT message number.
+  };
+
+  bool detect_srt(ByteView datagram);
+  MediaKind detect_rtp(ByteView datagram, bool expects_media);
+
+  MediaKind kind_ = MediaKind::kUnknown;
+  bool is_first_datagram_ = true;
+  bool has_split_frame_ = false;
+  bool was_large_ = false;
+  std::optional<Header> previous_rtp_;
+  std::optional<Header> previous_srt_;
+};
+
+// Returns whether a TCP segment's payload starts with an RTSP request, a response or interleaved RTP.
+bool is_rtsp_segment(ByteView payload);
+
+}  // namespace kestrel

@@ -1,0 +1,108 @@
+// Opens the two stores in format_1, which commit 9ef4fe4 wrote in a TestNetwork. Node 0 has posted these messages to
+// stream "log" of node 1, which are named by their sizes:
+//
+//   101    acknowledged, with the key "acknowledged"
+//   102    expired
+//   103    expired, retried and delivered
+//   40000  delivered
+//   105    in a later run: expired in an outage that still lasts, and retried
+//   106    expired in that outage
+//   107    stored, with the key "stored"; only the sender's log holds it
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "format_1_store.hpp"
+#include "transfer_fixture.hpp"
+
+namespace kestrel {
+namespace {
+
+using testing::ElementsAre;
+
+class UpgradedPair : public BulkTransferTest {
+ public:
+  UpgradedPair() {
+    for (const std::size_t node : {0, 1}) {
+      network_.cut_power(node);
+      network_.get_node(node).wall_offset = 1300s;  // A minute after the last commit.
+      network_.restart_node(node, load_format_1_store(node == 0 ? "sender-" : "receiver-"));
+    }
+    network_.set_connected(0, 1, false);
+  }
+
+  // Fails every write and sync from `operation_number` on, cuts the power, and returns whether any failed.
+  bool crash_during_first_start(std::size_t node, std::size_t operation_number) {
+    std::size_t operation_count = 0;
+    get_volume(node).set_fault_injector([&](DiskOperation operation) {
+      const bool is_failing = operation != DiskOperation::kRead && ++operation_count >= operation_number;
+      return is_failing ? DiskOutcome::kFail : DiskOutcome::kSucceed;
+    });
+    network_.advance_time(10ms);
+    get_volume(node).set_fault_injector({});
+    network_.cut_power(node, 0.5 * static_cast<double>(operation_number % 3));
+    network_.start_node(node);
+    return operation_count >= operation_number;
+  }
+
+  void check_contents() {
+    network_.run_for(1s, 100ms);
+    EXPECT_EQ(get_status(0).usage, (BulkUsage{.stored = {2, 212}, .delivered = {2, 40'103}, .expired = {2, 208}}));
+    EXPECT_EQ(get_status(1).usage, (BulkUsage{.inbox = {2, 40'103}}));
+    EXPECT_TRUE(try_post(107, "log", "stored")->is_duplicate);
+    const PostReceipt first_receipt = try_post(101, "log", "acknowledged").value();
+    EXPECT_TRUE(first_receipt.is_duplicate);
+    EXPECT_TRUE(get_info(first_receipt.id).is_acknowledged);
+
+    network_.set_connected(0, 1, true);
+    EXPECT_THAT(consume_sizes(), ElementsAre(103, 40'000, 105, 107));
+    EXPECT_EQ(retry_messages(), 2);
+    post_message(70'000);
+    EXPECT_THAT(consume_sizes(), ElementsAre(102, 106, 70'000));
+    network_.run_for(1s, 100ms);
+    for (const std::size_t node : {0, 1}) {
+      EXPECT_EQ(get_status(node).used_bytes, 0);
+      EXPECT_EQ(get_status(node).counters.corrupt_store_count, 0);
+    }
+  }
+
+  std::vector<std::size_t> consume_sizes() {
+    network_.run_for(3s, 100ms);
+    std::vector<std::size_t> sizes;
+    while (const auto message = read_inbox()) {
+      sizes.push_back(message->payload.size());
+      EXPECT_EQ(message->payload, make_payload(sizes.back(), sizes.back()));
+      EXPECT_TRUE(network_.get_core(1).acknowledge_message({"node-0", "log"}, message->id, network_.get_time(1)));
+    }
+    return sizes;
+  }
+
+  void fill_sender_disk() {
+    get_volume(0).set_capacity(0);
+    network_.set_connected(0, 1, true);
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+TEST(BulkMigrationTest, KeepsEveryMessageAndKeyAfterACrashAtAnyStep) {
+  for (const std::size_t node : {0, 1}) {
+    std::size_t operation_number = 0;
+    for (bool has_crashed = true; has_crashed && !HasFailure();) {
+      SCOPED_TRACE(fmt::format("node {}, operation {}", node, ++operation_number));
+      UpgradedPair pair;
+      has_crashed = pair.crash_during_first_start(node, operation_number);
+      pair.check_contents();
+    }
+    EXPECT_GT(operation_number, 20);
+  }
+}
+
+TEST(BulkMigrationTest, SenderWithoutSpaceToMigrateStillDelivers) {
+  UpgradedPair pair;
+  pair.fill_sender_disk();
+  EXPECT_THAT(pair.consume_sizes(), ElementsAre(103, 40'000, 105, 107));
+}
+
+}  // namespace
+}  // namespace kestrel

@@ -1,0 +1,47 @@
+#include "congestion/elastic_pacer.hpp"
+
+#include <gtest/gtest.h>
+
+namespace kestrel {
+namespace {
+
+class ElasticPacerTest : public testing::Test {
+ protected:
+  void raise_rate_for(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 20ms) {
+      pacer_.mark_backlogged(now_);
+      pacer_.add_frame(1200, Tier::kElastic, 0us, now_);
+      pacer_.raise_rate(conditions_, 20ms, now_);
+    }
+  }
+
+  static constexpr double kBandwidth = 5e6;
+
+  ElasticPacer::Conditions conditions_{
+      .bandwidth = kBandwidth, .peak_bandwidth = kBandwidth, .round_trip = 40ms, .queue_limit = 25ms};
+  ElasticPacer pacer_;
+  TimePoint now_{1h};
+};
+
+TEST_F(ElasticPacerTest, OnlyFadesThatOutlastAnOverloadEndItsCeiling) {
+  raise_rate_for(100ms);
+  pacer_.handle_overload(kBandwidth / 4, true, now_);
+  raise_rate_for(500ms);
+  pacer_.handle_fade(now_);
+  raise_rate_for(5s);
+  EXPECT_LT(pacer_.get_rate(), kBandwidth / 4);
+  pacer_.handle_fade(now_);
+  raise_rate_for(2s);
+  EXPECT_GT(pacer_.get_rate(), kBandwidth);
+}
+
+TEST_F(ElasticPacerTest, OtherSendersQueueRemovesAnUnusedRate) {
+  raise_rate_for(2s);
+  ASSERT_GT(pacer_.get_rate(), kBandwidth);
+  conditions_.send_rate = kBandwidth / 20;
+  pacer_.reduce_rate(conditions_, 5ms, 1ms, now_);
+  EXPECT_LT(pacer_.get_rate(), 2 * conditions_.send_rate);
+}
+
+}  // namespace
+}  // namespace kestrel
