@@ -22,6 +22,7 @@ TEST_F(ResolveConfigTest, GivesEachLinkAnAddressOfItsOwnFamily) {
       "set -e; ip link add four type veth peer name six; ip link set four up; ip link set six up;"
       "ip address add 10.4.0.2/24 dev four; ip route add default via 10.4.0.1;"
       "ip address add fd06::2/64 dev six nodad; ip route add default via fd06::1");
+  ASSERT_TRUE(wait_for_local_route("fd06::2"));
   Config config{.links = {{.name = "a", .interface = "four"}, {.name = "b", .interface = "six"}, {.name = "c"}},
                 .dns_endpoints = {{0, 0, "post.example", 1}, {0, 1, "post.example", 2}, {0, 2, "other.example", 3}}};
   config.engine.links.resize(config.links.size());

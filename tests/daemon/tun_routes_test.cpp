@@ -47,6 +47,7 @@ TEST_F(TunRoutesTest, OutlivesTheDaemonAndReplacesWhatAnEarlierOneLeft) {
       "set -e; ip link add wan type veth peer name far; ip link set wan up; ip link set far up;"
       "ip address add 192.168.1.1/24 dev wan; ip route add default via 192.168.1.2;"
       "ip address add fd01::1/64 dev wan nodad; ip route add default via fd01::2");
+  ASSERT_TRUE(wait_for_local_route("fd01::1"));
   Config config{.node = {.addresses = parse_prefixes({"10.99.0.7/16", "fd99::7/64"})}};
   config.engine.peers = {{.allowed_ips = parse_prefixes({"10.5.0.0/24", "fd05::/64"})}};
   ASSERT_TRUE(open_tunnel(config, "/a.toml"));

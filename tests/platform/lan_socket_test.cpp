@@ -22,6 +22,7 @@ class LanSocketTest : public NetworkNamespaceTest {
         "ip address add fd07::2/64 dev eth0 nodad; ip link set eth0 up; nsenter --net={0} ip link set lan0 up;"
         "ip route add default dev eth0; ip -6 route replace table local ff00::/8 dev eth0",
         fmt::format("/proc/self/fd/{}", vehicle_namespace_.get_number())));
+    ASSERT_TRUE(wait_for_local_route("fd07::2"));
     for (const bool is_ipv6 : {false, true}) {
       const FileDescriptor& program = programs_.emplace_back(is_ipv6 ? "[::]:6970" : "0.0.0.0:6969").get_descriptor();
       ASSERT_TRUE(join_multicast_group(program, if_nametoindex("eth0"), groups_[is_ipv6]));

@@ -24,6 +24,12 @@ inline std::string run_command(const std::string& command) {
   return output;
 }
 
+// The kernel installs the local route of an IPv6 address after `ip address add` has returned, also with `nodad`.
+inline bool wait_for_local_route(const std::string& address) {
+  const std::string family = address.find(':') == std::string::npos ? "-4" : "-6";
+  return wait_until([&] { return !run_command("ip " + family + " route show table local " + address).empty(); });
+}
+
 inline bool wait_until_readable(int descriptor, Duration timeout = kTestTimeout) {
   pollfd request{.fd = descriptor, .events = POLLIN};
   return poll(&request, 1, static_cast<int>(timeout / 1ms)) == 1;

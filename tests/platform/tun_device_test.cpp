@@ -27,6 +27,7 @@ class TunDeviceTest : public NetworkNamespaceTest {
     if (IsSkipped()) return;
     open_device();
     run_command("ip address add 10.9.0.1/24 dev tun0; ip address add fd09::1/64 dev tun0 nodad");
+    ASSERT_TRUE(wait_for_local_route("fd09::1"));
   }
 
   void open_device() {

@@ -135,10 +135,7 @@ TEST_F(UdpSocketTest, RepliesFromTheAddressThatWasReachedWhileItExists) {
       socket->get_sender().flush_datagrams(read_clock());
       return client.receive_datagram().value().source;
     };
-    ASSERT_TRUE(wait_until([&] {
-      return run_command("ip route show table local; ip -6 route show table local")
-                 .find(format_address(parse_endpoint(reached)->address)) != std::string::npos;
-    }));
+    ASSERT_TRUE(wait_for_local_route(format_address(parse_endpoint(reached)->address)));
     client.send_datagram(reached, {1});
     ASSERT_EQ(receive_datagrams(*socket, 1).size(), 1U);
     EXPECT_EQ(get_reply_source(), parse_endpoint(reached));
