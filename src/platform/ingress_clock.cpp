@@ -15,12 +15,15 @@ TimePoint IngressClock::take_ingress_time(TimePoint now) {
     timestamps_.remove_oldest_timestamp();
     const TimePoint time = wall_clock_.get_earliest_time(*timestamp);
     // A time in the future comes from a step that no sample saw. One after the sample may include such a step.
-    if (time <= now) lower_bound_ = std::max(lower_bound_, std::min(time, batch_sample_.start_time));
+    if (time <= now && !has_lost_timestamps_) {
+      lower_bound_ = std::max(lower_bound_, std::min(time, batch_sample_.start_time));
+    }
   }
   return std::max(lower_bound_ - kSendCallAllowance, TimePoint{});
 }
 
 TimePoint IngressClock::handle_empty_queue() {
+  has_lost_timestamps_ = false;
   lower_bound_ = batch_sample_.start_time;
   while (const auto timestamp = timestamps_.get_oldest_timestamp()) {
     if (wall_clock_.get_earliest_time(*timestamp) > lower_bound_ - kMaxEnqueueDelay) {

@@ -31,7 +31,12 @@ class IngressClock {
   void begin_batch(const ClockSample& sample);
 
   // If false, the TUN queue is empty and need not be read.
-  [[nodiscard]] bool has_timestamps() const { return timestamps_.get_oldest_timestamp().has_value(); }
+  [[nodiscard]] bool may_have_packets() const {
+    return has_lost_timestamps_ || timestamps_.get_oldest_timestamp().has_value();
+  }
+
+  // The TUN queue may hold packets without a timestamp. Until it is empty, the ingress time does not advance.
+  void handle_lost_timestamps() { has_lost_timestamps_ = true; }
 
   // Called once after each successful read. `now` was read after it.
   TimePoint take_ingress_time(TimePoint now);
@@ -47,6 +52,7 @@ class IngressClock {
   ClockSample batch_sample_;
   WallClockRange wall_clock_;  // Covers every sample since `timestamps_` was last empty.
   TimePoint lower_bound_;      // No unread packet entered the TUN queue earlier.
+  bool has_lost_timestamps_ = false;
 };
 
 }  // namespace kestrel

@@ -3,6 +3,8 @@
 #include <arpa/inet.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include <atomic>
@@ -44,11 +46,17 @@ Result<std::unique_ptr<TransmitTap>> TransmitTap::open_tap(int interface_index, 
   }
   void* ring = mmap(nullptr, block_size * block_count, PROT_READ | PROT_WRITE, MAP_SHARED, socket.get_number(), 0);
   if (ring == MAP_FAILED) return make_system_error("cannot map the packet socket's ring");
-  return std::unique_ptr<TransmitTap>(new TransmitTap(std::move(socket), ring, frame_size, request.tp_frame_nr));
+  return std::unique_ptr<TransmitTap>(
+      new TransmitTap(std::move(socket), interface_index, ring, frame_size, request.tp_frame_nr));
 }
 
-TransmitTap::TransmitTap(FileDescriptor socket, void* ring, std::size_t frame_size, std::size_t frame_count)
-    : socket_(std::move(socket)), ring_(ring), frame_size_(frame_size), frame_count_(frame_count) {}
+TransmitTap::TransmitTap(FileDescriptor socket, int interface_index, void* ring, std::size_t frame_size,
+                         std::size_t frame_count)
+    : socket_(std::move(socket)),
+      interface_index_(interface_index),
+      ring_(ring),
+      frame_size_(frame_size),
+      frame_count_(frame_count) {}
 
 TransmitTap::~TransmitTap() { munmap(ring_, frame_count_ * frame_size_); }
 
@@ -58,18 +66,18 @@ Result<> TransmitTap::set_filter(std::span<const sock_filter> program) {
 }
 
 std::optional<Duration> TransmitTap::get_oldest_timestamp() const {
-  tpacket2_hdr& frame = get_oldest_frame();
-  if ((std::atomic_ref(frame.tp_status).load(std::memory_order_acquire) & TP_STATUS_USER) == 0) return std::nullopt;
+  if (!has_entry(0)) return std::nullopt;
+  const tpacket2_hdr& frame = get_frame(0);
   return to_duration({.tv_sec = frame.tp_sec, .tv_nsec = frame.tp_nsec});
 }
 
 void TransmitTap::remove_oldest_timestamp() {
-  std::atomic_ref(get_oldest_frame().tp_status).store(TP_STATUS_KERNEL, std::memory_order_release);
+  std::atomic_ref(get_frame(0).tp_status).store(TP_STATUS_KERNEL, std::memory_order_release);
   if (++oldest_index_ == frame_count_) oldest_index_ = 0;
 }
 
 std::size_t TransmitTap::read_oldest_packet(MutableByteView buffer) {
-  const tpacket2_hdr& frame = get_oldest_frame();
+  const tpacket2_hdr& frame = get_frame(0);
   if (frame.tp_snaplen == frame.tp_len) {
     const std::size_t size = sizeof(OffloadHeader) + frame.tp_len;
     std::memcpy(buffer.data(), reinterpret_cast<const std::uint8_t*>(&frame) + frame.tp_mac - sizeof(OffloadHeader),
@@ -95,8 +103,24 @@ TransmitTap::Totals TransmitTap::read_totals() {
   return totals_;
 }
 
-tpacket2_hdr& TransmitTap::get_oldest_frame() const {
-  return *reinterpret_cast<tpacket2_hdr*>(static_cast<std::uint8_t*>(ring_) + oldest_index_ * frame_size_);
+std::optional<std::size_t> TransmitTap::read_interface_queue_length() const {
+  ifreq request{};
+  request.ifr_ifindex = interface_index_;
+  if (ioctl(socket_.get_number(), SIOCGIFNAME, &request) < 0 ||
+      ioctl(socket_.get_number(), SIOCGIFTXQLEN, &request) < 0) {
+    return std::nullopt;
+  }
+  return request.ifr_qlen;
+}
+
+bool TransmitTap::has_entry(std::size_t index) const {
+  return (std::atomic_ref(get_frame(index).tp_status).load(std::memory_order_acquire) & TP_STATUS_USER) != 0;
+}
+
+tpacket2_hdr& TransmitTap::get_frame(std::size_t index) const {
+  index += oldest_index_;
+  if (index >= frame_count_) index -= frame_count_;
+  return *reinterpret_cast<tpacket2_hdr*>(static_cast<std::uint8_t*>(ring_) + index * frame_size_);
 }
 
 }  // namespace kestrel

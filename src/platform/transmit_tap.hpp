@@ -35,13 +35,20 @@ class TransmitTap final : public TimestampQueue {
   // dropped. Must be called once before each removal from a tap of packets.
   std::size_t read_oldest_packet(MutableByteView buffer);
 
+  // True if the tap holds more than `index` entries. `index` is at most its queue_length.
+  [[nodiscard]] bool has_entry(std::size_t index) const;
+
   Totals read_totals();
+  // Returns the interface's txqueuelen.
+  [[nodiscard]] std::optional<std::size_t> read_interface_queue_length() const;
 
  private:
-  TransmitTap(FileDescriptor socket, void* ring, std::size_t frame_size, std::size_t frame_count);
-  [[nodiscard]] tpacket2_hdr& get_oldest_frame() const;
+  TransmitTap(FileDescriptor socket, int interface_index, void* ring, std::size_t frame_size, std::size_t frame_count);
+  // The oldest entry has `index` 0.
+  [[nodiscard]] tpacket2_hdr& get_frame(std::size_t index) const;
 
   FileDescriptor socket_;
+  int interface_index_;
   void* ring_;
   std::size_t frame_size_;
   std::size_t frame_count_;

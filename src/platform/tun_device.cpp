@@ -19,10 +19,6 @@ constexpr std::size_t kReadBufferSize = sizeof(OffloadHeader) + kMaxIpPacketSize
 constexpr unsigned kTcpOffloads = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6;
 constexpr unsigned kUdpOffloads = 0x20 | 0x40;  // TUN_F_USO4 and TUN_F_USO6, which Linux 6.2 added.
 
-std::size_t hash_packet(ByteView packet) {
-  return std::hash<std::string_view>()({reinterpret_cast<const char*>(packet.data()), packet.size()});
-}
-
 // `bytes` holds an OffloadHeader and a packet. Returns the number of packets, but at least 1.
 std::size_t pass_packets(MutableByteView bytes, TimePoint ingress_time, TimePoint now,
                          const TunDevice::PacketHandler& handle_packet) {
@@ -111,30 +107,44 @@ Result<> TunDevice::read_packets(bool is_readable, const PacketHandler& handle_p
   ingress_clock_.begin_batch(sample);
   command_clock_.begin_batch(sample);
   next_timeout_ = sample.end_time + IngressClock::kMaxEnqueueDelay;
+  // The ring of timestamps may have been full since the previous batch began. That loses no timestamp of a queued
+  // packet unless txqueuelen has been raised.
+  if (timestamp_tap_->has_entry(kQueueLength - kBatchPacketCount) &&
+      timestamp_tap_->read_interface_queue_length().value_or(SIZE_MAX) > kQueueLength) {
+    ingress_clock_.handle_lost_timestamps();
+  }
 
   for (std::size_t packet_count = 0; packet_count < kBatchPacketCount;) {
-    const bool may_have_packet = std::exchange(is_readable, false) || ingress_clock_.has_timestamps();
+    const bool may_have_packet = std::exchange(is_readable, false) || ingress_clock_.may_have_packets();
     const ssize_t size = may_have_packet ? read(get_descriptor(), read_buffer_.data(), read_buffer_.size()) : 0;
     if (size < 0 && errno == EBADFD) return make_error("the TUN device was deleted");
     // This follows the read, so that no packet overtakes an earlier command, such as its own first fragment.
-    packet_count += read_commands(kBatchPacketCount - packet_count, handle_packet);
+    // During a change of the filter, it must reach the tap's entry for the packet that was read.
+    packet_count +=
+        read_commands(next_filter_ ? 2 * kCommandQueueLength : kBatchPacketCount - packet_count, handle_packet);
     if (size <= static_cast<ssize_t>(sizeof(OffloadHeader))) {
       // The idle timeout moves only once per interval, because each move re-arms the timer.
       if (sample.end_time >= idle_timeout_) idle_timeout_ = sample.end_time + kIdleSampleInterval;
       next_timeout_ = std::min(ingress_clock_.handle_empty_queue(), idle_timeout_);
+      // A packet that met the previous filter may reach the queue until then.
+      const TimePoint change_end = filter_change_time_ + IngressClock::kMaxEnqueueDelay;
+      if (next_filter_ && sample.start_time >= change_end) finish_filter_change(handle_packet);
+      if (next_filter_) next_timeout_ = std::min(next_timeout_, change_end);
       break;
     }
     const TimePoint now = read_clock();
     const TimePoint ingress_time = ingress_clock_.take_ingress_time(now);
     const MutableByteView bytes = MutableByteView(read_buffer_).first(size);
-    if (is_command_copy(bytes.subspan(sizeof(OffloadHeader)), ingress_time)) {
+    const ByteView packet = bytes.subspan(sizeof(OffloadHeader));
+    if (next_filter_ && ingress_time > filter_change_time_) finish_filter_change(handle_packet);
+    if (command_filter_.accepts_packet(packet)) {
       ++packet_count;
     } else {
-      ++queue_packet_count_;
+      if (!remove_held_command(packet)) ++queue_packet_count_;
       packet_count += pass_packets(bytes, ingress_time, now, handle_packet);
     }
   }
-  if (command_clock_.has_timestamps()) next_timeout_ = sample.end_time;
+  if (command_clock_.may_have_packets()) next_timeout_ = sample.end_time;
   if (sample.end_time - drop_count_time_ >= kDropCountInterval) {
     drop_count_time_ = sample.end_time;
     count_queue_drops();
@@ -144,35 +154,50 @@ Result<> TunDevice::read_packets(bool is_readable, const PacketHandler& handle_p
 
 std::size_t TunDevice::read_commands(std::size_t max_count, const PacketHandler& handle_packet) {
   std::size_t packet_count = 0;
-  while (command_clock_.has_timestamps()) {
+  while (command_clock_.may_have_packets()) {
     if (packet_count >= max_count) return packet_count;
     const MutableByteView bytes =
         MutableByteView(command_buffer_).first(command_tap_->read_oldest_packet(command_buffer_));
     const TimePoint now = read_clock();
     const TimePoint ingress_time = command_clock_.take_ingress_time(now);
-    if (next_filter_ && !bytes.empty()) command_hashes_.insert(hash_packet(bytes.subspan(sizeof(OffloadHeader))));
-    packet_count += bytes.empty() ? 1 : pass_packets(bytes, ingress_time, now, handle_packet);
+    if (bytes.empty()) {
+      ++packet_count;
+    } else if (next_filter_ && !command_filter_.accepts_packet(bytes.subspan(sizeof(OffloadHeader)))) {
+      held_commands_.push_back({{bytes.begin(), bytes.end()}, ingress_time});
+      ++packet_count;
+    } else {
+      packet_count += pass_packets(bytes, ingress_time, now, handle_packet);
+    }
   }
   command_clock_.handle_empty_timestamps();
   return packet_count;
 }
 
-bool TunDevice::is_command_copy(ByteView packet, TimePoint ingress_time) {
-  if (next_filter_ && ingress_time > filter_change_time_) {
-    command_filter_ = std::move(*next_filter_);
-    next_filter_.reset();
-    command_hashes_.clear();
+// Also removes the earlier ones, whose copies the device's queue has dropped and which `packet` would overtake.
+bool TunDevice::remove_held_command(ByteView packet) {
+  const auto held = std::ranges::find_if(held_commands_, [&](const HeldCommand& command) {
+    return std::ranges::equal(ByteView(command.bytes).subspan(sizeof(OffloadHeader)), packet);
+  });
+  if (held == held_commands_.end()) return false;
+  held_commands_.erase(held_commands_.begin(), held + 1);
+  return true;
+}
+
+void TunDevice::finish_filter_change(const PacketHandler& handle_packet) {
+  command_filter_ = *std::exchange(next_filter_, std::nullopt);
+  for (HeldCommand& command : std::exchange(held_commands_, {})) {
+    // Otherwise it met a filter that has been replaced since, and its copy is read from the device's queue.
+    if (command_filter_.accepts_packet(ByteView(command.bytes).subspan(sizeof(OffloadHeader)))) {
+      pass_packets(command.bytes, command.ingress_time, read_clock(), handle_packet);
+    }
   }
-  if (command_filter_.accepts_packet(packet)) return true;
-  if (command_hashes_.empty()) return false;
-  // The packet may have met a later filter. If so, it has already been read from the tap.
-  return !command_hashes_.extract(hash_packet(packet)).empty();
 }
 
 // The device's queue dropped what the tap saw, the daemon did not read, and the queue cannot still hold.
 void TunDevice::count_queue_drops() {
   const std::uint64_t offered_count = timestamp_tap_->read_totals().offered_count;
-  const std::size_t max_queued_count = ingress_clock_.has_timestamps() ? kQueueLength + 1 : 0;
+  const std::size_t max_queued_count =
+      ingress_clock_.may_have_packets() ? timestamp_tap_->read_interface_queue_length().value_or(kQueueLength) + 1 : 0;
   const TransmitTap::Totals commands = command_tap_->read_totals();
   const std::uint64_t known_count =
       commands.offered_count + queue_packet_count_ + max_queued_count + drops_.get_count(HostDrop::kTunQueue);

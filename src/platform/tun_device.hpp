@@ -1,8 +1,8 @@
 // The TUN device: packets from the host with their ingress times.
 #pragma once
 
+#include <deque>
 #include <string>
-#include <unordered_set>
 
 #include "platform/command_filter.hpp"
 #include "platform/drop_counter.hpp"
@@ -29,8 +29,8 @@ class TunDevice {
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_number(); }
   [[nodiscard]] int get_interface_index() const { return interface_index_; }
 
-  // Selects the packets that bypass the device's queue. No packet is repeated by the change, but one that the filter
-  // no longer selects may be dropped during it.
+  // Selects the packets that bypass the device's queue. The change repeats and reorders no packet, but one that the
+  // filter no longer selects may be dropped during it.
   Result<> set_command_filter(CommandFilter filter);
 
   // Reads a bounded batch. Called when the descriptor is readable, and at get_next_timeout. Fails if the device has
@@ -42,11 +42,19 @@ class TunDevice {
   [[nodiscard]] DropCounter& get_drop_counter() { return drops_; }
 
  private:
+  struct HeldCommand {
+    Bytes bytes;  // An OffloadHeader and the packet.
+    TimePoint ingress_time;
+  };
+
   TunDevice(FileDescriptor descriptor, int interface_index, std::unique_ptr<TransmitTap> timestamp_tap,
             std::unique_ptr<TransmitTap> command_tap, const ClockSample& sample);
   // Returns the number of packets, which stops at about `max_count`.
   std::size_t read_commands(std::size_t max_count, const PacketHandler& handle_packet);
-  bool is_command_copy(ByteView packet, TimePoint ingress_time);
+  // Returns false if `packet` is not in held_commands_.
+  bool remove_held_command(ByteView packet);
+  // Requires that the device's queue holds no packet from before filter_change_time_.
+  void finish_filter_change(const PacketHandler& handle_packet);
   void count_queue_drops();
 
   FileDescriptor descriptor_;
@@ -59,7 +67,8 @@ class TunDevice {
   // The kernel's filter since `filter_change_time_`, while earlier packets may still be queued.
   std::optional<CommandFilter> next_filter_;
   TimePoint filter_change_time_;
-  std::unordered_multiset<std::size_t> command_hashes_;  // Of those that were read during that time.
+  // What only next_filter_ selects. It must not overtake those packets, so until then the device's queue supplies it.
+  std::deque<HeldCommand> held_commands_;
   std::uint64_t queue_packet_count_ = 0;  // Read from the device's queue, without the copies of commands.
   TimePoint drop_count_time_ = kDistantPast;
   TimePoint next_timeout_ = kDistantPast;

@@ -101,6 +101,9 @@ TEST_F(TunDeviceTest, NeverPostdatesAPacketWhileTheQueueOverflows) {
 TEST_F(TunDeviceTest, ReadsEachCommandOnceAndFirstWhileAFloodOverflowsTheQueue) {
   ASSERT_TRUE(tun_->set_command_filter(
       CommandFilter(std::array{Rule{.traffic_class = TrafficClass::kCommand, .destination_ports = {{7, 7}}}})));
+  // Commands keep their order in the device's queue until a read has completed the change of the filter.
+  std::this_thread::sleep_for(2 * IngressClock::kMaxEnqueueDelay);
+  ASSERT_TRUE(tun_->read_packets(true, [](ByteView, TimePoint, TimePoint) {}));
   const TestSocket socket("10.9.0.1:9");
   std::vector<Bytes> expected;
   for (const std::size_t size : {23, 138, 139, 1300}) {
