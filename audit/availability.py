@@ -1,6 +1,5 @@
 """When the links and the daemons allowed one node to reach another. All times are on the sender's clock."""
 
-import itertools
 import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -32,11 +31,10 @@ class Pair:
     faults: list[Fault]  # Of both nodes.
     convert_time: Callable[[int], int] = int  # From the receiver's clock.
     relayed_intervals: IntervalSet = field(default_factory=IntervalSet)
-    revocation_time: int = MAX_TIME  # Both nodes were in the roster until then.
 
     def find_uptime(self) -> IntervalSet:
         downtime = find_fault_intervals(self.faults, lambda fault: fault.is_downtime)
-        return IntervalSet([(-MAX_TIME, self.revocation_time)]) - downtime
+        return IntervalSet([(-MAX_TIME, MAX_TIME)]) - downtime
 
 
 def find_relayed_intervals(plan: Plan, directory: Path, events: list[Event], ends: tuple[str, str]) -> IntervalSet:
@@ -68,8 +66,4 @@ def load_pair(plan: Plan, directory: Path, sender: str, receiver: str) -> Pair:
         if POST in (sender, receiver):  # No fault leaves any other pair with only a relay.
             pair.relayed_intervals = find_relayed_intervals(plan, directory, events, (sender, receiver))
     pair.faults += read_faults(directory, sender)
-    if version := plan.nodes[sender].revoked_version:
-        statuses = read_events(directory / f"{receiver}.status")
-        earlier_statuses = itertools.takewhile(lambda status: status["roster_version"] < version, statuses)
-        pair.revocation_time = pair.convert_time(max((status["start"] for status in earlier_statuses), default=0))
     return pair

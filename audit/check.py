@@ -24,7 +24,6 @@ EFFECT_COUNTS = {
     "disk_full": "bulk.post.507",
     "read_errors": "injected.failed_reads",
     "foreign_queue": "injected.foreign_packets",
-    "roster": "roster.apply.200",
     **{f"overload_{name}": f"overload.{name}.sent" for name in OVERLOADS},
 }
 MIN_FAULT_COUNT = 3

@@ -24,7 +24,7 @@ from audit.record import AuditError, Fault, append_fault
 DAEMON_KINDS = ("kill", "pause", "wipe", "rollback", "reload")
 DISK_KINDS = ("disk_full", "read_errors")
 OVERLOAD_KINDS = tuple(f"overload_{name}" for name in CLASSES)
-POST_KINDS = ("allocator_death", *DAEMON_KINDS, *DISK_KINDS, "roster", "clock_step", *CUT_KINDS)
+POST_KINDS = ("allocator_death", *DAEMON_KINDS, *DISK_KINDS, "clock_step", *CUT_KINDS)
 FAULT_KINDS = tuple(dict.fromkeys(POST_KINDS + LINK_KINDS + OVERLOAD_KINDS))
 SHORT_KINDS = (*DAEMON_KINDS, *DISK_KINDS, "partition")  # The others show nothing unless they last for seconds.
 CLOCK_STEPS_S = (300, 7200, 3 * 86400)  # Each exceeds the minute that TimestampConverter requires.
@@ -230,8 +230,6 @@ class FaultInjector:
                 self.wait_or_abort(MIN_DISK_FAULT_S + duration_s)
         elif kind == "reload":
             self.operators[node].reload_config()
-        elif kind == "roster":
-            self.operators[node].change_roster()
         elif kind == "clock_step":
             run_lab("event", "step_wall_clock", f"step_s={draw_clock_step(generator)}", f"--nodes={node}")
         elif kind in OVERLOAD_KINDS:

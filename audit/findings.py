@@ -11,7 +11,7 @@ TIMING_KINDS = (
     *("P3.overdue", "P3.stalled", "P3.unavailable", "P4.suppressed", "target.memory"),
 )
 # The manual states these as exceptions, and the requirements do not allow them.
-DOCUMENTED_KINDS = ("P3.repeat_after_disk_loss", "roster.revoked_after_disk_loss")
+DOCUMENTED_KINDS = ("P3.repeat_after_disk_loss",)
 
 
 def classify_kind(kind: str) -> str:

@@ -1,10 +1,9 @@
-"""Creates the rosters and configurations of an audit, and changes them on a running daemon."""
+"""Creates the configurations of an audit, and changes them on a running daemon."""
 
 import contextlib
 import json
 import os
 import random
-import shutil
 import signal
 import subprocess
 import time
@@ -13,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from audit.api import ApiConnection
-from audit.plan import CLASS_PORTS, PORTS_PER_CLASS, POST, Plan
+from audit.plan import CLASS_PORTS, PORTS_PER_CLASS, Plan
 from audit.record import AuditError, append_event
 
 UNUSED_RULE = '\n[[rule]]\nclass = "voice"\nprotocol = "udp"\nports = "20000"\n'
@@ -32,18 +31,14 @@ def format_table(name: str, fields: dict[str, Any]) -> str:
     return f"[[{name}]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in fields.items())
 
 
-def format_fleet_file(plan: Plan, settings: dict[str, dict[str, Any]], version: int) -> str:
-    """Each version changes a prefix of the post, and omits the nodes that are revoked by then."""
-    names = [name for name, node in plan.nodes.items() if not 0 < node.revoked_version <= version]
+def format_fleet_file(plan: Plan, settings: dict[str, dict[str, Any]]) -> str:
     text = ""
-    for name in names:
+    for name in plan.nodes:
         fields = {key: value for key, value in settings[name].items() if key != "links"}
         fields |= {"name": name, "address": f"{plan.nodes[name].address}/16"}
-        fields["peers"] = [peer for peer in plan.nodes[name].peers if peer in names]
+        fields["peers"] = list(plan.nodes[name].peers)
         if groups := {flow.group_address for flow in plan.flows if flow.receiver == name} - {""}:
             fields["groups"] = sorted(groups)
-        if name == POST:
-            fields |= {"lan_prefixes": f"10.98.{version}.0/24", "roles": ["operator"]}
         text += format_table("node", fields)
         text += "".join(format_table("node.links", link) for link in settings[name]["links"])
     for name, port in CLASS_PORTS.items():
@@ -55,19 +50,14 @@ def format_fleet_file(plan: Plan, settings: dict[str, dict[str, Any]], version: 
     return text
 
 
-def create_fleet(plan: Plan, settings: dict[str, dict[str, Any]], directory: Path, roster_count: int) -> None:
-    """Writes nodes/NODE with roster version 1, and rosters/VERSION.toml, into directory.
+def create_fleet(plan: Plan, settings: dict[str, dict[str, Any]], directory: Path) -> None:
+    """Writes nodes/NODE into directory.
 
     settings holds each node's further keys of the fleet file, links included.
     """
-    (directory / "rosters").mkdir(parents=True)
-    for version in range(1, roster_count + 1):
-        (directory / "fleet.toml").write_text(format_fleet_file(plan, settings, version))
-        run_command("kestrel", "fleet", directory / "fleet.toml", "--output", directory / "latest")
-        shutil.copy(directory / "latest/roster.toml", directory / f"rosters/{version}.toml")
-        if version == 1:
-            shutil.copytree(directory / "latest", directory / "nodes")
-    shutil.rmtree(directory / "latest")
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "fleet.toml").write_text(format_fleet_file(plan, settings))
+    run_command("kestrel", "fleet", directory / "fleet.toml")
     for name, node in plan.nodes.items():
         with (directory / "nodes" / name / "kestrel.toml").open("a") as file:
             file.write(f'\n[bulk]\nlifetime_s = {node.lifetime_s}\ninbox_directory = "{node.inbox_directory}"\n')
@@ -82,15 +72,13 @@ def build_read_error_library(directory: Path) -> None:
 class NodeOperator:
     """Acts on one running daemon. A stopped daemon is left unchanged."""
 
-    def __init__(self, node: str, record_directory: Path, fleet_directory: Path, config: Path, socket_path: str):
+    def __init__(self, node: str, record_directory: Path, config: Path, socket_path: str):
         self.log_path = record_directory / f"{node}.injected"
-        self.roster_log_path = record_directory / f"{node}.rosters"
-        self.roster_directory = fleet_directory / "rosters"
         self.config = config
         self.socket_path = socket_path
 
     def open_connection(self) -> contextlib.closing[ApiConnection]:
-        return contextlib.closing(ApiConnection(self.roster_log_path, self.socket_path))
+        return contextlib.closing(ApiConnection(self.log_path, self.socket_path))
 
     def reload_config(self) -> None:
         """Reloads an invalid file, and then one with a rule added or removed. Neither may disturb any traffic."""
@@ -103,16 +91,6 @@ class NodeOperator:
                     self.config.with_suffix(".new").replace(self.config)
                     os.kill(api.process_id, signal.SIGHUP)
                     time.sleep(RELOAD_TIME_S)
-
-    def change_roster(self) -> None:
-        """Applies the roster after the node's own, and then an older one, which the node must refuse."""
-        with self.open_connection() as api:
-            if status := api.call_api("GET", "/v1/status").parse_body():
-                version = status["fleet"]["roster_version"]
-                for operation, offered_version in (("apply", version + 1), ("replay", version - 1)):
-                    if (path := self.roster_directory / f"{offered_version}.toml").exists():
-                        response = api.call_api("PUT", "/v1/roster", path.read_bytes())
-                        api.record_response(operation, response, roster_version=offered_version)
 
     @contextlib.contextmanager
     def inject_read_errors(self, generator: random.Random) -> Iterator[None]:

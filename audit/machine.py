@@ -30,8 +30,7 @@ from audit.record import AuditError, Fault, append_fault, is_stop_requested, rea
 OVERLAY_PREFIX = "10.99.0.0/16"
 LINK_PORTS = {"first": 7470, "second": 7471}
 CONTROL_SOCKET = "/run/kestrel/kestrel.sock"
-ROSTER_COUNT = 60
-MACHINE_FAULT_KINDS = ("kill", "pause", "reload", "roster", "read_errors", *OVERLOAD_KINDS)
+MACHINE_FAULT_KINDS = ("kill", "pause", "reload", "read_errors", *OVERLOAD_KINDS)
 MAX_SMALL_FLEET_VEHICLE_COUNT = 8
 CLIENT_START_TIME_S = 1
 
@@ -57,7 +56,7 @@ def prepare_fleet(arguments: argparse.Namespace) -> None:
         for name, host in hosts.items()
     }
     build_read_error_library(arguments.fleet_directory)
-    create_fleet(plan, settings, arguments.fleet_directory, ROSTER_COUNT)
+    create_fleet(plan, settings, arguments.fleet_directory)
     save_plan(plan, arguments.fleet_directory)
 
 
@@ -69,7 +68,7 @@ class NodeSupervisor:
         self.directory = directory
         self.fleet_directory = fleet_directory
         self.config = directory / f"{node}.config/kestrel.toml"
-        self.operator = NodeOperator(node, directory, fleet_directory, self.config, CONTROL_SOCKET)
+        self.operator = NodeOperator(node, directory, self.config, CONTROL_SOCKET)
         self.marker_path = directory / f"{node}.fault_start"  # Exists during a fault, which a power loss may cut short.
         self.clients: dict[tuple[str, str], subprocess.Popen[bytes]] = {}
 
@@ -129,8 +128,6 @@ class NodeSupervisor:
             time.clock_settime(time.CLOCK_REALTIME, time.time() + draw_clock_step(random.Random()))
         elif kind == "reload":
             self.operator.reload_config()
-        elif kind == "roster":
-            self.operator.change_roster()
         elif kind == "read_errors":
             with self.operator.inject_read_errors(random.Random()):
                 time.sleep(2 + duration_s)
@@ -170,8 +167,6 @@ def run_node(arguments: argparse.Namespace) -> None:
     plan, kinds = load_plan(directory), [*arguments.faults, *["clock_step"] * arguments.step_clock]
     if not any(flow.is_overload and flow.sender == node for flow in plan.flows):
         kinds = [kind for kind in kinds if kind not in OVERLOAD_KINDS]
-    if plan.nodes[node].revoked_version:
-        kinds = []
     if "kill" in kinds and node == find_allocating_node(plan):
         kinds.append("allocator_death")
     try:

@@ -18,7 +18,6 @@ GROUP_ADDRESSES = {"voice": "239.192.41.1", "position": "239.2.3.1"}
 MAX_GROUP_VEHICLE_COUNT = 8
 PAIR_COUNT = 200
 DRONE_LIFETIME_S = 15  # Shorter than the longest partition, so that messages expire.
-REVOCATION_VERSIONS = (2, 12)  # The roster versions that revoke guest-1 and guest-2.
 # rate_hz and payload_bytes: 3.2, 6.4, 16, 48 and 48 Mbit/s.
 OVERLOADS = {
     "command": (2000, 200),
@@ -35,7 +34,6 @@ class Node:
     peers: list[str] = dataclasses.field(default_factory=list)
     lifetime_s: float = 600
     host_address: str = ""  # Outside the tunnel.
-    revoked_version: int = 0  # The roster version that revokes the node, or 0.
     inbox_directory: str = ""
 
 
@@ -151,9 +149,9 @@ def draw_zipf_weights(count: int, generator: random.Random) -> list[float]:
 
 
 def build_plan(nodes: dict[str, Node], deadlines_ms: dict[str, tuple[int, int]], seed: int) -> Plan:
-    """Builds the traffic between post-1, drone-N, vehicle-N and guest-N, and makes the ends of each flow peers."""
+    """Builds the traffic between post-1, drone-N and vehicle-N, and makes the ends of each flow peers."""
     generator = random.Random(seed)
-    drones, vehicles, guests = (select_group(nodes, group) for group in ("drone", "vehicle", "guest"))
+    drones, vehicles = (select_group(nodes, group) for group in ("drone", "vehicle"))
     members = [POST, *vehicles[:MAX_GROUP_VEHICLE_COUNT]]
     plan = Plan(nodes)
     ports = {name: itertools.count(port) for name, port in CLASS_PORTS.items()}
@@ -193,9 +191,6 @@ def build_plan(nodes: dict[str, Node], deadlines_ms: dict[str, tuple[int, int]],
         add_flow("position", sender, [POST], 1, 200)
         for name, (rate_hz, size) in OVERLOADS.items():
             add_flow(name, sender, [POST], rate_hz, size, is_overload=True)
-    for guest, version in zip(guests, itertools.cycle(REVOCATION_VERSIONS)):
-        nodes[guest].revoked_version = version
-        add_flow("position", guest, [POST], 5, 200)
     pairs = list(itertools.combinations(vehicles, 2))
     free_pair_count = PAIR_COUNT - sum(len(node.peers) for node in nodes.values()) // 2
     pairs = generator.sample(pairs, max(0, min(len(pairs), free_pair_count)))

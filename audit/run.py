@@ -25,7 +25,6 @@ from audit.record import AuditError, request_stop
 AUDIT_ERROR_STATUS = 2
 SKIP_STATUS = 77
 OVERLAP_READ_PAUSE_S = 3  # Only a snapshot with unacknowledged messages can repeat them.
-ROSTER_INTERVAL_S = 20  # The fleet gets one roster version for each such part of the run.
 ROOT = Path(__file__).parent.parent
 UNSHARE_COMMAND = ["unshare", "--mount-proc", "--pid", "--fork", "--kill-child"]
 
@@ -73,7 +72,7 @@ def mount_disks(counts: dict[str, int], directory: Path) -> None:
 
 
 def start_fleet(arguments: argparse.Namespace, directory: Path) -> tuple[Plan, FaultInjector]:
-    """Starts the lab, and restarts each daemon with a roster and with its state on its own tmpfs."""
+    """Starts the lab, and restarts each daemon with its state on its own tmpfs."""
     mount_disks({"post": 1, "drone": arguments.drones, "vehicle": arguments.vehicles}, directory)
     run_lab(
         *("up", str(arguments.scenario), "--quiet", f"--seed={arguments.seed}"),
@@ -95,16 +94,15 @@ def start_fleet(arguments: argparse.Namespace, directory: Path) -> tuple[Plan, F
     for stream in plan.streams:
         stream.read_pause_s = OVERLAP_READ_PAUSE_S * arguments.overlap
     save_plan(plan, directory)
-    create_fleet(plan, settings, directory / "fleet", 4 + int(arguments.duration / ROSTER_INTERVAL_S))
+    create_fleet(plan, settings, directory / "fleet")
     state_directories, operators = {}, {}
     for name, path in paths.items():
         state_directory = Path(settings[name]["state_directory"])
         kill_daemon(name, Path(configs[name]["node"]["state_directory"]))
         shutil.copytree(directory / "fleet/nodes" / name, path.parent, dirs_exist_ok=True)
         run_lab("start", name)
-        if not nodes[name].revoked_version:
-            state_directories[name] = state_directory
-            operators[name] = NodeOperator(name, directory, directory / "fleet", path, settings[name]["control_socket"])
+        state_directories[name] = state_directory
+        operators[name] = NodeOperator(name, directory, path, settings[name]["control_socket"])
     texts = [path.read_text() for path in arguments.traces] or [
         run_lab("trace", "lte", f"--rate={rate_kbit}", f"--seed={arguments.seed + rate_kbit}")
         for rate_kbit in (6000, 13000)

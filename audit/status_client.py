@@ -25,7 +25,6 @@ def record_statuses(node: str, directory: Path) -> None:
             api.record_response(
                 "status",
                 response,
-                roster_version=status["fleet"]["roster_version"],
                 holding_peers=[peer["name"] for peer in status["peers"] if peer["command_state"] == "holding"],
                 memory_mib=read_peak_memory_mib(api.process_id),
             )

@@ -25,10 +25,8 @@ void run_input(ByteView input) {
   std::filesystem::permissions(key_path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
   const std::string text(input.begin(), input.end());
   decode_key(text);
-  const FleetSigner signer{.get_public_key = [&](const std::string&) { return generate_private_key(random); }};
-  static_cast<void>(generate_fleet(directory.write_file("fleet.toml", text), signer));
-  static_cast<void>(parse_roster(text, "roster.toml", std::nullopt));
-  static_cast<void>(parse_roster(sign_roster(text, OperatorKeys({}).signing_key), "roster.toml", std::nullopt));
+  static_cast<void>(generate_fleet(directory.write_file("fleet.toml", text),
+                                   [&](const std::string&) -> Result<Key> { return generate_private_key(random); }));
   // TOML forbids a second value for a key, so the input cannot name another file to read.
   const Result<Config> config =
       load_config(directory.write_file("kestrel.toml", "[node]\nprivate_key_file = 'private.key'\n" + text));

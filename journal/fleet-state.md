@@ -1,5 +1,9 @@
 # Fleet state: the roster, priorities and summaries
 
+*(Removed: the signed roster, roles, video priorities, allowances, summaries and the event log. No promise needs them, they changed the
+output of `kestrel fleet`, and a node that started with an empty disk trusted a revoked key until a peer sent it the roster. The commit
+"Replace the deadline rule, the link scheduler, the store format and the file channel" has the code. The P1 verdict and the stream alerts remain.)*
+
 ## Problem
 
 A trial from the post found three things. Twelve streams were frozen for up to 13 s while the post showed twelve "ok", because only

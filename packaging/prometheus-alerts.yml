@@ -53,13 +53,6 @@ groups:
         annotations:
           summary: "Link {{ $labels.link }} of {{ $labels.instance }} is down."
 
-      - alert: KestrelStreamStopped
-        expr: kestrel_fleet_stopped_streams > 0
-        for: 10s
-        labels: { severity: warning }
-        annotations:
-          summary: "Video from {{ $labels.node }} has stopped. `kestrel video` says why."
-
       - alert: KestrelStoreUnavailable
         expr: kestrel_bulk_store_available == 0 or kestrel_bulk_corrupt_stores_total > 0 or kestrel_bulk_lost_messages > 0
         for: 30s

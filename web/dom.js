@@ -39,20 +39,8 @@ function updateElement(oldElement, element) {
   updateChildren(oldElement, [...element.childNodes]);
 }
 
-// A refresh reuses elements by position, so a link that has the focus may come to name another peer. This moves the
-// focus to that peer's link, or to its section if it is no longer listed.
-export function keepFocus(updatePage) {
-  const element = document.activeElement;
-  const hash = element?.hash;
-  const section = element?.closest("section");
-  updatePage();
-  if (!hash || !section || (element.isConnected && element.hash === hash)) return;
-  const link = [...section.querySelectorAll("a")].find((candidate) => candidate.hash === hash);
-  (link ?? section).focus({ preventScroll: true });
-}
-
 // On a narrow screen the style sheet shows each cell under its data-label.
-export function createTable(titles, rows, className = "") {
+export function createTable(titles, rows) {
   const createRow = (cells) =>
     createElement(
       "tr",
@@ -61,7 +49,7 @@ export function createTable(titles, rows, className = "") {
     );
   return createElement(
     "table",
-    { class: `records ${className}` },
+    { class: "records" },
     createElement(
       "thead",
       {},
@@ -78,8 +66,6 @@ export function createTable(titles, rows, className = "") {
 export function createPeerLink(name) {
   return createElement("a", { href: `#${new URLSearchParams({ peer: name })}`, title: name }, name);
 }
-
-export const createNote = (text) => createElement("p", { class: "note" }, text);
 
 export function createLabel(state, text) {
   return createElement("span", { class: `label ${state}` }, text);

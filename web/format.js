@@ -1,4 +1,4 @@
-// Numbers and times as text, and the order of names.
+// Numbers as text.
 
 function formatScaled(value, units) {
   let index = 0;
@@ -26,12 +26,3 @@ export function formatPercent(ratio) {
   if (percent > 0 && percent < 0.001) return "<0.001%";
   return `${Number(percent.toPrecision(2))}%`;
 }
-
-// An earlier day's time includes its date.
-export function formatClockTime(timeMs) {
-  const time = new Date(timeMs);
-  const date = time.toDateString() === new Date().toDateString() ? {} : { month: "short", day: "numeric" };
-  return time.toLocaleString("en", { ...date, hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23" });
-}
-
-export const compareNames = new Intl.Collator("en", { numeric: true }).compare;

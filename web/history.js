@@ -1,4 +1,4 @@
-// Turns consecutive status documents into samples of delay, loss and rate. The daemon keeps only events.
+// Turns consecutive status documents into samples of delay, loss and rate. The daemon keeps no history.
 
 export const WINDOW_MS = 120_000;
 

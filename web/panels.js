@@ -1,17 +1,18 @@
 // The panels that show one status document as it is.
 
-import { createElement, createLabel, createNote, createPeerLink, createTable } from "./dom.js";
-import { createNodeDetails, createNodeName } from "./fleet.js";
+import { createElement, createLabel, createPeerLink, createTable } from "./dom.js";
 import { formatBytes, formatCount, formatMilliseconds, formatPercent, formatRate } from "./format.js";
 import { getPeerState } from "./grid.js";
 
 const MAX_LISTED_NAMES = 8;
-const MAX_LISTED_ALERTS = 12;
+const MAX_LISTED_ALERTS = 8;
 const MAX_LISTED_ROWS = 12;
 const MAX_LISTED_BULK_PEERS = 4;
+const AVERAGED_SAMPLE_COUNT = 3; // Keyframes make single samples uneven.
 const PATH_LABELS = { alive: "holding", suspect: "warning", dead: "failing" };
 const PROTECTION_LABELS = { parity: "holding", failover: "enforced", none: "warning" };
 
+const createNote = (text) => createElement("p", { class: "note" }, text);
 const createRemainderNote = (items, maxCount) =>
   items.length > maxCount && createNote(`and ${items.length - maxCount} more`);
 
@@ -31,10 +32,9 @@ export function createPromises(promises) {
   );
 }
 
-export function createAlerts(status) {
-  const { alerts } = status;
+export function createAlerts(alerts) {
   const createAlert = (alert) => {
-    const names = [...alert.peers.map((name) => createNodeName(status, name)), ...alert.links];
+    const names = [...alert.peers.map(createPeerLink), ...alert.links];
     return createElement(
       "div",
       { class: `alert ${alert.severity}` },
@@ -75,10 +75,6 @@ export function createPeerPanel(peer) {
     `${formatRate(path.send_rate_kbit)} of ${formatRate(path.allowed_rate_kbit)}`,
     formatAvoidance(path),
   ];
-  const commandMisses =
-    peer.delivered_command_ratio === null
-      ? `${formatPercent(peer.predicted_command_miss_ratio)} predicted to miss`
-      : `${formatPercent(1 - peer.delivered_command_ratio)} missed`;
   const deadlines = Object.entries(peer.deadlines_ms).map(
     ([name, deadline]) => `${name} ${formatMilliseconds(deadline)}`,
   );
@@ -86,17 +82,16 @@ export function createPeerPanel(peer) {
     createElement(
       "div",
       { class: "title-row" },
-      createElement("h2", { tabindex: -1 }, peer.name, " ", createLabel(...getPeerState(peer))),
-      createElement("a", { href: "#", "aria-keyshortcuts": "Escape" }, "Close"),
+      createElement("h2", {}, peer.name, " ", createLabel(...getPeerState(peer))),
+      createElement("a", { href: "#" }, "Close"),
     ),
     peer.command_warning && createElement("p", { class: "alert failing" }, peer.command_warning),
-    createNodeDetails(peer),
     createNote(
-      `Deadlines: ${deadlines.join(", ")}. Commands to it: ${commandMisses}. ` +
-        `Room for video to it: ${formatRate(peer.usable_video_rate_kbit)}. Clock uncertainty: ${formatMilliseconds(peer.clock_uncertainty_ms)}.`,
+      `Deadlines: ${deadlines.join(", ")}. Predicted command misses: ${formatPercent(peer.predicted_command_miss_ratio)}. ` +
+        `Usable video rate: ${formatRate(peer.usable_video_rate_kbit)}. Clock uncertainty: ${formatMilliseconds(peer.clock_uncertainty_ms)}.`,
     ),
     createTable(
-      ["Path to it", "State", "Endpoint", "Round trip", "Queue", "Radio loss", "Congestion loss", "Sending to it", "Avoided by"],
+      ["Link", "State", "Endpoint", "Round trip", "Queue", "Radio loss", "Congestion loss", "Sending", "Avoided by"],
       peer.paths.map(createRow),
     ),
   ];
@@ -131,14 +126,43 @@ export function createStreamPanel(peers) {
       ? [createLabel("warning", formatPercent(stream.shed_ratio)), createElement("small", {}, stream.shed_reason)]
       : formatPercent(stream.shed_ratio),
   ];
-  if (streams.length === 0) return [];
   return [
     createElement("h2", {}, "Outgoing video: protection and shedding"),
-    createTable(
-      ["To", "Offered", "True protection", "Frames missed", "Shed"],
-      streams.slice(0, MAX_LISTED_ROWS).map(createRow),
-    ),
+    streams.length > 0
+      ? createTable(
+          ["To", "Offered", "True protection", "Frames missed", "Shed"],
+          streams.slice(0, MAX_LISTED_ROWS).map(createRow),
+        )
+      : createNote("No outgoing stream."),
     createRemainderNote(streams, MAX_LISTED_ROWS),
+  ];
+}
+
+// A stream that fades or stops at its sender shows here as a falling rate.
+export function createIncomingVideoPanel(peers, history) {
+  const createTile = (peer) => {
+    const rates = history
+      .listPoints(peer.name, "video", "received")
+      .slice(-AVERAGED_SAMPLE_COUNT)
+      .map(([, rate]) => rate);
+    const rate = rates.reduce((sum, value) => sum + value, 0) / rates.length;
+    return createElement(
+      "li",
+      { class: rate === 0 ? "warning" : "" },
+      createPeerLink(peer.name),
+      createElement("b", {}, rates.length > 0 ? formatRate(rate) : "–"),
+    );
+  };
+  const senders = peers.filter((peer) => peer.classes.video.delivered_packets > 0);
+  if (senders.length === 0) return [];
+  return [
+    createElement(
+      "h2",
+      {},
+      "Incoming video ",
+      createElement("small", {}, "each sender's own status says what it sheds and why"),
+    ),
+    createElement("ul", { class: "tiles" }, senders.map(createTile)),
   ];
 }
 

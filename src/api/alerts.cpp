@@ -97,8 +97,9 @@ Json encode_alerts(const Snapshot& snapshot) {
   add_bulk_alerts(snapshot.bulk, alerts);
   add_command_alert(snapshot, alerts);
   for (const PeerStatus& peer : engine.peers) add_peer_alerts(snapshot, peer, alerts);
-  for (const NodeView& node : snapshot.fleet->nodes) {
-    for (const Problem& problem : node.problems) add_problem(problem, alerts).add_peer(node.name);
+  for (const Problem& problem : snapshot.fleet->problems) {
+    Subjects& subjects = add_problem(problem, alerts);
+    if (!problem.node.empty()) subjects.add_peer(problem.node);
   }
   for (const LinkStatus& link : engine.links) {
     if (link.is_up || link.type == LinkType::kRelay) continue;

@@ -202,23 +202,11 @@ void write_streams(MetricWriter& writer, const std::vector<PeerStatus>& peers) {
              select_max(&StreamStatus::shed_ratio));
 }
 
-void write_fleet(MetricWriter& writer, const FleetStatus& fleet) {
+void write_host_drops(MetricWriter& writer, const FleetStatus& fleet) {
   writer.start_family("host_dropped_packets_total", "Packets that were lost between the engine and the host.");
   for (std::size_t reason = 0; reason < kHostDropNames.size(); ++reason) {
     writer.add_sample({{"reason", kHostDropNames[reason]}}, fleet.host_drops[reason]);
   }
-  writer.add_scalar("refused_packets_total", "Packets to a command port from a node that is not a pilot.",
-                    fleet.refused_packet_count);
-  writer.add_family("fleet_roster_version", "Version of the roster that the node runs.", "node", fleet.nodes,
-                    &NodeView::roster_version);
-  writer.add_family("fleet_metered_bytes", "Bytes on the node's metered links since their last reset.", "node",
-                    fleet.nodes, sum_metered_bytes);
-  writer.add_family(
-      "fleet_dead_links", "Links of the node that are dead or down.", "node", fleet.nodes,
-      [](const NodeView& node) { return std::ranges::count(node.problems, Topic::kLink, &Problem::topic); });
-  writer.add_family(
-      "fleet_stopped_streams", "Video streams of the node that have stopped.", "node", fleet.nodes,
-      [](const NodeView& node) { return std::ranges::count(node.problems, Topic::kStream, &Problem::topic); });
 }
 
 void write_bulk(MetricWriter& writer, const BulkStatus& bulk) {
@@ -267,7 +255,7 @@ std::string format_metrics(const Snapshot& snapshot) {
   write_classes(writer, snapshot.engine);
   write_links(writer, snapshot.engine.links);
   write_peers(writer, snapshot);
-  write_fleet(writer, *snapshot.fleet);
+  write_host_drops(writer, *snapshot.fleet);
   write_paths(writer, snapshot.engine.peers);
   write_streams(writer, snapshot.engine.peers);
   write_bulk(writer, snapshot.bulk);

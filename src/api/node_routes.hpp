@@ -4,7 +4,6 @@
 #include <list>
 #include <unordered_map>
 
-#include "api/fleet_routes.hpp"
 #include "api/router.hpp"
 #include "api/server.hpp"
 

@@ -36,9 +36,6 @@ class RoutingApiServer final : public ApiServer {
     node_routes_.add_peer_routes(control_router_);
     if (settings.add_routes) settings.add_routes(control_router_, task_queue_);
     node_routes_.add_status_routes(dashboard_router_);
-    add_fleet_control_routes(control_router_, fleet, task_queue_);
-    add_event_routes(control_router_, fleet, task_queue_);
-    add_event_routes(dashboard_router_, fleet, task_queue_);
     add_dashboard_routes(dashboard_router_);
   }
 

@@ -18,7 +18,7 @@ namespace kestrel {
 class BulkService;
 class Router;
 class TaskQueue;
-class FleetBackend;
+struct FleetStatus;
 
 struct PingRequest {
   std::uint64_t request_id = 0;  // For Engine::send_ping.
@@ -46,6 +46,14 @@ class NodeBackend {
   virtual void request_ping(PingRequest request, std::function<void(PingOutcome)> callback) = 0;
 
   [[nodiscard]] virtual HostDropCounts get_host_drops() const { return {}; }
+};
+
+class FleetBackend {
+ public:
+  virtual ~FleetBackend() = default;
+
+  // Never null. It is called on the server's thread and must not block.
+  virtual std::shared_ptr<const FleetStatus> get_fleet_status() = 0;
 };
 
 struct ApiSettings {

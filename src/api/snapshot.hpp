@@ -57,11 +57,6 @@ Json encode_bulk_usage(const BulkUsage& usage);
 Json encode_promises(const Snapshot& snapshot);
 // What needs the operator's attention now, most severe first. Equal problems of several nodes are one entry.
 Json encode_alerts(const Snapshot& snapshot);
-Json encode_fleet(const FleetStatus& fleet);
-// `node` may be null.
-Json encode_node_view(const NodeView* node);
-Json encode_priorities_json(const VideoPriorities& priorities);
-std::uint64_t sum_metered_bytes(const NodeView& node);
 
 // The Prometheus text format. Every label value is a configured name or an enumerator.
 std::string format_metrics(const Snapshot& snapshot);

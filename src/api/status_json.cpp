@@ -152,7 +152,10 @@ Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer) {
   result["paths"] = encode_list(peer.paths, encode_path);
   result["streams"] = encode_list(peer.streams, encode_stream);
   result["classes"] = encode_classes(peer.classes);
-  result["node"] = encode_node_view(snapshot.find_node(peer.name));
+  const NodeView* node = snapshot.find_node(peer.name);
+  result["incoming_video"] = node == nullptr || !node->incoming_video ? Json()
+                             : node->incoming_video->is_stopped       ? "stopped"
+                                                                      : "flowing";
   return result;
 }
 
@@ -163,8 +166,6 @@ std::string format_status_json(const Snapshot& snapshot) {
                                   {"uptime_ms", encode_milliseconds(snapshot.uptime)},
                                   {"promises", encode_promises(snapshot)},
                                   {"alerts", encode_alerts(snapshot)},
-                                  {"fleet", encode_fleet(*snapshot.fleet)},
-                                  {"node", encode_node_view(snapshot.find_node(engine.name))},
                                   {"links", encode_list(engine.links, encode_link)},
                                   {"classes", encode_classes(engine.classes)},
                                   {"rejected_frames", encode_counters(kFrameErrorNames, engine.rejected_frames)},

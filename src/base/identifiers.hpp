@@ -23,9 +23,6 @@ inline constexpr std::size_t kRealTimeClassCount = 4;
 inline constexpr std::array<std::string_view, kClassCount> kClassNames = {"command", "voice",   "position",
                                                                           "video",   "default", "bulk"};
 
-constexpr std::size_t count_lower_classes(TrafficClass traffic_class) {
-  return kClassCount - 1 - static_cast<std::size_t>(traffic_class);
-}
 constexpr bool is_real_time(TrafficClass traffic_class) { return to_index(traffic_class) < kRealTimeClassCount; }
 
 enum class Policy : std::uint8_t { kBest, kDuplicate, kStripe, kFec };

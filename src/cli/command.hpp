@@ -15,21 +15,17 @@ using CommandAction = std::function<Result<int>(CommandContext&)>;
 // name "PEER" or "LINK" gets shell completion from the daemon, and one with "a|b" from that list.
 using CommandDefinition = CommandAction(CLI::App& command);
 
-CommandDefinition define_allowance_command;
 CommandDefinition define_bulk_command;
 CommandDefinition define_check_command;
 CommandDefinition define_completion_command;
 CommandDefinition define_doctor_command;
-CommandDefinition define_events_command;
 CommandDefinition define_fleet_command;
 CommandDefinition define_genkey_command;
 CommandDefinition define_init_command;
 CommandDefinition define_ping_command;
 CommandDefinition define_pubkey_command;
-CommandDefinition define_roster_command;
 CommandDefinition define_send_command;
 CommandDefinition define_status_command;
-CommandDefinition define_video_command;
 CommandDefinition define_wait_command;
 
 inline CLI::Option* add_seconds_option(CLI::App& command, const std::string& name, double& seconds,

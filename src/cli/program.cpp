@@ -13,17 +13,13 @@ struct CommandEntry {
 
 constexpr CommandEntry kCommands[] = {
     {"status", "Show peers, paths, deadlines, protection and the store", define_status_command},
-    {"events", "Show when each peer, link and stream was lost and returned", define_events_command},
-    {"video", "Show the fleet's streams, and choose whose video goes first", define_video_command},
-    {"allowance", "Show or reset the bytes that metered links have carried", define_allowance_command},
     {"ping", "Measure the round trip to a peer in one class", define_ping_command},
     {"doctor", "Find what is wrong on this node, and say how to correct it", define_doctor_command},
     {"wait", "Wait until the daemon is ready and peers are connected", define_wait_command},
     {"send", "Send files and directories to a peer's inbox directory", define_send_command},
     {"bulk", "List, retry or purge the messages in the store", define_bulk_command},
     {"init", "Create a key and a configuration for this node", define_init_command},
-    {"fleet", "Create the signed roster, and every node's key and configuration", define_fleet_command},
-    {"roster", "Apply a signed roster to the whole fleet, or join the fleet with one", define_roster_command},
+    {"fleet", "Create every node's key and configuration from one fleet file", define_fleet_command},
     {"check", "Validate a configuration", define_check_command},
     {"genkey", "Print a new private key", define_genkey_command},
     {"pubkey", "Read a private key from standard input and print its public key", define_pubkey_command},

@@ -5,11 +5,12 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/status_fleet_view.hpp"
+#include "cli/text.hpp"
 
 namespace kestrel {
 namespace {
 
+using Rows = std::vector<Row>;
 using Names = std::vector<std::string>;
 
 // With more peers than this, the default view has one row for each peer.
@@ -31,6 +32,11 @@ std::string join_tables(const std::vector<Rows>& tables, bool uses_color) {
   return fmt::format("{}", fmt::join(texts, "\n"));
 }
 
+Rows add_heading(const Names& titles, Rows rows) {
+  if (!rows.empty()) rows.insert(rows.begin(), make_heading(titles));
+  return rows;
+}
+
 Cell get_peer_state(const Json& peer) {
   if (peer.at("contact") == "one_way") return {"one-way", Style::kFailing};
   if (peer.at("contact") == "never_heard") return {"never heard", Style::kFailing};
@@ -39,7 +45,7 @@ Cell get_peer_state(const Json& peer) {
   if (peer.at("contact") == "unanswered") return {"no answer", Style::kFailing};
   if (peer.at("contact") == "lost") return {"lost " + format_time(peer.at("silence_ms")), Style::kFailing};
   if (peer.at("command_state") == "failing") return {"P1 fails", Style::kFailing};
-  if (const std::optional<Cell> problem = describe_node_problem(peer.at("node"))) return *problem;
+  if (peer.at("incoming_video") == "stopped") return {"video stopped", Style::kWarning};
   if (peer.at("command_state") == "warning") return {"P1 at risk", Style::kWarning};
   const bool is_shedding =
       std::ranges::any_of(peer.at("streams"), [](const Json& stream) { return !stream.at("shed_reason").is_null(); });
@@ -62,14 +68,9 @@ std::map<std::string, Names> group_avoidance_reasons(const Json& path) {
 }
 
 Row make_peer_row(const Json& peer) {
-  const std::string roster = format_roster_version(peer.at("node"));
-  if (!peer.at("connected")) return {get_text(peer, "name"), get_peer_state(peer), roster, "-", "-", "-", "-"};
+  if (!peer.at("connected")) return {get_text(peer, "name"), get_peer_state(peer), "-", "-", "-"};
   const Json& delivered_ratio = peer.at("delivered_command_ratio");
-  return {get_text(peer, "name"),
-          get_peer_state(peer),
-          roster,
-          format_command_links(peer.at("node")),
-          format_time(peer.at("deadlines_ms").at("command")),
+  return {get_text(peer, "name"), get_peer_state(peer), format_time(peer.at("deadlines_ms").at("command")),
           delivered_ratio.is_null() ? "~" + format_percent(peer.at("predicted_command_miss_ratio"))
                                     : format_percent(1 - delivered_ratio.get<double>()),
           format_rate(peer.at("usable_video_rate_kbit"))};
@@ -90,9 +91,9 @@ Rows list_paths(const Json& peers) {
                       fmt::format("{}", fmt::join(reasons, "; "))});
     }
   }
-  return add_heading({"PEER", "LINK", "STATE", "ENDPOINT", "RTT", "QUEUE", "LOSS", "CONGESTION", "SENDING",
-                      "SEND LIMIT", "AVOIDED BY"},
-                     std::move(rows));
+  return add_heading(
+      {"PEER", "LINK", "STATE", "ENDPOINT", "RTT", "QUEUE", "LOSS", "CONGESTION", "SENDING", "LIMIT", "AVOIDED BY"},
+      std::move(rows));
 }
 
 // A hub has a serial link for each peer, so all serial links share one column, as do all relayed paths.
@@ -137,7 +138,7 @@ Cell make_grid_cell(const Json& peer, const LinkColumns& columns, const std::str
 }
 
 Rows list_peers(const Json& peers, const LinkColumns* columns) {
-  Names titles = {"PEER", "STATE", "ROSTER", "COMMANDS ON", "DEADLINE", "COMMAND MISS", "ROOM FOR VIDEO TO IT"};
+  Names titles = {"PEER", "STATE", "DEADLINE", "COMMAND MISS", "USABLE VIDEO"};
   const Names column_names = columns ? columns->list_names() : Names();
   titles.insert(titles.end(), column_names.begin(), column_names.end());
   std::multimap<Style, Row, std::greater<>> rows_by_severity;
@@ -198,8 +199,21 @@ Rows list_streams(const Json& peers) {
                           : Cell(shed + ": " + get_text(stream, "shed_reason"), Style::kWarning)});
     }
   }
-  return add_heading({"SENT TO", "STREAM", "OFFERED", "PROTECTION", "LINKS", "PARITY", "MISS (PREDICTED)", "SHED"},
+  return add_heading({"PEER", "STREAM", "OFFERED", "PROTECTION", "LINKS", "PARITY", "MISS (PREDICTED)", "SHED"},
                      std::move(rows));
+}
+
+// Only a stream's sender knows what it sheds.
+Rows list_video_senders(const Json& peers) {
+  Names names;
+  for (const Json& peer : peers) {
+    if (peer.at("classes").at("video").at("delivered_packets") > 0) names.push_back(peer.at("name"));
+  }
+  // A node that only sends video needs no such hint.
+  if (names.empty() && !list_streams(peers).empty()) return {};
+  if (names.empty()) return {{"No video has arrived. If a peer is sending some, run `kestrel status` there."}};
+  return {{fmt::format("Video has arrived from {}. If it freezes, run `kestrel status` on its sender to see why.",
+                       format_names(names, 3))}};
 }
 
 std::string format_counters(const Json& counters) {
@@ -208,7 +222,6 @@ std::string format_counters(const Json& counters) {
   return parts.empty() ? "0" : fmt::format("{}", fmt::join(parts, ", "));
 }
 
-// `deadlines` is null for the whole node.
 // `peer` is null for the totals of the node.
 Rows list_classes(const Json& classes, const Json& peer) {
   Rows rows = {make_heading({"CLASS", "PACKETS OFFERED", "ACKNOWLEDGED", "RECEIVED", "DROPPED"})};
@@ -276,7 +289,6 @@ Rows list_summary(const Json& status) {
                     {state, get_state_style(state)},
                     get_text(promise, "summary")});
   }
-  if (const std::string text = describe_roster(status); !text.empty()) rows.push_back({text});
   return rows;
 }
 
@@ -322,9 +334,9 @@ std::string format_node_status(const Json& status, const StatusViewOptions& opti
   const bool shows_paths = options.shows_paths || peers.size() <= kMaxDetailedPeerCount;
   return join_tables(
       {list_summary(status), list_alerts(status.at("alerts")), list_peers(peers, shows_paths ? nullptr : &columns),
-       shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_fleet_streams(status),
-       list_streams(peers), list_classes(status.at("classes"), Json()), list_links(status.at("links"), columns),
-       list_metered_links(status), list_store(status)},
+       shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_streams(peers),
+       list_video_senders(peers), list_classes(status.at("classes"), Json()), list_links(status.at("links"), columns),
+       list_store(status)},
       options.uses_color);
 }
 
@@ -340,10 +352,9 @@ std::string format_peer_status(const Json& peer, bool uses_color) {
   if (!peer.at("command_warning").is_null()) {
     notes.push_back({Cell("P1 cannot hold: " + get_text(peer, "command_warning"), Style::kFailing)});
   }
-  return join_tables(
-      {list_peers(peers, nullptr), notes, list_node_problems(peer), list_paths(peers), list_node_links(peer),
-       list_node_streams(peer), list_streams(peers), list_classes(peer.at("classes"), peer)},
-      uses_color);
+  return join_tables({list_peers(peers, nullptr), notes, list_paths(peers), list_streams(peers),
+                      list_video_senders(peers), list_classes(peer.at("classes"), peer)},
+                     uses_color);
 }
 
 }  // namespace kestrel

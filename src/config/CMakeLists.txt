@@ -1,2 +1,2 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
-add_kestrel_module(config kestrel_fleet PkgConfig::tomlplusplus)
+add_kestrel_module(config kestrel_engine PkgConfig::tomlplusplus)

@@ -76,7 +76,7 @@ std::vector<GroupSettings> read_groups(const TomlValue& value) {
 
 void read_node(const TomlValue& value, const std::optional<Key>& private_key, Config& config) {
   const TomlTable table(value, {"name", "private_key_file", "address", "interface", "mtu", "state_directory", "shards",
-                                "control_socket", "dashboard", "watch", "relay", "groups", "lan", "min_delay_fraction",
+                                "control_socket", "dashboard", "relay", "groups", "lan", "min_delay_fraction",
                                 "clock_error_ms", "rekey_interval_s", "congestion_control"});
   NodeConfig& node = config.node;
   EngineSettings& engine = config.engine;
@@ -91,7 +91,6 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
   node.state_directory = table.find_value("state_directory").get_path().value_or(node.state_directory);
   node.shard_count = table.find_value("shards").get_integer(1, ShardId::kMaxCount);
   read_listeners(table, node);
-  node.is_watching = table.find_value("watch").get_boolean().value_or(node.dashboard.has_value());
 
   engine.relays_traffic = table.find_value("relay").get_boolean().value_or(engine.relays_traffic);
   engine.groups = read_groups(table.find_value("groups"));
@@ -152,12 +151,11 @@ void read_bulk(const TomlValue& value, Config& config) {
 }  // namespace
 
 Result<Config> read_config(TomlDocument& document, const std::optional<Key>& private_key) {
-  const TomlTable root(document.get_root(), {"node", "link", "peer", "roster", "rule", "class", "bulk"});
+  const TomlTable root(document.get_root(), {"node", "link", "peer", "rule", "class", "bulk"});
   Config config;
   read_node(root.find_value("node"), private_key, config);
   read_links(root.find_value("link"), config);
   read_peers(root.find_value("peer"), config);
-  read_roster_table(root.find_value("roster"), /*reads_files=*/!private_key, config);
   config.engine.rules = read_rules(root.find_value("rule"));
   read_classes(root.find_value("class"), config.engine.classes);
   read_bulk(root.find_value("bulk"), config);

@@ -12,8 +12,6 @@
 #include "base/shard.hpp"
 #include "bulk/settings.hpp"
 #include "engine/settings.hpp"
-#include "fleet/allowance.hpp"
-#include "fleet/roster.hpp"
 
 namespace kestrel {
 
@@ -32,7 +30,6 @@ struct NodeConfig {
   // Shows the fleet's health in a browser. Off by default, because every local user can connect to a TCP port. Turn it
   // on at a command post; see journal/http-server.md.
   std::optional<Endpoint> dashboard;
-  bool is_watching = false;                // Peers send their summaries to this node.
   std::string lan_interface;               // The multicast groups extend to this Ethernet interface. Empty: none.
   std::optional<std::size_t> shard_count;  // Of the data plane. Unset: chosen at the start.
 
@@ -65,22 +62,12 @@ struct DnsEndpoint {
   bool operator==(const DnsEndpoint&) const = default;
 };
 
-struct RosterConfig {
-  std::optional<Key> operator_key;  // Absent: this node accepts no roster.
-  std::shared_ptr<const Roster> current;
-  std::set<Key> revoked_keys;  // By any roster that this node has ever accepted.
-  // Config::engine.peers starts with this many [[peer]] tables. The others come from the roster.
-  std::size_t static_peer_count = 0;
-};
-
 // Every file path is absolute.
 struct Config {
   NodeConfig node;
   std::vector<LinkConfig> links;  // In the order of engine.links.
   std::vector<DnsEndpoint> dns_endpoints;
   EngineSettings engine;
-  RosterConfig roster;
-  std::vector<Allowance> allowances;
   BulkSettings bulk;
   // Files placed here are sent without a client. Off (empty) by default, because whoever can write to the directory
   // can send. Set it where a logger only writes files; see journal/http-server.md.

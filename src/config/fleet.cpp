@@ -1,13 +1,49 @@
 #include "config/fleet.hpp"
 
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <map>
 #include <sstream>
 
-#include "config/fleet_nodes.hpp"
 #include "config/sections.hpp"
+#include "config/values.hpp"
 #include "crypto/keys.hpp"
 
 namespace kestrel {
 namespace {
+
+using Entries = std::map<std::string_view, TomlValue>;
+
+// Later tables override earlier ones.
+void merge_entries(Entries& entries, const TomlTable& table) {
+  for (const std::string_view key : table.list_keys()) entries.insert_or_assign(key, table.find_value(key));
+}
+
+// Removes the entry. Returns an empty list if there is none.
+std::vector<TomlValue> take_items(Entries& entries, std::string_view key) {
+  const auto entry = entries.extract(key);
+  return entry ? entry.mapped().list_items() : std::vector<TomlValue>();
+}
+
+struct FleetLink {
+  std::string name;
+  std::uint32_t line = 0;
+  Entries entries;
+  bool is_serial = false;
+  std::optional<std::string> endpoint;  // At which other nodes reach this one, with its port.
+};
+
+struct FleetNode {
+  std::string name;
+  std::uint32_t line = 0;
+  Entries entries;
+  std::vector<FleetLink> links;
+  std::vector<std::string> served_prefixes;  // As TOML strings.
+  std::set<std::size_t> peer_indexes;
+  Key public_key{};
+};
 
 // Remembers the line of the fleet file from which each generated line came.
 struct ConfigWriter {
@@ -19,7 +55,7 @@ struct ConfigWriter {
     source_lines.insert(source_lines.end(), std::ranges::count(lines, '\n') + 1, source_line);
   }
 
-  void write_table(std::uint32_t source_line, std::string_view header, const TomlEntries& entries) {
+  void write_table(std::uint32_t source_line, std::string_view header, const Entries& entries) {
     write_lines(source_line, fmt::format("\n{}", header));
     for (const auto& [key, value] : entries) {
       toml::table entry{{key, *value.get_node()}};
@@ -31,21 +67,127 @@ struct ConfigWriter {
   }
 
   void copy_table(std::string_view header, const TomlTable& table) {
-    TomlEntries entries;
+    Entries entries;
     merge_entries(entries, table);
     if (table.is_present()) write_table(table.get_line(), header, entries);
   }
 };
 
-ConfigWriter write_config(const TomlTable& root, const NodeTable& node, const Key& operator_key) {
+std::string add_default_port(const std::string& endpoint, const Entries& link_entries) {
+  const auto entry = link_entries.find("port");
+  const auto port = entry == link_entries.end() ? std::nullopt : entry->second.get_integer(1, UINT16_MAX);
+  const std::uint16_t default_port = port.value_or(kDefaultUdpPort);
+  if (const auto parsed = parse_endpoint_or_address(endpoint, default_port)) return format_endpoint(*parsed);
+  return endpoint.find(':') == std::string::npos ? fmt::format("{}:{}", endpoint, default_port) : endpoint;
+}
+
+class FleetReader {
+ public:
+  explicit FleetReader(const TomlTable& root) : defaults_(root.find_value("defaults")) {
+    UniqueValues names;
+    for (const TomlValue& item : root.find_value("link").list_items()) {
+      const TomlTable table(item);
+      const TomlValue name = table.require_value("name", "\"mesh\"");
+      const auto text = read_name(name);
+      if (text && names.add_value(*text, name, "give each link its own name")) link_templates_.emplace(*text, table);
+    }
+  }
+
+  FleetNode read_node(const TomlValue& value) {
+    const TomlTable table(value);
+    const TomlValue name = table.require_value("name", "\"engine-7\"");
+    FleetNode node{.name = read_name(name).value_or(""), .line = value.get_line()};
+    if (!node.name.empty()) node_names_.add_value(node.name, name, "give each node its own name");
+    merge_entries(node.entries, defaults_);
+    merge_entries(node.entries, table);
+    for (const TomlValue& item : table.require_value("address", "\"10.99.0.7/16\"").list_items()) {
+      const auto prefix = read_interface_address(item);
+      if (!prefix) continue;
+      addresses_.add_value(format_address(prefix->address), item, "give each node its own address");
+      const IpPrefix host{prefix->address, static_cast<std::uint8_t>(prefix->address.get_bytes().size() * 8)};
+      node.served_prefixes.push_back(quote_toml_string(format_prefix(host)));
+    }
+    for (const TomlValue& item : take_items(node.entries, "lan_prefixes")) {
+      for (const IpPrefix& prefix : read_networks(item)) {
+        node.served_prefixes.push_back(quote_toml_string(format_prefix(prefix)));
+      }
+    }
+    for (const TomlValue& item : take_items(node.entries, "links")) node.links.push_back(read_link(item));
+    return node;
+  }
+
+ private:
+  FleetLink read_link(const TomlValue& value) {
+    const TomlTable table(value);
+    const TomlValue name = table.require_value("name", "\"mesh\"");
+    FleetLink link{.name = read_name(name).value_or(""), .line = value.get_line()};
+    if (const auto entry = link_templates_.find(link.name); entry != link_templates_.end()) {
+      merge_entries(link.entries, entry->second);
+    } else if (!link.name.empty() && !table.find_value("type").is_present()) {
+      name.report_error("no [[link]] is named {:?}; correct the name, or give this link its own type", link.name);
+    }
+    merge_entries(link.entries, table);
+    const auto type = link.entries.find("type");
+    link.is_serial = type != link.entries.end() && type->second.get_string() == "serial";
+    if (const auto entry = link.entries.extract("endpoint")) link.endpoint = entry.mapped().get_string();
+    if (link.endpoint) link.endpoint = add_default_port(*link.endpoint, link.entries);
+    return link;
+  }
+
+  TomlTable defaults_;
+  std::map<std::string, TomlTable> link_templates_;
+  UniqueValues node_names_;
+  UniqueValues addresses_;
+};
+
+// Two nodes are peers if either one's `peers` matches the other. Without `peers`, a node matches all.
+void pair_nodes(std::vector<FleetNode>& nodes) {
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const auto add_peers = [&](const std::string& pattern) {
+      bool has_match = false;
+      for (std::size_t other = 0; other < nodes.size(); ++other) {
+        if (nodes[other].name != pattern && fnmatch(pattern.c_str(), nodes[other].name.c_str(), 0) != 0) continue;
+        has_match = true;
+        if (other == index) continue;
+        nodes[index].peer_indexes.insert(other);
+        nodes[other].peer_indexes.insert(index);
+      }
+      return has_match;
+    };
+    if (!nodes[index].entries.contains("peers")) add_peers("*");
+    for (const TomlValue& item : take_items(nodes[index].entries, "peers")) {
+      const auto pattern = item.get_string();
+      if (pattern && !add_peers(*pattern)) {
+        item.report_error("{:?} matches no node; write a name, or a pattern like \"drone-*\"", *pattern);
+      }
+    }
+  }
+}
+
+void write_peer(ConfigWriter& writer, const std::set<std::string_view>& link_names, const FleetNode& peer) {
+  writer.write_lines(peer.line, fmt::format("\n[[peer]]\nname = {}\npublic_key = \"{}\"\nallowed_ips = [{}]\npaths = [",
+                                            quote_toml_string(peer.name), encode_key(peer.public_key),
+                                            fmt::join(peer.served_prefixes, ", ")));
+  for (const FleetLink& link : peer.links) {
+    if (!link_names.contains(link.name) || !(link.is_serial || link.endpoint)) continue;
+    const std::string endpoint = link.endpoint ? ", endpoint = " + quote_toml_string(*link.endpoint) : "";
+    writer.write_lines(link.line, fmt::format("  {{ link = {}{} }},", quote_toml_string(link.name), endpoint));
+  }
+  writer.write_lines(peer.line, "]");
+}
+
+ConfigWriter write_config(const TomlTable& root, const std::vector<FleetNode>& nodes, const FleetNode& node) {
   ConfigWriter writer{std::string(kGeneratedHeader), {1}};
   writer.write_table(node.line, "[node]", node.entries);
   if (!node.entries.contains("private_key_file")) {
     writer.write_lines(node.line, fmt::format("private_key_file = \"{}\"", kPrivateKeyFileName));
   }
-  writer.write_lines(node.line, fmt::format("\n[roster]\noperator_key = \"{}\"\nfile = \"{}\"",
-                                            encode_key(operator_key), kRosterFileName));
-  for (const LinkTable& link : node.links) writer.write_table(link.line, "[[link]]", link.entries);
+  std::set<std::string_view> link_names;
+  for (const FleetLink& link : node.links) {
+    writer.write_table(link.line, "[[link]]", link.entries);
+    link_names.insert(link.name);
+  }
+  for (const std::size_t index : node.peer_indexes) write_peer(writer, link_names, nodes[index]);
   for (const TomlValue& rule : root.find_value("rule").list_items()) writer.copy_table("[[rule]]", TomlTable(rule));
   const TomlTable classes(root.find_value("class"), kClassNames);
   for (const std::string_view name : kClassNames) {
@@ -55,126 +197,38 @@ ConfigWriter write_config(const TomlTable& root, const NodeTable& node, const Ke
   return writer;
 }
 
-Result<> assign_keys(TomlDocument& document, const FleetSigner& signer, std::vector<NodeTable>& nodes) {
-  std::map<Key, std::string_view> names_by_key;
-  for (NodeTable& node : nodes) {
-    const Result<Key> key = node.listed_key ? *node.listed_key : signer.get_public_key(node.member.name);
-    if (!key) return tl::unexpected(key.error());
-    node.member.public_key = *key;
-    const auto [entry, is_new] = names_by_key.emplace(*key, node.member.name);
-    const std::string problem = !is_new                              ? fmt::format("is the key of {:?}", entry->second)
-                                : signer.revoked_keys.contains(*key) ? "was revoked"
-                                : !is_valid_public_key(*key)         ? "is not a usable public key"
-                                                                     : "";
-    if (problem.empty()) continue;
-    document.add_error(
-        node.line, "node.public_key",
-        fmt::format("{} {}; give {:?} a new key from `kestrel genkey`", encode_key(*key), problem, node.member.name));
-  }
-  return document.check_errors();
-}
-
-Result<RosterPointer> create_roster(TomlDocument& document, const std::vector<NodeTable>& nodes,
-                                    const FleetSigner& signer, const OperatorKeys& keys) {
-  toml::table public_keys;
-  toml::table signing_keys;
-  std::set<Key> revoked_keys = signer.revoked_keys;
-  revoked_keys.insert(signer.issued_keys.begin(), signer.issued_keys.end());
-  for (const NodeTable& node : nodes) {
-    const RosterNode& member = node.member;
-    revoked_keys.erase(member.public_key);
-    public_keys.insert(member.name, encode_key(member.public_key));
-    if (!member.is_operator) continue;
-    const auto signing_key = derive_node_signing_key(keys.agreement_key.bytes, member.public_key);
-    signing_keys.insert(member.name, encode_key(signing_key->get_public_key()));
-  }
-  toml::array revoked_list;
-  for (const Key& key : revoked_keys) revoked_list.push_back(encode_key(key));
-  toml::table root = *document.get_root().get_node()->as_table();
-  root.insert("roster", toml::table{{"operator_key", encode_key(keys.signing_key.get_public_key())},
-                                    {"agreement_key", encode_key(derive_public_key(keys.agreement_key.bytes))},
-                                    {"revoked_keys", std::move(revoked_list)},
-                                    {"public_keys", std::move(public_keys)},
-                                    {"signing_keys", std::move(signing_keys)}});
-  const auto format_roster = [&](std::uint64_t version) {
-    root["roster"].as_table()->insert_or_assign("version", static_cast<std::int64_t>(version));
-    std::ostringstream stream;
-    stream << "# Signed by `kestrel fleet`. Edit the fleet file instead.\n\n"
-           << toml::toml_formatter(root, toml::format_flags::none) << '\n';
-    return sign_roster(stream.str(), keys.signing_key);
-  };
-  const RosterPointer& previous = signer.previous_roster;
-  if (previous && format_roster(previous->version) == previous->text) return previous;
-  std::string text = format_roster(previous ? previous->version + 1 : 1);
-  if (text.size() > kMaxRosterSize) {
-    return make_error("{}: the roster has {} bytes; use at most {}", document.get_path().string(), text.size(),
-                      kMaxRosterSize);
-  }
-  return parse_roster(std::move(text), document.get_path(), keys.signing_key.get_public_key());
-}
-
-// A group's packets reach only the members that are the sender's peers.
-std::vector<std::string> check_groups(const Roster& roster,
-                                      const std::map<IpAddress, std::vector<std::size_t>>& groups) {
-  std::vector<std::string> warnings;
-  for (const auto& [address, indexes] : groups) {
-    for (const std::size_t index : indexes) {
-      const RosterNode& node = roster.nodes[index];
-      const auto other = std::ranges::find_if(indexes, [&](std::size_t other_index) {
-        return other_index != index && !roster.are_peers(node, roster.nodes[other_index]);
-      });
-      if (other == indexes.end()) continue;
-      warnings.push_back(
-          fmt::format("{} and {} are not peers, so neither receives the other's packets to group {}; remove `peers`, "
-                      "or list one in "
-                      "the other's",
-                      node.name, roster.nodes[*other].name, format_address(address)));
-      break;
-    }
-  }
-  return warnings;
-}
-
 }  // namespace
 
-Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const FleetSigner& signer) {
+Result<std::vector<NodeConfigText>> generate_fleet(
+    const std::filesystem::path& path, const std::function<Result<Key>(const std::string&)>& get_public_key) {
   auto document = TomlDocument::load(path);
   if (!document) return tl::unexpected(document.error());
   const TomlTable root(document->get_root(), {"defaults", "link", "node", "rule", "class", "bulk"});
-  std::vector<NodeTable> nodes = read_fleet_nodes(root);
-  const OperatorKeys keys(signer.operator_secret);
-  const Result<RosterPointer> roster =
-      document->check_errors().and_then([&] { return assign_keys(*document, signer, nodes); }).and_then([&] {
-        return create_roster(*document, nodes, signer, keys);
-      });
-  if (!roster) return tl::unexpected(roster.error());
+  FleetReader reader(root);
+  std::vector<FleetNode> nodes;
+  for (const TomlValue& item : root.require_value("node", "[...], or one [[node]] table for each node").list_items()) {
+    nodes.push_back(reader.read_node(item));
+  }
+  pair_nodes(nodes);
+  if (const auto result = document->check_errors(); !result) return tl::unexpected(result.error());
+  for (FleetNode& node : nodes) {
+    const auto key = get_public_key(node.name);
+    if (!key) return tl::unexpected(key.error());
+    node.public_key = *key;
+  }
 
-  GeneratedFleet fleet{*roster};
-  std::map<IpAddress, std::vector<std::size_t>> members_by_group;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const std::string& name = nodes[index].member.name;
-    ConfigWriter writer = write_config(root, nodes[index], fleet.roster->operator_key);
+  std::vector<NodeConfigText> configs;
+  for (const FleetNode& node : nodes) {
+    ConfigWriter writer = write_config(root, nodes, node);
     if (const auto result = document->check_errors(); !result) return tl::unexpected(result.error());
-    auto config =
+    const auto config =
         TomlDocument::parse(writer.text, path, std::move(writer.source_lines)).and_then([](TomlDocument generated) {
           return read_config(generated, Key{});  // The private key may exist only on the node.
         });
-    if (!config) return make_error("{}\nin the configuration of node {:?}", config.error().message, name);
-    if (const auto result = add_roster_peers(*fleet.roster, fleet.roster->nodes[index], *config); !result) {
-      document->add_error(nodes[index].line, "node.links", result.error().message);
-    }
-    for (const GroupSettings& group : config->engine.groups) members_by_group[group.address].push_back(index);
-    fleet.configs.push_back({name, std::move(writer.text)});
+    if (!config) return make_error("{}\nin the configuration of node {:?}", config.error().message, node.name);
+    configs.push_back({node.name, std::move(writer.text)});
   }
-  fleet.warnings = check_groups(*fleet.roster, members_by_group);
-  return document->check_errors().map([&] { return std::move(fleet); });
-}
-
-Result<std::string> generate_node_config(const Roster& roster, const RosterNode& node) {
-  return TomlDocument::parse(roster.text, kRosterFileName).map([&](TomlDocument document) {
-    const TomlTable root(document.get_root());
-    return write_config(root, read_fleet_nodes(root).at(&node - roster.nodes.data()), roster.operator_key).text;
-  });
+  return configs;
 }
 
 }  // namespace kestrel

@@ -1,9 +1,12 @@
-// Generates the signed roster and every node's configuration from one fleet file. docs/fleet.md describes the file.
+// Generates every node's configuration from one fleet file. docs/configuration.md describes the file.
 #pragma once
 
+#include <filesystem>
 #include <functional>
+#include <vector>
 
-#include "config/roster.hpp"
+#include "base/bytes.hpp"
+#include "base/result.hpp"
 
 namespace kestrel {
 
@@ -14,28 +17,11 @@ inline constexpr std::string_view kPrivateKeyFileName = "private.key";
 
 struct NodeConfigText {
   std::string name;
-  std::string text;  // Valid for load_config, beside the roster and the private key.
+  std::string text;  // Valid for load_config.
 };
 
-struct FleetSigner {
-  Key operator_secret{};
-  RosterPointer previous_roster;  // May be null.
-  std::set<Key> revoked_keys;     // Includes those of `previous_roster`.
-  std::set<Key> issued_keys;      // Each is revoked unless a node still has it.
-  // Called once for each node without a public_key. Must not return a revoked key.
-  std::function<Result<Key>(const std::string&)> get_public_key;
-};
-
-struct GeneratedFleet {
-  RosterPointer roster;  // Its version rises only if its content changed.
-  std::vector<NodeConfigText> configs;
-  std::vector<std::string> warnings;
-};
-
-// Errors name lines of the fleet file.
-Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const FleetSigner& signer);
-
-// Returns the configuration that generate_fleet gave to `node`, which is an element of roster.nodes.
-Result<std::string> generate_node_config(const Roster& roster, const RosterNode& node);
+// Calls `get_public_key` once for each node's name. Errors name lines of the fleet file.
+Result<std::vector<NodeConfigText>> generate_fleet(
+    const std::filesystem::path& path, const std::function<Result<Key>(const std::string&)>& get_public_key);
 
 }  // namespace kestrel

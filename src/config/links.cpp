@@ -68,25 +68,13 @@ void read_serial_link(const TomlTable& table, LinkConfig& link, LinkSettings& se
   settings.is_multipoint = table.find_value("multipoint").get_boolean().value_or(false);
 }
 
-void read_allowance(const TomlTable& table, const LinkSettings& link, std::vector<Allowance>& allowances) {
-  const TomlValue bytes = table.find_value("allowance_bytes");
-  if (!bytes.is_present()) return table.reject_keys({"lowest_class_over_allowance"}, "needs allowance_bytes");
-  if (!link.is_metered) bytes.report_error("applies only to a metered link; add metered = true");
-  Allowance& allowance = allowances.emplace_back(Allowance{link.name});
-  allowance.bytes = bytes.get_integer(1, INT64_MAX).value_or(0);
-  if (const auto index = table.find_value("lowest_class_over_allowance").get_choice(kClassNames)) {
-    allowance.lowest_class = static_cast<TrafficClass>(*index);
-  }
-}
-
 }  // namespace
 
 void read_links(const TomlValue& value, Config& config) {
   LinkResources resources;
   for (const TomlValue& item : value.list_items()) {
-    const TomlTable table(
-        item, {"name", "type", "rate_kbit", "metered", "allowance_bytes", "lowest_class_over_allowance", "interface",
-               "port", "gateway", "broadcast", "dscp", "device", "baud", "multipoint"});
+    const TomlTable table(item, {"name", "type", "rate_kbit", "metered", "interface", "port", "gateway", "broadcast",
+                                 "dscp", "device", "baud", "multipoint"});
     LinkConfig& link = config.links.emplace_back();
     LinkSettings& settings = config.engine.links.emplace_back();
     const TomlValue name = table.require_value("name", "\"mesh\"");
@@ -96,7 +84,6 @@ void read_links(const TomlValue& value, Config& config) {
     }
     settings.rate_kbit = table.find_value("rate_kbit").get_number(kMinRateKbit, kMaxRateKbit).value_or(0);
     settings.is_metered = table.find_value("metered").get_boolean().value_or(false);
-    read_allowance(table, settings, config.allowances);
 
     const auto configurable_types = std::span(kLinkTypeNames).first(to_index(LinkType::kRelay));
     const auto type = table.require_value("type", "\"udp\" or \"serial\"").get_choice(configurable_types);

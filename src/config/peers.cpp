@@ -21,6 +21,13 @@ bool is_host_name(std::string_view text) {
          text.substr(text.rfind('.') + 1).find_first_not_of("0123456789") != std::string_view::npos;
 }
 
+std::optional<DnsEndpoint> parse_dns_endpoint(std::string_view text) {
+  const std::string_view host = text.substr(0, text.find(':'));
+  const auto endpoint = parse_endpoint_or_address(fmt::format("0.0.0.0{}", text.substr(host.size())), kDefaultUdpPort);
+  if (!endpoint || !is_host_name(host)) return std::nullopt;
+  return DnsEndpoint{.host = std::string(host), .port = endpoint->port};
+}
+
 class PeerReader {
  public:
   explicit PeerReader(Config& config) : config_(config), own_public_key_(derive_public_key(config.engine.private_key)) {
@@ -123,13 +130,6 @@ class PeerReader {
 };
 
 }  // namespace
-
-std::optional<DnsEndpoint> parse_dns_endpoint(std::string_view text) {
-  const std::string_view host = text.substr(0, text.find(':'));
-  const auto endpoint = parse_endpoint_or_address(fmt::format("0.0.0.0{}", text.substr(host.size())), kDefaultUdpPort);
-  if (!endpoint || !is_host_name(host)) return std::nullopt;
-  return DnsEndpoint{.host = std::string(host), .port = endpoint->port};
-}
 
 void read_peers(const TomlValue& value, Config& config) {
   PeerReader reader(config);

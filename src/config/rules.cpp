@@ -28,6 +28,23 @@ std::optional<std::uint16_t> parse_port(std::string_view text) {
   return parse_integer<std::uint16_t>(text, 1, UINT16_MAX);
 }
 
+std::optional<PortRange> read_port_range(const TomlValue& value) {
+  if (value.get_node()->is_number()) {
+    const std::optional<std::uint16_t> port = value.get_integer(1, UINT16_MAX);
+    return port ? std::optional(PortRange{*port, *port}) : std::nullopt;
+  }
+  const auto text = value.get_string();
+  if (!text) return std::nullopt;
+  const std::size_t dash = text->find('-');
+  const auto first = parse_port(std::string_view(*text).substr(0, dash));
+  const auto last = dash == std::string::npos ? first : parse_port(std::string_view(*text).substr(dash + 1));
+  if (first && last && *first <= *last) return PortRange{*first, *last};
+  value.report_error(
+      "{:?} is not a port range; write 14550, \"14550-14559\" or [5004, \"6000-6009\"], with ports from 1 to 65535",
+      *text);
+  return std::nullopt;
+}
+
 // The engine treats an empty list as unset, which would match every packet.
 TomlValue find_match_list(const TomlTable& table, std::string_view key) {
   TomlValue value = table.find_value(key);
@@ -99,23 +116,6 @@ void read_class(const TomlValue& value, TrafficClass traffic_class, ClassSetting
 }
 
 }  // namespace
-
-std::optional<PortRange> read_port_range(const TomlValue& value) {
-  if (value.get_node()->is_number()) {
-    const std::optional<std::uint16_t> port = value.get_integer(1, UINT16_MAX);
-    return port ? std::optional(PortRange{*port, *port}) : std::nullopt;
-  }
-  const auto text = value.get_string();
-  if (!text) return std::nullopt;
-  const std::size_t dash = text->find('-');
-  const auto first = parse_port(std::string_view(*text).substr(0, dash));
-  const auto last = dash == std::string::npos ? first : parse_port(std::string_view(*text).substr(dash + 1));
-  if (first && last && *first <= *last) return PortRange{*first, *last};
-  value.report_error(
-      "{:?} is not a port range; write 14550, \"14550-14559\" or [5004, \"6000-6009\"], with ports from 1 to 65535",
-      *text);
-  return std::nullopt;
-}
 
 std::vector<Rule> read_rules(const TomlValue& value) {
   std::vector<Rule> rules;

@@ -9,11 +9,6 @@ namespace kestrel {
 void read_links(const TomlValue& value, Config& config);
 // Requires the node and the links.
 void read_peers(const TomlValue& value, Config& config);
-// Requires the peers. With `reads_files`, applies the newer of the named roster and the stored one.
-void read_roster_table(const TomlValue& value, bool reads_files, Config& config);
-// Accepts "HOST" and "HOST:PORT". The indexes of the result are zero.
-std::optional<DnsEndpoint> parse_dns_endpoint(std::string_view text);
-std::optional<PortRange> read_port_range(const TomlValue& value);
 std::vector<Rule> read_rules(const TomlValue& value);
 void read_classes(const TomlValue& value, std::array<ClassSettings, kClassCount>& classes);
 

@@ -49,8 +49,6 @@ class Daemon {
   Result<> start_bulk_service();
   void handle_signal();
   Result<> reload_config();
-  void handle_roster(const RosterPointer& roster);
-  void handle_fleet_controls(FleetControls controls);
   void update_dns_hosts();
   void handle_dns_addresses(const std::string& host, const std::vector<IpAddress>& addresses);
   void schedule_network_update();
@@ -68,20 +66,7 @@ class Daemon {
   DataPlane data_plane_;
   LinkManager link_manager_;
   LanManager lan_manager_{loop_, std::bind_front(&DataPlane::set_lan_device, &data_plane_)};
-  FleetService fleet_{
-      {// Messages follow a new roster through this thread, so that none reaches a peer that it revokes.
-       .send_message =
-           [this](const std::string& peer, const Bytes& message) {
-             loop_.post_task([this, peer, message] { data_plane_.send_message(peer, message); });
-           },
-       .request_sample = std::bind_front(&DataPlane::request_fleet_sample, &data_plane_),
-       .apply_roster =
-           [this](const RosterPointer& roster) { loop_.post_task([this, roster] { handle_roster(roster); }); },
-       .apply_controls =
-           [this](const FleetControls& controls) {
-             loop_.post_task([this, controls] { handle_fleet_controls(controls); });
-           }}};
-  FleetControls fleet_controls_;
+  FleetService fleet_{std::bind_front(&DataPlane::request_fleet_sample, &data_plane_)};
   DnsResolver dns_resolver_;
   DnsAddresses dns_addresses_;
   std::shared_ptr<const Config> published_config_;
@@ -109,9 +94,7 @@ Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr
            .handle_fatal_error =
                [this](Error error) {
                  loop_.post_task([this, error = std::move(error)] { exit_result_ = tl::unexpected(error); });
-               },
-           .handle_message = [this](std::string peer,
-                                    Bytes message) { fleet_.handle_message(std::move(peer), std::move(message)); }}),
+               }}),
       link_manager_(loop_,
                     {.set_link_state = std::bind_front(&DataPlane::set_link_state, &data_plane_),
                      .set_loop_filter = std::bind_front(&DataPlane::set_loop_filter, &data_plane_),
@@ -137,7 +120,7 @@ Result<> Daemon::start() {
   if (Result<> result = start_bulk_service(); !result) return result;
   published_config_ = std::make_shared<const Config>(resolve_config(config_, dns_addresses_));
   data_plane_.start(*published_config_, *bulk_, file_channel_);
-  fleet_.start(config_);
+  fleet_.start();
   link_manager_.update_config(config_);
   link_manager_.refresh_links();
   lan_manager_.update_config(config_);
@@ -203,7 +186,6 @@ void Daemon::handle_signal() {
 Result<> Daemon::reload_config() {
   Result<Config> config = load_config(config_path_);
   if (!config) return tl::unexpected(config.error());
-  inherit_roster(config_.roster, *config);
   for (const std::string_view key : keep_restart_keys(config_, *config)) {
     spdlog::warn("{} keeps its previous value until the daemon restarts; the rest of the file is applied", key);
   }
@@ -217,27 +199,11 @@ Result<> Daemon::reload_config() {
   link_manager_.update_config(config_);
   update_dns_hosts();
   publish_config(resolve_config(config_, dns_addresses_));
-  fleet_.update_config(config_);
   files_->update_settings(get_file_settings(config_));
   link_manager_.refresh_links();
   lan_manager_.update_config(config_);
   update_tunnel(previous_config.node.addresses);
   return {};
-}
-
-void Daemon::handle_roster(const RosterPointer& roster) {
-  if (roster->operator_key != config_.roster.operator_key) return;  // A reload has changed the operator.
-  apply_roster(roster, config_);
-  fleet_.update_config(config_);
-  update_dns_hosts();
-  publish_config(resolve_config(config_, dns_addresses_));
-  files_->update_settings(get_file_settings(config_));
-  update_tunnel({});
-}
-
-void Daemon::handle_fleet_controls(FleetControls controls) {
-  fleet_controls_ = std::move(controls);
-  publish_config(resolve_config(config_, dns_addresses_));
 }
 
 void Daemon::update_dns_hosts() {
@@ -269,9 +235,7 @@ void Daemon::update_network() {
 
 void Daemon::publish_config(Config config) {
   published_config_ = std::make_shared<const Config>(std::move(config));
-  auto controlled_config = std::make_shared<Config>(*published_config_);
-  fleet_controls_.apply_to(controlled_config->engine);
-  data_plane_.update_config(std::move(controlled_config));
+  data_plane_.update_config(published_config_);
 }
 
 void Daemon::update_tunnel(std::span<const IpPrefix> obsolete_addresses) {

@@ -63,12 +63,6 @@ void DataPlane::post_to_peer(const std::string& peer_name, const PeerTask& task)
   });
 }
 
-void DataPlane::send_message(const std::string& peer_name, const Bytes& message) {
-  post_to_peer(peer_name, [message](Engine& engine, std::optional<PeerId> peer) {
-    if (peer) engine.send_message(*peer, message, read_clock());
-  });
-}
-
 void DataPlane::check_progress(const EventLoop::Callback& callback, std::size_t first_shard) {
   if (first_shard == get_shard_count()) return callback();
   shared_.shards[first_shard]->post_task([=, this](Shard&) { check_progress(callback, first_shard + 1); });

@@ -253,7 +253,6 @@ void Shard::log_dropped_packets(TimePoint now) {
 }
 
 void Shard::deliver_packet(ByteView packet, TimePoint expiry_time) {
-  if (!fleet_port_.admit_packet(packet)) return;
   tun_writer_.write_packet(packet, expiry_time);
   if (lan_device_) lan_device_->lan_socket->send_packet(packet, expiry_time);
 }
@@ -367,7 +366,7 @@ void Shard::update_config(const Config& config) {
 void Shard::apply_config(const Config& config) {
   command_rules_.set_configured_rules(config.engine.rules);
   update_bulk_settings(config);
-  fleet_port_.update_config(config, *engine_);
+  command_deadline_ = config.engine.classes[to_index(TrafficClass::kCommand)].deadline;
   // A late pass would leave a serial port idle.
   const bool has_serial_link =
       is_primary() && std::ranges::count(config.engine.links, LinkType::kSerial, &LinkSettings::type) > 0;
@@ -410,12 +409,8 @@ void Shard::set_lan_device(const std::shared_ptr<LinkDevice>& device) {
   });
 }
 
-void Shard::handle_message(PeerId peer, ByteView message) {
-  shared_.callbacks.handle_message(fleet_port_.get_peer_name(peer), Bytes(message.begin(), message.end()));
-}
-
 void Shard::collect_status(StatusRequest& request, StatusCollector::Callback callback) {
-  request.add_shard(engine_->get_node_status(), fleet_port_.get_refused_packets());
+  request.add_shard(engine_->get_node_status(), command_deadline_);
   status_collector_.add_request(*engine_, request, std::move(callback));
 }
 

@@ -10,7 +10,6 @@
 #include "crypto/keys.hpp"
 #include "daemon/command_rules.hpp"
 #include "daemon/drop_logger.hpp"
-#include "daemon/fleet_port.hpp"
 #include "daemon/link_device.hpp"
 #include "daemon/load_monitor.hpp"
 #include "daemon/loop_filter.hpp"
@@ -30,7 +29,6 @@ struct DataPlaneCallbacks {
   std::function<void(std::shared_ptr<LinkDevice>)> release_device;
   std::function<void(const PingReply&)> handle_ping_reply;
   std::function<void(Error)> handle_fatal_error;
-  std::function<void(std::string peer_name, Bytes message)> handle_message;
 };
 
 // Returns the number of CPUs on which this thread may run.
@@ -84,7 +82,6 @@ class Shard final : private EngineOutput {
   void log_event(std::string_view message) override;
   std::optional<Duration> read_wall_clock_offset() override;
   void handle_ping_reply(const PingReply& reply) override { shared_.callbacks.handle_ping_reply(reply); }
-  void handle_message(PeerId peer, ByteView message) override;
   void post_shard_task(std::size_t shard, ShardTask&& task) override;
 
   [[nodiscard]] bool is_primary() const { return id_.index == kPrimaryShard; }
@@ -131,7 +128,7 @@ class Shard final : private EngineOutput {
   LoopFilter loop_filter_;
   CommandRules command_rules_;
   StatusCollector status_collector_;
-  FleetPort fleet_port_;
+  Duration command_deadline_{};
   Duration backlog_age_{};                  // Of the current pass.
   std::vector<UdpSender*> active_senders_;  // Those that hold datagrams.
   TimePoint send_timeout_ = kNever;         // When they try again to send what they hold.

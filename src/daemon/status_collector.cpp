@@ -7,19 +7,19 @@ constexpr std::size_t kSlicePeerCount = 16;
 
 }  // namespace
 
-void StatusRequest::add_shard(EngineStatus status, const RefusedPackets& refused_packets) {
+void StatusRequest::add_shard(EngineStatus status, Duration command_deadline) {
   if (status_) {
     add_shard_status(*status_, status);
   } else {
     status_ = std::move(status);
   }
-  if (refused_packets.count > 0) refused_packets_.count += std::exchange(refused_packets_, refused_packets).count;
+  command_deadline_ = command_deadline;
 }
 
 void StatusRequest::complete_request(const HostDropCounts& host_drops) {
   status_->peers.reserve(peers_.size());
   for (auto& [id, peer] : peers_) status_->peers.push_back(std::move(peer));
-  callback_({std::move(*status_), refused_packets_, host_drops});
+  callback_({std::move(*status_), host_drops, command_deadline_});
 }
 
 void StatusCollector::add_request(const Engine& engine, StatusRequest& result, Callback callback) {

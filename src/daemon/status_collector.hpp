@@ -15,14 +15,14 @@ class StatusRequest {
  public:
   explicit StatusRequest(std::function<void(FleetSample)> callback) : callback_(std::move(callback)) {}
 
-  void add_shard(EngineStatus status, const RefusedPackets& refused_packets);
+  void add_shard(EngineStatus status, Duration command_deadline);
   void add_peer(PeerId peer, PeerStatus status) { peers_.emplace(peer, std::move(status)); }
   void complete_request(const HostDropCounts& host_drops);
 
  private:
   std::function<void(FleetSample)> callback_;
   std::optional<EngineStatus> status_;
-  RefusedPackets refused_packets_;
+  Duration command_deadline_{};
   std::map<PeerId, PeerStatus> peers_;
 };
 

@@ -73,13 +73,6 @@ bool Engine::send_ping(PeerId peer, TrafficClass traffic_class, std::optional<Li
   return target != nullptr && send_ping_request(node_->get_context(), *target, traffic_class, link, request_id);
 }
 
-bool Engine::send_message(PeerId peer, ByteView message, TimePoint now) {
-  node_->advance_time(now);
-  Peer* target = node_->find_peer(peer);
-  return target != nullptr && message.size() <= kMaxMessageSize &&
-         target->offer_service_packet({Service::kMessage, TrafficClass::kDefault, Policy::kBest, message, now});
-}
-
 void Engine::handle_host_load(const HostLoad& load, TimePoint now) {
   node_->advance_time(now);
   node_->handle_host_load(load);

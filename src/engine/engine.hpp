@@ -17,8 +17,6 @@
 
 namespace kestrel {
 
-inline constexpr std::size_t kMaxMessageSize = 1000;
-
 struct PingReply {
   std::uint64_t request_id = 0;
   Duration round_trip{};
@@ -64,9 +62,6 @@ class EngineOutput {
   virtual std::optional<Duration> read_wall_clock_offset() { return std::nullopt; }
 
   virtual void handle_ping_reply(const PingReply& /*reply*/) {}
-
-  // From the peer's Engine::send_message.
-  virtual void handle_message(PeerId /*peer*/, ByteView /*message*/) {}
 
   // The driver passes `task` to Engine::handle_shard_task of another shard, in order, and after that shard has got
   // the settings that this one has.
@@ -123,10 +118,6 @@ class Engine {
   // the answer, if one comes. Returns false if there is no session or no such path.
   bool send_ping(PeerId peer, TrafficClass traffic_class, std::optional<LinkId> link, std::uint64_t request_id,
                  TimePoint now);
-
-  // Sends up to kMaxMessageSize bytes to the peer's EngineOutput::handle_message, in order, in the default class. A
-  // lost message is resent for 6 s. Returns false if there is no session or the message is too large.
-  bool send_message(PeerId peer, ByteView message, TimePoint now);
 
   // While the driver cannot keep up with its sockets, the engine refuses video streams and slows elastic traffic.
   void handle_host_load(const HostLoad& load, TimePoint now);

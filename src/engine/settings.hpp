@@ -33,7 +33,6 @@ struct LinkSettings {
   bool is_multipoint = false;  // Serial only: several nodes hear each frame. Set alike on all of them.
   // UDP only: a datagram to this endpoint reaches every node in range.
   std::optional<Endpoint> broadcast_endpoint;
-  TrafficClass lowest_class = TrafficClass::kBulk;  // The classes below it do not use the link.
 
   bool operator==(const LinkSettings&) const = default;
 };
@@ -86,8 +85,6 @@ struct EngineSettings {
       {Policy::kStripe},
       {Policy::kStripe},
   }};
-  int video_priority = 0;      // Added to the priority of each video stream of this node.
-  double video_weight = 1;     // Of this node's streams, when streams of equal priority share a link.
   bool relays_traffic = true;  // Forward frames between other peers.
   Duration rekey_interval = 600s;
   // For experiments only. False gives the naive policy of the load sweep: redundancy follows total loss, and no rate

@@ -59,8 +59,6 @@ struct ClassCounters {
   std::array<std::uint64_t, kDropReasonNames.size()> dropped_packets{};
 };
 
-inline constexpr std::string_view kSpentAllowanceReason = "one end has spent its allowance";
-
 struct PathStatus {
   std::string link_name;               // For a relayed path, "via" and the relay's name.
   std::string endpoint;                // Empty unless the link is UDP.

@@ -5,6 +5,6 @@
 
 namespace kestrel {
 
-void report_problems(const FleetStatus& status, Duration uptime, ProblemTracker& tracker);
+void report_problems(const FleetStatus& status, ProblemTracker& tracker);
 
 }  // namespace kestrel

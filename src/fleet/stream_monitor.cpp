@@ -22,26 +22,21 @@ StreamCause get_stream_cause(const StreamStatus& stream) {
   return reason.starts_with("a frame missed") ? StreamCause::kLateFrames : StreamCause::kCongested;
 }
 
-std::uint32_t round_rate(double rate_kbit) { return std::lround(std::clamp(rate_kbit, 0.0, 1e9)); }
-
 }  // namespace
 
 StreamAdvice get_stream_advice(StreamCause cause) {
-  constexpr std::array<StreamAdvice, kStreamCauseNames.size()> kAdvice = {{
+  constexpr std::array<StreamAdvice, to_index(StreamCause::kNotArriving) + 1> kAdvice = {{
       {},
       {"its encoder sends nothing", "check the camera and the encoder on that node; the links are not the cause"},
       {"no live link is fast enough for video",
        "restore a mesh or LTE link, or move the node nearer to a relay; a serial radio never carries video"},
       {"the usable links are congested",
-       "choose the picture that matters with `kestrel video focus NODE`, or lower the encoders' bit rates"},
+       "lower the encoders' bit rates, or give the stream that matters a higher priority"},
       {"the usable links are slower than the stream", "lower the encoder's bit rate to the usable rate"},
       {"other streams of equal or higher priority use the capacity",
-       "choose the picture that matters with `kestrel video focus NODE`, or lower the encoders' bit rates"},
+       "lower the encoders' bit rates, or give the stream that matters a higher priority"},
       {"a frame missed its deadline, and the frames up to the next keyframe depend on it",
        "use smaller and more frequent keyframes, or a lower bit rate"},
-      {"a link that could carry it has spent its allowance",
-       "raise allowance_bytes, run `kestrel allowance reset LINK` on that node, or restore another link"},
-      {"another node's video has the focus", "run `kestrel video focus NODE`, or `kestrel video focus --clear`"},
       {"its sender and its receiver have no contact", "check the power, the daemon and the radio coverage of both"},
       {"it is sent, but does not arrive", "check the loss and the delay of its links with `kestrel status NODE`"},
   }};
@@ -69,19 +64,14 @@ void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
 
 void StreamMonitor::update_outgoing_streams(const PeerStatus& peer) {
   const TimePoint now = *now_;
-  for (auto& [destination, stream] : outgoing_streams_) {
-    stream.summary.cause = StreamCause::kNone;
-    stream.summary.offered_rate_kbit = 0;
-  }
+  for (auto& [destination, stream] : outgoing_streams_) stream.summary.cause = StreamCause::kNone;
   for (const StreamStatus& status : peer.streams) {
     const std::string destination = status.flow.substr(status.flow.rfind(' ') + 1);
     const bool is_known = outgoing_streams_.contains(destination);
     if (status.offered_rate_kbit < (is_known ? kStoppedRateKbit : kMinStreamRateKbit)) continue;
     if (!is_known && outgoing_streams_.size() == kMaxStreamCount) continue;
-    OutgoingStream& stream =
-        outgoing_streams_.try_emplace(destination, StreamSummary{peer.name, destination}).first->second;
+    OutgoingStream& stream = outgoing_streams_.try_emplace(destination, StreamSummary{destination}).first->second;
     stream.offer_time = offered_.time;
-    stream.summary.offered_rate_kbit += round_rate(status.offered_rate_kbit);
     stream.summary.cause = std::max(stream.summary.cause, get_stream_cause(status));
   }
   for (auto& [destination, stream] : outgoing_streams_) {
@@ -89,11 +79,9 @@ void StreamMonitor::update_outgoing_streams(const PeerStatus& peer) {
     // Without a session the engine lists no stream, although the encoder may run.
     if (!peer.is_connected && now - offered_.time < kStopTimeout) stream.offer_time = offered_.time;
     const bool has_input = now - stream.offer_time < kStopTimeout;
-    summary.usable_rate_kbit = round_rate(peer.usable_video_rate_kbit);
     summary.is_stopped = !has_input || !peer.is_connected || now - acknowledged_.time >= kStopTimeout;
     if (!has_input) {
       summary.cause = StreamCause::kNoInput;
-      summary.offered_rate_kbit = 0;
     } else if (!peer.is_connected) {
       summary.cause = StreamCause::kUnreachable;
     } else if (summary.is_stopped && summary.cause == StreamCause::kNone) {
@@ -112,8 +100,7 @@ std::vector<StreamSummary> StreamMonitor::list_outgoing_streams() const {
 
 std::optional<IncomingVideo> StreamMonitor::get_incoming_video() const {
   if (!has_incoming_stream_) return std::nullopt;
-  const bool is_stopped = *now_ - received_.time >= kStopTimeout;
-  return IncomingVideo{is_stopped ? 0 : received_rate_kbit_, is_stopped};
+  return IncomingVideo{*now_ - received_.time >= kStopTimeout};
 }
 
 }  // namespace kestrel

@@ -5,9 +5,27 @@
 
 #include "engine/status.hpp"
 #include "fleet/counter_activity.hpp"
-#include "fleet/summary.hpp"
 
 namespace kestrel {
+
+// Why a picture is missing. get_stream_advice gives the text and the remedy of each.
+enum class StreamCause : std::uint8_t {
+  kNone,
+  kNoInput,
+  kNoLink,
+  kCongested,
+  kTooSlow,
+  kLowerPriority,
+  kLateFrames,
+  kUnreachable,
+  kNotArriving,
+};
+
+struct StreamSummary {
+  std::string destination;  // "address:port"
+  StreamCause cause = StreamCause::kNone;
+  bool is_stopped = false;  // Nothing arrives. With a cause but without this, some frames do.
+};
 
 struct StreamAdvice {
   std::string_view reason;
@@ -17,7 +35,6 @@ struct StreamAdvice {
 StreamAdvice get_stream_advice(StreamCause cause);
 
 struct IncomingVideo {
-  double rate_kbit = 0;
   bool is_stopped = false;
 };
 

@@ -44,8 +44,8 @@ constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 48;
 constexpr std::uint64_t kMaxTickCount = std::uint64_t{1} << 32;
 constexpr std::size_t kMaxContextSize = 64;
 constexpr int kPriorityBias = 3;
-// The number of excluded classes shares a varint of at most 2 bytes with the bitmap size.
-constexpr std::uint64_t kExcludedClassUnit = 2 * kMaxAckBitmapSize;
+// The request for a pause shares a varint of at most 2 bytes with the bitmap size.
+constexpr std::uint64_t kPauseUnit = 2 * kMaxAckBitmapSize;
 // A rate is sent as kRateCodesPerOctave * log2(1 + bytes per second).
 constexpr double kRateCodesPerOctave = 256;
 constexpr std::uint64_t kMaxRateCode = 40 * 256;
@@ -113,11 +113,10 @@ GrantRecord read_grant(ByteReader& reader) {
 AckRecord read_ack(ByteReader& reader, std::uint8_t path_id, bool has_lease) {
   AckRecord record{.path_id = path_id, .largest = reader.read_varint(kMaxCounter)};
   record.delay = kFineTick * static_cast<std::int64_t>(reader.read_varint(kMaxTickCount)) - kCoarseTick;
-  const std::uint64_t ack_bits = reader.read_varint(2 * kClassCount * kExcludedClassUnit - 1);
-  if (ack_bits % kExcludedClassUnit > std::min(kMaxAckBitmapSize, record.largest / 8 + 1)) reader.invalidate();
-  record.lowest_class = static_cast<TrafficClass>(kClassCount - 1 - ack_bits / kExcludedClassUnit % kClassCount);
-  record.requests_pause = ack_bits / kExcludedClassUnit >= kClassCount;
-  record.bitmap = reader.read_bytes(ack_bits % kExcludedClassUnit);
+  const std::uint64_t ack_bits = reader.read_varint(2 * kPauseUnit - 1);
+  if (ack_bits % kPauseUnit > std::min(kMaxAckBitmapSize, record.largest / 8 + 1)) reader.invalidate();
+  record.requests_pause = ack_bits >= kPauseUnit;
+  record.bitmap = reader.read_bytes(ack_bits % kPauseUnit);
   if (has_lease) record.lease = Lease{read_rate(reader), read_rate(reader)};
   if (!record.is_received(record.largest)) reader.invalidate();
   return record;
@@ -318,9 +317,7 @@ void write_record(ByteWriter& writer, const AckRecord& record) {
   writer.write_byte((record.lease ? kLeaseAck : kAck) | record.path_id);
   writer.write_varint(record.largest);
   writer.write_varint(encode_ack_delay(record.delay));
-  writer.write_varint((count_lower_classes(record.lowest_class) + (record.requests_pause ? kClassCount : 0)) *
-                          kExcludedClassUnit +
-                      record.bitmap.size());
+  writer.write_varint((record.requests_pause ? kPauseUnit : 0) + record.bitmap.size());
   writer.write_bytes(record.bitmap);
   if (!record.lease) return;
   write_rate(writer, record.lease->capacity);

@@ -129,8 +129,7 @@ struct AckRecord {
   Duration delay{};
   ByteView bitmap;  // Byte i covers packet numbers from 8 * (largest / 8 + 1 - size + i), low bit first.
   std::optional<Lease> lease;
-  TrafficClass lowest_class = TrafficClass::kBulk;  // That the receiver's link permits on the path.
-  bool requests_pause = false;                      // Of video and elastic traffic on the path.
+  bool requests_pause = false;  // Of video and elastic traffic on the path.
 
   [[nodiscard]] std::uint64_t get_first_covered() const { return 8 * (largest / 8 + 1 - bitmap.size()); }
   [[nodiscard]] bool is_received(std::uint64_t number) const {

@@ -59,8 +59,7 @@ TEST_F(DashboardTest, ListenerIsReadOnly) {
   EXPECT_THAT(request_header("GET /"), HasSubstr("Content-Security-Policy: default-src 'self'"));
   EXPECT_THAT(request_header("GET /metrics"), StartsWith("HTTP/1.1 200"));
   for (const char* request : {"POST /v1/outbox/drone-1/logs", "GET /v1/inbox/drone-1/logs", "GET /v1/bulk/messages",
-                              "POST /v1/bulk/purge", "POST /v1/peers/drone-1/ping", "GET /../CMakeLists.txt",
-                              "PATCH /v1/video", "PUT /v1/roster", "POST /v1/links/lte/reset-allowance"}) {
+                              "POST /v1/bulk/purge", "POST /v1/peers/drone-1/ping", "GET /../CMakeLists.txt"}) {
     EXPECT_THAT(request_header(request), StartsWith("HTTP/1.1 404")) << request;
   }
 }
@@ -84,7 +83,7 @@ TEST_F(DashboardTest, ShowsFleetInBrowser) {
   const std::string page = render_page("", "1600,1000");
   for (const char* text : {"<body class=\"live\">", "50 of 52 peers connected", "cannot hold for 3 of 52 peers",
                            "only the satellite is alive", "the usable links are slower than the stream",
-                           "25% parity on mesh", "1.5 kB", "video has stopped: it is sent, but does not arrive"}) {
+                           "25% parity on mesh", "1.5 kB", "drone-4</a><b>0 kbit/s</b>"}) {
     EXPECT_THAT(page, HasSubstr(text));
   }
   EXPECT_EQ(count_occurrences(page, "scope=\"row\""), 52);
@@ -100,9 +99,6 @@ TEST_F(DashboardTest, ShowsSelectedPeerOnPhoneAndKeepsNamesAsText) {
     engine.name = engine.peers[1].name = engine.links[0].name = kMarkupName;
     engine.peers[1].paths[0].link_name = engine.peers[1].streams[0].shed_reason = kMarkupName;
   });
-  NodeSummary summary = make_drone_summary();
-  summary.links[1].name = summary.streams[0].receiver = summary.refused_source = kMarkupName;
-  node.receive_summary(kMarkupName, summary);
   const std::string page = render_page("#peer=" + encode_url_component(kMarkupName), "390,844");
   EXPECT_THAT(page, HasSubstr("command, video: too slow for the deadline"));
   EXPECT_THAT(page, HasSubstr("Traffic by class: &lt;img src=x"));

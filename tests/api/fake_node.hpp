@@ -1,4 +1,4 @@
-// A NodeBackend that reports a made-up fleet, and a real FleetNode that watches it in virtual time.
+// A NodeBackend that reports a made-up fleet, and a real FleetMonitor that watches it in virtual time.
 #pragma once
 
 #include <fmt/core.h>
@@ -7,9 +7,8 @@
 #include <atomic>
 #include <mutex>
 
-#include "../fleet/memory_storage.hpp"
-#include "api/fleet_routes.hpp"
 #include "api/server.hpp"
+#include "fleet/fleet_monitor.hpp"
 
 namespace kestrel {
 
@@ -81,15 +80,7 @@ inline EngineStatus make_fleet_status() {
   return status;
 }
 
-inline NodeSummary make_drone_summary() {
-  return {.roster_version = 3,
-          .streams = {{"post-1", "10.99.0.1:5600", StreamCause::kTooSlow, false, 4000, 900}},
-          .links = {{"radio", LinkType::kSerial, LinkHealth::kAlive, true, true},
-                    {"lte", LinkType::kUdp, LinkHealth::kAlive, true, false, true, AllowanceState::kNear, 900'000,
-                     1'000'000}}};
-}
-
-class FakeNode final : public NodeBackend, public FleetBackend, private FleetOutput {
+class FakeNode final : public NodeBackend, public FleetBackend {
  public:
   // drone-4 sends video and then stops.
   FakeNode() {
@@ -106,21 +97,9 @@ class FakeNode final : public NodeBackend, public FleetBackend, private FleetOut
     add_samples();
   }
 
-  void receive_summary(const std::string& peer, const NodeSummary& summary) {
-    const std::lock_guard lock(mutex_);
-    fleet_.handle_message(peer, encode_fleet_message(SummaryUpdate{1, summary}));
-    add_samples();
-  }
-
   std::shared_ptr<const FleetStatus> get_fleet_status() override {
     const std::lock_guard lock(mutex_);
-    return fleet_.get_status();
-  }
-
-  void post_request(std::function<void(FleetNode&)> request) override {
-    const std::lock_guard lock(mutex_);
-    request(fleet_);
-    add_samples();
+    return fleet_status_;
   }
 
   // Each snapshot has more video than the previous one.
@@ -167,19 +146,14 @@ class FakeNode final : public NodeBackend, public FleetBackend, private FleetOut
   std::atomic<int> status_request_count = 0;
 
  private:
-  static constexpr WallTime kStartWallTime = 1'800'000'000'000;
-
-  void send_message(const std::string& /*peer*/, Bytes /*message*/) override {}
-  Result<std::shared_ptr<const Roster>> parse_roster(std::string /*text*/, const Key& /*operator_key*/) override {
-    return make_error("not signed");
-  }
-  void apply_roster(std::shared_ptr<const Roster> /*roster*/) override {}
-  void apply_controls(const FleetControls& /*controls*/) override {}
-
   // Advances the time until every problem has been raised or cleared.
   void add_samples() {
     for (const TimePoint end_time = now_ + 8s; now_ < end_time; now_ += 500ms) {
-      fleet_.add_sample({.engine = status_, .time = now_, .wall_time = kStartWallTime + now_.time_since_epoch() / 1ms});
+      for (PeerStatus& peer : status_.peers) {
+        ClassCounters& video = peer.classes[to_index(TrafficClass::kVideo)];
+        video.acknowledged_packets = video.offered_packets += peer.streams.size();
+      }
+      fleet_status_ = std::make_shared<FleetStatus>(monitor_.add_sample({.engine = status_, .time = now_}));
     }
   }
 
@@ -193,8 +167,8 @@ class FakeNode final : public NodeBackend, public FleetBackend, private FleetOut
   EngineStatus status_ = make_fleet_status();
   std::function<void(EngineStatus)> paused_callback_;
   TimePoint now_;
-  MemoryStorage storage_;
-  FleetNode fleet_{{.name = "post-1", .is_watching = true}, *this, storage_, now_, kStartWallTime};
+  FleetMonitor monitor_;
+  std::shared_ptr<const FleetStatus> fleet_status_;
 };
 
 }  // namespace kestrel

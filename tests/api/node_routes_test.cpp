@@ -25,7 +25,7 @@ TEST_F(NodeRoutesTest, StatusDescribesPeersPathsAndPromises) {
   EXPECT_TRUE(status["peers"][20]["silence_ms"].is_null());
   EXPECT_EQ(status["classes"]["video"]["dropped_packets"], Json({{"shed", 1234}}));
   EXPECT_EQ(status["promises"][0]["summary"], "cannot hold for 3 of 52 peers (2 unreachable, 1 on inadequate links)");
-  EXPECT_EQ(status["alerts"].size(), 8);
+  EXPECT_EQ(status["alerts"].size(), 6);
 
   node.modify_status([](EngineStatus& engine) { engine = {.peers = {make_healthy_peer("drone-1")}}; });
   status = get_json("/v1/status");

@@ -64,7 +64,7 @@ class RecordTest(unittest.TestCase):
         self.events["links.events"].append(build_event("", 0, 0, time_s, values=values, **fields))
 
     def add_status(self, node, time_s, **fields):
-        fields = {"roster_version": 0, "holding_peers": [], "memory_mib": 20} | fields
+        fields = {"holding_peers": [], "memory_mib": 20} | fields
         self.events[f"{node}.status"].append(build_event("status", 0, 200, time_s, **fields))
 
     def build_state(self, index, state, time_s):
@@ -527,8 +527,8 @@ class LinkTest(RecordTest):
         self.set_age("overload.voice", [100], 81)
         self.assert_violations("P2.late")
 
-    def test_reload_roster_and_disk_faults_excuse_no_blackout(self):
-        for kind in ("reload", "roster", "clock_step", "read_errors", "disk_full"):
+    def test_reload_and_disk_faults_excuse_no_blackout(self):
+        for kind in ("reload", "clock_step", "read_errors", "disk_full"):
             self.add_fault(kind, SENDER, 4, 8)
         del self.received["voice"][200:400]
         self.assert_violations("flow.blackout")
@@ -589,32 +589,6 @@ class FileTest(RecordTest):
 
 
 class FleetTest(RecordTest):
-    def test_revoked_sender(self):
-        self.plan.nodes[SENDER].revoked_version = 2
-        self.add_status(RECEIVER, 5, roster_version=1)
-        self.assert_violations()
-        self.add_status(RECEIVER, 6, roster_version=2)
-        self.assert_violations("roster.revoked")
-        self.add_fault("wipe", RECEIVER, 6.5, 6.6)
-        self.assert_violations("roster.revoked_after_disk_loss")
-
-    def test_diverged_roster(self):
-        self.add_status(SENDER, 5, roster_version=1)
-        self.add_status(RECEIVER, 5, roster_version=2)
-        self.assert_violations("roster.diverged")
-
-    def test_applied_roster_forgotten_in_restart(self):
-        self.events[f"{SENDER}.rosters"].append(build_event("apply", 0, 200, 3, roster_version=2))
-        self.add_fault("kill", SENDER, 4, 5)
-        self.add_status(SENDER, 6)
-        self.assert_violations("roster.reverted")
-        self.faults[0].kind = "wipe"
-        self.assert_violations()
-
-    def test_older_roster_accepted(self):
-        self.events[f"{SENDER}.rosters"].append(build_event("replay", 0, 200, 3, roster_version=1))
-        self.assert_violations("roster.status")
-
     def test_memory(self):
         self.add_status(SENDER, 5, memory_mib=65)
         self.assert_violations("target.memory")

@@ -33,14 +33,11 @@ TEST_F(DaemonCommandTest, StatusOfLargeFleetHasOneRowForEachPeerAndProblemsFirst
   EXPECT_THAT(text, HasSubstr("post-1: 50 of 52 peers connected"));
   EXPECT_THAT(text, HasSubstr("drone-3: P1 cannot hold: only the satellite is alive"));
   EXPECT_THAT(text, HasSubstr("40%: the usable links are slower than the stream"));
-  EXPECT_THAT(
-      text,
-      ContainsRegex(
-          "serial\ndrone-3 +P1 fails[^\n]*\ndrone-4 +video stopped[^\n]*\nengine-7 +lost 42 s[^\n]*\nengine-9 +never "
-          "heard[^\n]*\ndrone-2 +shedding"));
+  EXPECT_THAT(text, ContainsRegex("serial\ndrone-3 +P1 fails[^\n]*\nengine-7 +lost 42 s[^\n]*\nengine-9 +never "
+                                  "heard[^\n]*\ndrone-2 +shedding[^\n]*\ndrone-4 +video stopped"));
   EXPECT_THAT(text, ContainsRegex(
                         "satellite +command, video +too slow for the deadline +drone-1, drone-2, drone-3 and 47 more"));
-  EXPECT_THAT(text, HasSubstr("drone-4: video has stopped"));
+  EXPECT_THAT(text, HasSubstr("drone-4: video from it has stopped"));
   EXPECT_LT(std::ranges::count(text, '\n'), 110);
   EXPECT_THAT(run_command({"status", "--paths"}).output, ContainsRegex("engine-40 +radio-engine-40 +alive"));
   EXPECT_EQ(Json::parse(run_command({"status", "--json"}).output).at("peers").size(), 52);
@@ -50,27 +47,6 @@ TEST_F(DaemonCommandTest, StatusOfOnePeerGivesReasons) {
   EXPECT_THAT(run_command({"status", "drone-2"}).output,
               ContainsRegex("satellite +alive[^\n]*command, video: too slow for the deadline"));
   EXPECT_EQ(run_command({"status", "absent"}).error, "no peer is named \"absent\"\n");
-}
-
-TEST_F(DaemonCommandTest, FleetCommandsShowAndSteer) {
-  node.receive_summary("drone-4", make_drone_summary());
-  EXPECT_THAT(
-      run_command({"video"}).output,
-      ContainsRegex("drone-4 +post-1:5600 +stopped +4 Mbit/s +900 kbit/s +0 kbit/s +the usable links are slower"));
-  EXPECT_THAT(run_command({"allowance"}).output, ContainsRegex("drone-4 +lte +900 kB +1 MB +over 80%"));
-  EXPECT_THAT(run_command({"events", "engine-7"}).output,
-              ContainsRegex("^2027-01-1[45] [0-9:]{8} .* engine-7  peer lost"));
-  EXPECT_EQ(run_command({"video", "focus", "drone-7"}).output, "Focus: drone-7. Shares: equal.\n");
-  EXPECT_EQ(run_command({"video", "share", "drone-1=2.5"}).output, "Focus: drone-7. Shares: drone-1=2.5, others 1.\n");
-  for (const std::vector<std::string>& arguments : {std::vector<std::string>{"video", "focus"},
-                                                    {"video", "focus", "drone-77"},
-                                                    {"video", "share", "drone-1"},
-                                                    {"video", "share", "drone-1=nan"},
-                                                    {"video", "share", "drone-1=2", "--equal"}}) {
-    EXPECT_EQ(run_command(arguments).exit_status, kExitFailure) << arguments.back();
-  }
-  EXPECT_EQ(run_command({"video", "focus", "--clear"}).exit_status, 0);
-  EXPECT_EQ(run_command({"video", "share", "--equal"}).output, "Focus: none. Shares: equal.\n");
 }
 
 TEST_F(DaemonCommandTest, ControlCharactersNeverReachTerminal) {
@@ -83,8 +59,6 @@ TEST_F(DaemonCommandTest, ControlCharactersNeverReachTerminal) {
                                                     {"status", "--json"},
                                                     {"status", "--paths"},
                                                     {"status", text},
-                                                    {"events"},
-                                                    {"video"},
                                                     {"doctor", text},
                                                     {text},
                                                     {"completion", "--words", "--", "kestrel", "ping"}}) {

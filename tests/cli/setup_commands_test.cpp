@@ -155,7 +155,7 @@ TEST_F(SetupTest, AddingAndRemovingVehicleKeepsKeys) {
   std::filesystem::remove(directory.get_path("nodes/engine-7/private.key"));  // As if moved to the vehicle.
   Json summary = Json::parse(run_fleet(fmt::format("{}{}", kFleetFile, kDroneTable)).output);
   EXPECT_EQ(summary["new_keys"], Json::array({"drone-1"}));
-  EXPECT_EQ(summary["changed"], Json::array({"drone-1"}));
+  EXPECT_EQ(summary["changed"], Json::array({"post-1", "drone-1"}));
   EXPECT_EQ(load_node("post-1").engine.private_key, post.engine.private_key);
   EXPECT_EQ(load_node("post-1").engine.peers.at(0), post.engine.peers.at(0));
 
@@ -175,7 +175,7 @@ TEST_F(SetupTest, InvalidFleetNamesItsLineAndWritesNothing) {
       {"[[node]]\nname = \"a\"\naddress = \"10.99.0.7\"",
        "fleet.toml:33: node.address: \"10.99.0.7\" is already used on line 23"},
       {"[[node]]\nname = \"a\"\naddress = \"10.99.0.8\"\nlinks = [{ name = \"mesh\", endpoint = \"1.2.3\" }]",
-       "fleet.toml:34: node.links.endpoint: "},
+       "fleet.toml:34: peer.paths.endpoint: "},
   };
   for (const auto& [text, expected_message] : cases) {
     EXPECT_THAT(run_fleet(fmt::format("{}{}", kFleetFile, text)).error, HasSubstr(expected_message));

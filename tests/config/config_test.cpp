@@ -130,8 +130,7 @@ TEST_F(ConfigTest, ReadsEveryKey) {
                                      directory.get_path("private.key"),
                                      "/srv/state",
                                      "/srv/control.sock",
-                                     parse_endpoint("[::1]:7471"),
-                                     /*is_watching=*/true}));
+                                     parse_endpoint("[::1]:7471")}));
   const EngineSettings& engine = config.engine;
   EXPECT_EQ(engine.name, "Löschzug 7");
   EXPECT_FALSE(engine.relays_traffic || engine.controls_congestion);

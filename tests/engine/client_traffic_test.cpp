@@ -287,22 +287,5 @@ TEST_F(ClientTrafficTest, ReloadOfAPolicyKeepsAFlowInOrder) {
   expect_delivery(*network, 0.99);
 }
 
-TEST_F(ClientTrafficTest, MessageCrossesARadioThatCommandsFillAndALinkThatIsKeptForThem) {
-  for (const int spent_node : {-1, 0, 1}) {
-    start_network({spent_node >= 0 ? make_lte() : make_radio(0.3)});
-    TestHost& sender = network->get_host(0);
-    if (spent_node >= 0) {
-      network->get_host(spent_node).settings.links[0].lowest_class = kCommand;
-      network->get_host(spent_node).reload_settings();
-    }
-    network->run_traffic({{0, 1, kCommand}, {1, 0, kCommand}}, 23, 20ms, 3s);
-    sender.submit_input([](ShardedEngine& engine, TimePoint now) {
-      EXPECT_TRUE(engine.send_message(*engine.find_peer(get_node_name(1)), Bytes(150), now));
-    });
-    network->run_traffic({{0, 1, kCommand}, {1, 0, kCommand}}, 23, 20ms, 6s);
-    EXPECT_EQ(network->get_host(1).message_count, 1U) << "spent_node=" << spent_node;
-  }
-}
-
 }  // namespace
 }  // namespace kestrel

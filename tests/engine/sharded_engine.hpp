@@ -56,9 +56,6 @@ class ShardedEngine {
                  TimePoint now) {
     return get_owner(peer).send_ping(peer, traffic_class, link, request_id, now);
   }
-  bool send_message(PeerId peer, ByteView message, TimePoint now) {
-    return get_owner(peer).send_message(peer, message, now);
-  }
 
   void process_timeouts(TimePoint now, const TimeoutOptions& options = {}) {
     do {

@@ -59,7 +59,6 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   Duration wall_clock_error{};
   std::map<std::size_t, Channel> channels;
   std::vector<PingReply> ping_replies;
-  std::size_t message_count = 0;
 
  private:
   void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram, TrafficClass traffic_class) override;
@@ -68,7 +67,6 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   void deliver_packet(ByteView packet, TimePoint expiry_time) override;
   std::optional<Duration> read_wall_clock_offset() override;
   void handle_ping_reply(const PingReply& reply) override { ping_replies.push_back(reply); }
-  void handle_message(PeerId /*peer*/, ByteView /*message*/) override { ++message_count; }
 
   void handle_channel_open(PeerId peer, TimePoint now) override;
   std::size_t read_channel_bytes(PeerId peer, MutableByteView output, TimePoint now) override;

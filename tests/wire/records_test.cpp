@@ -129,11 +129,10 @@ RC_GTEST_PROP(RecordsTest, AckKeepsItsLeaseAndLowestClass, (bool has_lease)) {
   const AckRecord record{.largest = 8 * kMaxAckBitmapSize,
                          .bitmap = bitmap,
                          .lease = has_lease ? std::optional(lease) : std::nullopt,
-                         .lowest_class = get_flow_class(draw_flow()),
                          .requests_pause = *rc::gen::arbitrary<bool>()};
   Bytes storage;
   const AckRecord parsed = transmit_record(record, storage);
-  RC_ASSERT(parsed.lease.has_value() == has_lease && parsed.lowest_class == record.lowest_class);
+  RC_ASSERT(parsed.lease.has_value() == has_lease);
   RC_ASSERT(parsed.requests_pause == record.requests_pause);
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).capacity, lease.capacity));
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).elastic_rate, lease.elastic_rate));

@@ -229,7 +229,6 @@ bool AckScheduler::append_acks(PeerPath& path, bool only_serial) {
         MutableByteView(storage).first(path.link.get_traits().has_paced_acks() ? kMaxSerialBitmapSize : storage.size()),
         only_serial);
     if (inbound->reverse != nullptr) {
-      ack.lowest_class = inbound->reverse->link.get_settings().lowest_class;
       ack.requests_pause =
           state_.needs_pause(*inbound) ||
           (inbound->reverse->link.is_draining() && state_.get_now() - inbound->late_load_time < kConfirmationTime);

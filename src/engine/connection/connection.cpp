@@ -246,7 +246,6 @@ void Connection::handle_ack(const AckRecord& ack, const FrameHeader& header, Tim
   }
   path->link.idle_jitter.review_path(path->model.delay);
   selector_.review_pause(*path);
-  path->peer_lowest_class = ack.lowest_class;
   if (path->link.get_traits().has_fixed_rate) {
     handle_radio_ack(*path, state_.peer, state_.node.records, state_.get_now());
   }

@@ -48,10 +48,6 @@ struct PeerPath final : SendListener {
 
   [[nodiscard]] bool can_send() const { return link.is_up() && endpoint.has_value(); }
   [[nodiscard]] bool is_alive() const { return can_send() && model.liveness.is_alive(); }
-  // The classes below it do not use the path, because one end has spent the allowance of its link.
-  [[nodiscard]] TrafficClass get_lowest_class() const {
-    return std::min(link.get_settings().lowest_class, peer_lowest_class);
-  }
   [[nodiscard]] PathState get_state(TimePoint now) const;
   // Requires an acknowledged frame.
   [[nodiscard]] PathDelay get_path_delay(TimePoint now, Duration confirmation_time = kConfirmationTime) const {
@@ -80,7 +76,6 @@ struct PeerPath final : SendListener {
   TrafficClass paused_class{};
   // The same for video and elastic traffic, because the peer has asked for it or its own packets are late.
   TimePoint requested_pause_end = kDistantPast;
-  TrafficClass peer_lowest_class = TrafficClass::kBulk;
   CompactSlots compact_slots;
   TimePoint long_header_time = kDistantPast;
   DecayingSum elastic_bytes{500ms};

@@ -48,20 +48,18 @@ int get_elastic_rank(const PeerPath& path) {
 const ClassPaths& PathSelector::get_paths(TrafficClass traffic_class) {
   ClassPaths& paths = paths_[to_index(traffic_class)];
   if (!std::exchange(is_cached_[to_index(traffic_class)], true)) {
-    paths = is_real_time(traffic_class) ? list_real_time_paths(traffic_class) : list_elastic_paths(traffic_class);
-    const auto is_excluded = [&](const PathOption& option) {
-      return traffic_class > option.path->get_lowest_class() || is_detour(*option.path, traffic_class);
-    };
+    paths = is_real_time(traffic_class) ? list_real_time_paths(traffic_class) : list_elastic_paths();
+    const auto is_excluded = [&](const PathOption& option) { return is_detour(*option.path); };
     paths.usable.erase(std::remove_if(paths.usable.begin(), paths.usable.end(), is_excluded), paths.usable.end());
   }
   return paths;
 }
 
 // Such a route usually starts on the direct path's own link, so it would only compete with that path.
-bool PathSelector::is_detour(const PeerPath& path, TrafficClass traffic_class) const {
+bool PathSelector::is_detour(const PeerPath& path) const {
   return path.link.is_relayed() && std::ranges::any_of(state_.paths, [&](const auto& direct) {
            return !direct->link.is_relayed() && direct->is_alive() &&
-                  get_elastic_rank(*direct) <= get_elastic_rank(path) && traffic_class <= direct->get_lowest_class() &&
+                  get_elastic_rank(*direct) <= get_elastic_rank(path) &&
                   direct->model.loss.get_loss() < kMaxDirectLoss &&
                   direct->get_one_way_delay() + kMinDetourDelay < path.get_one_way_delay();
          });
@@ -171,12 +169,10 @@ void PathSelector::review_pause(PeerPath& path) {
       std::max(path.link.pause_end, now + std::min(path.model.get_feedback_delay(), kConfirmationTime));
 }
 
-ClassPaths PathSelector::list_elastic_paths(TrafficClass traffic_class) const {
+ClassPaths PathSelector::list_elastic_paths() const {
   int best_rank = INT_MAX;
   for (const auto& path : state_.paths) {
-    if (path->is_alive() && traffic_class <= path->get_lowest_class()) {
-      best_rank = std::min(best_rank, get_elastic_rank(*path));
-    }
+    if (path->is_alive()) best_rank = std::min(best_rank, get_elastic_rank(*path));
   }
   ClassPaths paths;
   for (const auto& path : state_.paths) {
@@ -209,8 +205,7 @@ std::string_view PathSelector::get_avoidance_reason(const PeerPath& path, Traffi
   if (!path.link.is_up()) return "the link is down";
   if (!path.endpoint) return "the peer's endpoint is unknown";
   if (!path.is_alive()) return "the peer does not answer";
-  if (is_detour(path, traffic_class)) return "a direct path is quicker";
-  if (traffic_class > path.get_lowest_class()) return kSpentAllowanceReason;
+  if (is_detour(path)) return "a direct path is quicker";
   if (path.link.get_traits().is_reserved_for_commands && traffic_class != TrafficClass::kCommand) {
     return "the radio is kept for commands";
   }
@@ -296,7 +291,6 @@ const PathOption* PathSelector::find_preferred_radio(TrafficClass traffic_class)
               option.path->get_one_way_delay() > radio.path->get_one_way_delay() + kRadioPreference);
     };
     if (link.type == LinkType::kSerial && !link.is_multipoint && !link.is_metered &&
-        traffic_class <= radio.path->get_lowest_class() &&
         radio.path->model.get_radio_loss() < kMaxPreferredRadioLoss && std::ranges::all_of(usable, is_worse)) {
       return &radio;
     }

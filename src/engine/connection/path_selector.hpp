@@ -87,9 +87,9 @@ class PathSelector {
 
  private:
   // True for a relayed route that is much slower than a direct path which works.
-  [[nodiscard]] bool is_detour(const PeerPath& path, TrafficClass traffic_class) const;
+  [[nodiscard]] bool is_detour(const PeerPath& path) const;
   [[nodiscard]] ClassPaths list_real_time_paths(TrafficClass traffic_class) const;
-  [[nodiscard]] ClassPaths list_elastic_paths(TrafficClass traffic_class) const;
+  [[nodiscard]] ClassPaths list_elastic_paths() const;
   [[nodiscard]] TimePoint get_ready_time(const PeerPath& path, TrafficClass traffic_class,
                                          Duration advance = 0us) const;
 

@@ -13,11 +13,6 @@ constexpr std::size_t kMaxFlowBytes = std::size_t{12} << 20;
 // By class: it may add a packet while all classes together hold less. So none can use up the memory of a higher one.
 constexpr std::array<std::size_t, kClassCount> kMaxHeldMebibytes = {30, 28, 26, 24, 16, 16};
 constexpr std::size_t kMaxQueuedPacketCount = 2048;
-// The rate in bytes per second, and the share of a radio, that messages may take at the priority of commands. Every
-// peer of a multipoint radio or a relay takes its own share.
-constexpr double kStarvedMessageRate = 8000;
-constexpr double kStarvedMessageShare = 0.08;
-constexpr double kSharedStarvedMessageShare = 0.01;
 // A command flow above 400 kbit/s is not control. Each packet also counts its headers.
 constexpr double kMaxCommandRate = 50'000;
 constexpr double kPacketOverhead = 40;
@@ -67,7 +62,6 @@ OutboundFlows::Flow& OutboundFlows::create_flow(const Key& key, Policy policy, F
 
 void OutboundFlows::unregister_flow(const Flow& flow) {
   recent_flow_ = nullptr;
-  if (&flow == messages_) messages_ = nullptr;
   flows_by_key_.erase(flow.key);
   --live_flow_counts_[to_index(flow.key.traffic_class)];
   std::erase(video_flows_, &flow);
@@ -179,7 +173,6 @@ void OutboundFlows::offer_service_packet(const ServicePacket& packet) {
     flow = &create_flow(key, packet.policy, FlowKind::kService, std::move(context));
     flow->first_counter = first_counter;
   }
-  if (packet.service == Service::kMessage && packet.policy == Policy::kBest) messages_ = flow;
   queue_packet(*flow,
                {.payload = packet.payload.subspan(key.service_prefix.size()),
                 .ingress_time = packet.ingress_time,
@@ -259,35 +252,6 @@ void OutboundFlows::activate_flow(Flow& flow) {
   active.insert(active.begin(), &flow);
 }
 
-// A revocation must arrive although the default class has no path, or only a radio that commands' repeats fill.
-void OutboundFlows::send_starved_message() {
-  if (active_flows_[to_index(TrafficClass::kDefault)].empty() || messages_ == nullptr || messages_->sender->is_idle()) {
-    return;
-  }
-  const auto is_thin = [](const PathOption& option) {
-    return option.path->link.get_traits().is_reserved_for_commands || option.path->link.is_relayed();
-  };
-  const auto& command_paths = context_.selector.get_paths(TrafficClass::kCommand).usable;
-  if (command_paths.empty() ||
-      !std::ranges::all_of(context_.selector.get_paths(TrafficClass::kDefault).usable, is_thin)) {
-    return;
-  }
-  if (state_.get_now() < message_turn_time_) return state_.schedule_wakeup(message_turn_time_);
-  messages_->sender->start_pass();
-  if (!static_cast<RetransmitSender&>(*messages_->sender).send_next_as(TrafficClass::kCommand)) return;
-  Duration interval{};
-  for (const PathOption& option : command_paths) {
-    const Link& link = option.path->link;
-    const bool is_shared = link.is_relayed() || link.get_settings().is_multipoint;
-    const double rate = std::min(kStarvedMessageRate,
-                                 link.get_rate() * (is_shared ? kSharedStarvedMessageShare : kStarvedMessageShare));
-    const auto size = static_cast<double>(context_.writer.get_max_record_size(*option.path, TrafficClass::kCommand));
-    interval = std::max(interval, from_seconds(size / rate));
-  }
-  message_turn_time_ = state_.get_now() + interval;
-  state_.schedule_wakeup(message_turn_time_);
-}
-
 void OutboundFlows::handle_item_outcome(PeerPath& path, const SentItem& item, bool has_arrived) {
   if (recent_flow_ == nullptr || recent_flow_->sender->get_description().id != item.flow) {
     const auto entry = flows_.find(item.flow);
@@ -304,7 +268,6 @@ void OutboundFlows::handle_grant(const GrantRecord& record) {
 }
 
 void OutboundFlows::run_pass() {
-  send_starved_message();
   for (std::size_t index = 0; index < kClassCount; ++index) {
     const auto traffic_class = static_cast<TrafficClass>(index);
     // Urgent frames stay small, because large ones are lost more often on some radios.

@@ -100,7 +100,6 @@ class OutboundFlows final : public ItemListener {
   void offer_packet(Flow& flow, const OfferedPacket& offered);
   void activate_flow(Flow& flow);
   void deliver_feedback(const std::optional<Bytes>& packet);
-  void send_starved_message();
   void send_class(TrafficClass traffic_class);
   bool read_channel();
   void report_channel_state();
@@ -119,9 +118,6 @@ class OutboundFlows final : public ItemListener {
   TimePoint retire_time_ = kDistantPast;
   DecayingSum command_count_{2s};
   DecayingSum command_bytes_{2s};
-
-  Flow* messages_ = nullptr;
-  TimePoint message_turn_time_ = kDistantPast;
 
   Flow* channel_ = nullptr;
   bool is_channel_readable_ = true;

@@ -229,8 +229,6 @@ void Node::handle_service_packet(Service service, const Delivery& delivery) {
       return group_receiver_.handle_grant(delivery.peer, delivery.bytes);
     case Service::kGroupPacket:
       return group_receiver_.handle_unicast_packet(delivery);
-    case Service::kMessage:
-      return context_.output.handle_message(delivery.peer, delivery.bytes);
   }
 }
 

@@ -18,8 +18,7 @@ bool is_live_hop(const std::unique_ptr<PeerPath>& path) { return !path->link.is_
 
 bool is_similar(const HopState& first, const HopState& second) {
   return first.path_id == second.path_id && first.link == second.link && first.is_alive == second.is_alive &&
-         first.lowest_class == second.lowest_class && first.max_message_size == second.max_message_size &&
-         abs(first.cost - second.cost) < kSharedCostTolerance;
+         first.max_message_size == second.max_message_size && abs(first.cost - second.cost) < kSharedCostTolerance;
 }
 
 }  // namespace
@@ -82,8 +81,7 @@ NeighborTable::HopStates NeighborTable::list_hop_states(PeerId peer) const {
     for (const auto& path : connection->get_state().paths) {
       if (path->link.is_relayed()) continue;
       hops.push_back({path->id, path->link.get_id(), path->is_alive(),
-                      connection->get_hop_sender().get_max_message_size(*path), get_hop_cost(*path),
-                      path->get_lowest_class()});
+                      connection->get_hop_sender().get_max_message_size(*path), get_hop_cost(*path)});
     }
   }
   return hops;
@@ -149,7 +147,6 @@ void NeighborTable::add_properties(const Hop& hop, RouteProperties& properties) 
   properties.max_frame_size =
       std::min(properties.max_frame_size, state.max_message_size - get_relay_header_size(kMaxRelayCount));
   properties.is_metered |= link.get_settings().is_metered;
-  properties.lowest_class = std::min(properties.lowest_class, state.lowest_class);
   const double rate_kbit = link.get_settings().rate_kbit;
   if (link.is_serial() && (properties.serial_rate_kbit == 0 || rate_kbit < properties.serial_rate_kbit)) {
     properties.serial_rate_kbit = rate_kbit;

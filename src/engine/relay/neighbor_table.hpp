@@ -22,7 +22,6 @@ struct HopState {
   bool is_alive = false;
   std::size_t max_message_size = 0;
   Duration cost{};
-  TrafficClass lowest_class{};
 };
 
 class NeighborTable {

@@ -55,8 +55,7 @@ Bytes encode_relay_message(const RelayMessage& message) {
   writer.write_byte(static_cast<std::uint8_t>(message.kind) | (properties.is_metered ? kMetered : 0) |
                     (message.renews_route ? kRenewsRoute : 0) | (message.allows_second_relay ? kAllowsSecondRelay : 0) |
                     (message.allows_serial ? kAllowsSerial : 0) | (message.allows_metered ? kAllowsMetered : 0));
-  writer.write_byte(count_lower_classes(properties.lowest_class) << 4 | message.onward_hops.size() << 2 |
-                    message.return_hops.size());
+  writer.write_byte(message.onward_hops.size() << 2 | message.return_hops.size());
   writer.write_byte(properties.max_frame_size / kFrameSizeUnit);
   const double rate_code = std::clamp<double>(properties.serial_rate_kbit / kRateUnitKbit, 1, UINT8_MAX);
   writer.write_byte(properties.serial_rate_kbit > 0 ? static_cast<std::uint8_t>(rate_code) : 0);
@@ -93,9 +92,7 @@ std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
                        .allows_second_relay = (flags & kAllowsSecondRelay) != 0,
                        .allows_serial = (flags & kAllowsSerial) != 0,
                        .allows_metered = (flags & kAllowsMetered) != 0};
-  const std::size_t excluded_class_count = counts >> 4;
-  if (excluded_class_count >= kClassCount) return std::nullopt;
-  message.properties.lowest_class = static_cast<TrafficClass>(kClassCount - 1 - excluded_class_count);
+  if (counts >> 4 != 0) return std::nullopt;
   message.onward_hops = read_hops(reader, counts >> 2 & 3);
   message.return_hops = read_hops(reader, counts & 3);
   switch (message.kind) {

@@ -36,7 +36,6 @@ struct RouteProperties {
   std::size_t max_frame_size = kMaxRelayedFrameSize;
   double serial_rate_kbit = 0;  // Of the slowest serial hop, or 0 if there is none.
   bool is_metered = false;
-  TrafficClass lowest_class = TrafficClass::kBulk;  // That every hop permits.
 };
 
 struct RelayMessage {

@@ -47,13 +47,6 @@ bool RetransmitSender::is_superseded(std::uint64_t sequence) const {
   return packets_[sequence].supersession_key != 0 && sequence < newest_cumulative_;
 }
 
-bool RetransmitSender::send_next_as(TrafficClass traffic_class) {
-  borrowed_class_ = traffic_class;
-  const bool has_sent = send_next();
-  borrowed_class_.reset();
-  return has_sent;
-}
-
 void RetransmitSender::start_pass() {
   expire_packets();
   next_new_ = std::max(next_new_, packets_.get_begin());
@@ -171,7 +164,6 @@ bool RetransmitSender::send_packet(std::uint64_t sequence, bool is_resend) {
   Packet& packet = packets_[sequence];
   if (is_superseded(sequence)) replace_with_tombstone(packet);
   PathRequest request = make_request(packet.get_payload().size(), get_deadline(packet));
-  request.traffic_class = borrowed_class_.value_or(get_class());
   if (packet.prefers_radio && packet.attempt_count == 0) request.radio_start_time = packet.ingress_time;
   request.needs_best_path = get_description().policy == Policy::kBest;
   request.backlog_bytes = is_resend ? resends_.size() * request.size : new_bytes_;
@@ -186,7 +178,7 @@ bool RetransmitSender::send_packet(std::uint64_t sequence, bool is_resend) {
   }
   const PathChoice choice = context_.selector.choose_path(request);
   if (choice.option == nullptr) {
-    if (!choice.is_feasible && !get_paths().usable.empty() && !borrowed_class_) {
+    if (!choice.is_feasible && !get_paths().usable.empty()) {
       packet.unsent_units = 0;
       packet.is_new = false;
     }

@@ -14,8 +14,6 @@ class RetransmitSender final : public FlowSender {
   void offer_packet(const OfferedPacket& offered) override;
   void start_pass() override;
   bool send_next() override;
-  // The same with the paths and the priority of `traffic_class`.
-  bool send_next_as(TrafficClass traffic_class);
   [[nodiscard]] bool has_full_frame() const override;
 
  private:
@@ -30,7 +28,6 @@ class RetransmitSender final : public FlowSender {
   bool send_spare_parity();
   [[nodiscard]] bool is_superseded(std::uint64_t sequence) const;
 
-  std::optional<TrafficClass> borrowed_class_;
   std::uint64_t next_new_ = 0;
   std::deque<std::uint64_t> resends_;
   std::size_t new_bytes_ = 0;

@@ -24,8 +24,7 @@ BlockSender::BlockSender(SendContext& context, FlowDescription description,
       planner_(state_, context.selector, get_class()) {}
 
 StreamLoad BlockSender::get_load() const {
-  return {get_offered_rate(), get_committed_rate_(*this),
-          get_description().priority + state_.node.settings.video_priority,
+  return {get_offered_rate(), get_committed_rate_(*this), get_description().priority,
           backlog_bytes_ > 0 ? planner_.get_backlog_delay() : 0us, admission_.get_scarcity()};
 }
 

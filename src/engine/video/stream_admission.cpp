@@ -218,7 +218,6 @@ void StreamAdmission::queue_demands(const StreamLoad& load, const Supply& supply
                                 .time_to_group = timing.next_start - now,
                                 .group_duration = timing.duration,
                                 .priority = std::clamp(load.priority, -3, 4),
-                                .weight = state_.node.settings.video_weight,
                                 .is_running = is_admitted,
                                 .is_starved = is_starved});
   }
