@@ -1,6 +1,7 @@
 find_package(Boost 1.74 REQUIRED GLOBAL)
 find_package(nlohmann_json REQUIRED GLOBAL)
-add_kestrel_module(api kestrel_fleet Boost::headers nlohmann_json::nlohmann_json Threads::Threads)
+find_package(spdlog REQUIRED GLOBAL)
+add_kestrel_module(api kestrel_fleet spdlog::spdlog Boost::headers nlohmann_json::nlohmann_json Threads::Threads)
 target_compile_definitions(kestrel_api PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
 
 # Embeds each file of web/ as a raw string literal.

@@ -20,6 +20,12 @@ constexpr std::size_t kMaxHeaderSize = 8192;
 constexpr std::size_t kBufferSize = 65536;
 constexpr Duration kDrainTimeout = 2s;
 
+// Beast reports no body for another coding, and decodes none that precedes chunked.
+bool has_supported_transfer_coding(const http::fields& fields) {
+  const auto [first, last] = fields.equal_range(http::field::transfer_encoding);
+  return first == last || (std::next(first) == last && boost::beast::iequals(first->value(), "chunked"));
+}
+
 class Connection;
 
 class Exchange final : public HttpExchange {
@@ -49,6 +55,14 @@ class Exchange final : public HttpExchange {
 
 // Owned by its pending socket operations.
 class Connection : public std::enable_shared_from_this<Connection> {
+  // Returns a completion handler that owns the connection.
+  template <typename Handler>
+  auto guard_handler(Handler handler) {
+    return [self = shared_from_this(), handler = std::move(handler)](auto&&... arguments) {
+      self->run_guarded([&] { handler(std::forward<decltype(arguments)>(arguments)...); });
+    };
+  }
+
  public:
   Connection(StreamSocket socket, ConnectionContext& context)
       : socket_(std::move(socket)), timer_(socket_.get_executor()), context_(context) {}
@@ -73,27 +87,28 @@ class Connection : public std::enable_shared_from_this<Connection> {
     output_ = {std::move(header).str(), std::move(response), body_size};
     cancel_timeout();
     // The caller may still use the exchange.
-    asio::post(socket_.get_executor(), [self = shared_from_this()] {
-      self->body_.reset();
-      if (self->socket_.is_open()) self->write_response();
-    });
+    asio::post(socket_.get_executor(), guard_handler([this] {
+                 body_.reset();
+                 if (socket_.is_open()) write_response();
+               }));
   }
 
   void send_text(std::string text, Task on_sent) {
     auto buffer = std::make_shared<std::string>(std::move(text));
     asio::async_write(socket_, asio::buffer(*buffer),
-                      [self = shared_from_this(), buffer, on_sent = std::move(on_sent)](ErrorCode error, std::size_t) {
-                        if (self->check_success(error)) on_sent();
-                      });
+                      guard_handler([this, buffer, on_sent = std::move(on_sent)](ErrorCode error, std::size_t) {
+                        if (check_success(error)) on_sent();
+                      }));
   }
 
+  [[nodiscard]] bool is_head_request() const { return is_head_request_; }
   void end_stream() { close_after(0s); }
 
   void set_timeout(Duration delay, Task task) {
     timer_.expires_after(delay);
     // A wait that has already expired cannot be cancelled, so each one checks that it is still the latest.
     timer_.async_wait([weak = weak_from_this(), generation = ++timer_generation_, task = std::move(task)](ErrorCode) {
-      if (const auto self = weak.lock(); self && self->timer_generation_ == generation) task();
+      if (const auto self = weak.lock(); self && self->timer_generation_ == generation) self->run_guarded(task);
     });
   }
 
@@ -106,6 +121,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     bool has_blocked = false;
     int unread_size = 0;  // In the socket's buffer.
   };
+
+  // An exception ends only this connection, with an answer if a request awaits one.
+  void run_guarded(const Task& task) try { task(); } catch (const std::exception& error) {
+    if (!exchange_ || output_.response) return close_connection();
+    keeps_alive_ = false;
+    exchange_->send_response(make_error_response(500, error.what()));
+  }
 
   void cancel_timeout() {
     ++timer_generation_;
@@ -143,12 +165,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
     parser_->body_limit(context_.settings.max_body_size);
     is_head_request_ = false;
     if (context_.settings.idle_timeout) close_after(*context_.settings.idle_timeout);
-    http::async_read_header(socket_, input_, *parser_, [self = shared_from_this()](ErrorCode error, std::size_t) {
-      if (self->check_input(error)) self->start_body();
-    });
+    http::async_read_header(socket_, input_, *parser_, guard_handler([this](ErrorCode error, std::size_t) {
+                              if (check_input(error)) start_body();
+                            }));
   }
 
   void start_body() {
+    if (!has_supported_transfer_coding(parser_->get())) {
+      return refuse_request(400, "Transfer-Encoding must be chunked or absent");
+    }
+    // The parser later adds a trailer's fields, which must not count as headers.
+    headers_.clear();
+    for (const auto& field : parser_->get()) headers_.emplace_back(field.name_string(), field.value());
     parser_->eager(true);
     if (!parser_->is_done()) body_ = std::make_shared<IncomingBody>(context_.body_storage);
     if (parser_->is_done() || !boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
@@ -166,7 +194,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       if (body_ && !body_->try_reserve_memory(bytes.size())) {
         input_.shrink_to_fit();
         return body_->write_bytes(std::exchange(bytes, {}), [this](const Result<>& result) {
-          result ? read_body() : refuse_request(507, result.error().message);
+          run_guarded([&] { result ? read_body() : refuse_request(507, result.error().message); });
         });
       }
       if (parser_->is_done()) return finish_body();
@@ -180,7 +208,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns false if it has refused the request.
   bool parse_input() {
     ErrorCode error;
-    while (!error && !parser_->is_done() && input_.size() > 0) input_.consume(parser_->put(input_.data(), error));
+    try {
+      while (!error && !parser_->is_done() && input_.size() > 0) input_.consume(parser_->put(input_.data(), error));
+    } catch (const std::length_error&) {  // Beast does not apply header_limit to a trailer.
+      error = http::error::header_limit;
+    }
     if (error != http::error::need_more) return check_input(error);
     return input_.size() <= kMaxHeaderSize || check_input(http::error::header_limit);
   }
@@ -191,9 +223,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
       refuse_request(408,
                      fmt::format("no part of the body arrived for {} s", to_seconds(context_.settings.stall_timeout)));
     });
-    socket_.async_wait(StreamSocket::wait_read, [self = shared_from_this()](ErrorCode error) {
-      if (self->check_success(error) && self->parser_) self->read_body();
-    });
+    socket_.async_wait(StreamSocket::wait_read, guard_handler([this](ErrorCode error) {
+                         if (check_success(error) && parser_) read_body();
+                       }));
   }
 
   void finish_body() {
@@ -202,7 +234,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     body_->load_bytes(std::move(parser_->get().body()), [this](Result<Bytes> bytes) {
       if (!bytes) return refuse_request(507, bytes.error().message);
       parser_->get().body() = std::move(*bytes);
-      dispatch_request();
+      run_guarded([this] { dispatch_request(); });
     });
   }
 
@@ -231,9 +263,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     auto message = parser_->release();
     keeps_alive_ = message.keep_alive() && message.version() == 11;
     is_head_request_ = message.method() == http::verb::head;
-    HttpRequest request{
-        std::string(message.method_string()), std::string(message.target()), {}, std::move(message.body())};
-    for (const auto& field : message) request.headers.emplace_back(field.name_string(), field.value());
+    HttpRequest request{std::string(message.method_string()), std::string(message.target()),
+                        std::exchange(headers_, {}), std::move(message.body())};
     exchange_ = std::make_shared<Exchange>(*this, std::move(request));
     context_.settings.handler(exchange_);
   }
@@ -269,9 +300,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     output_.unread_size = count_unread_bytes();
     set_timeout(context_.settings.stall_timeout, [this] { check_reader(); });
-    socket_.async_wait(StreamSocket::wait_write, [self = shared_from_this()](ErrorCode error) {
-      if (self->check_success(error)) self->write_response();
-    });
+    socket_.async_wait(StreamSocket::wait_write, guard_handler([this](ErrorCode error) {
+                         if (check_success(error)) write_response();
+                       }));
   }
 
   // A socket becomes writable only when most of its buffer is free, which can take a slow reader longer than the
@@ -302,6 +333,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionContext& context_;
   boost::beast::flat_buffer input_{2 * kBufferSize};
   std::optional<http::request_parser<http::vector_body<std::uint8_t>>> parser_;
+  HttpHeaders headers_;
   std::shared_ptr<IncomingBody> body_;
   std::any state_;
   std::shared_ptr<HttpExchange> exchange_;
@@ -321,6 +353,7 @@ void Exchange::send_shared_response(std::shared_ptr<OutgoingResponse> response) 
 
 void Exchange::send_stream_text(std::string_view content_type, std::string text, Task on_sent) {
   if (is_answered_) return;
+  if (connection_.is_head_request()) return send_response(make_text_response(200, content_type, text));
   if (!std::exchange(is_streaming_, true)) {
     text = fmt::format("HTTP/1.1 200 OK\r\nContent-Type: {}\r\nConnection: close\r\n\r\n{}", content_type, text);
   }

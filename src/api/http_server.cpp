@@ -1,6 +1,7 @@
 #include "api/http_server.hpp"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "api/http_connection.hpp"
@@ -131,13 +132,24 @@ class AsioHttpServer final : public HttpServer {
   }
 
   void start_thread() override {
-    thread_ = std::thread([this] { io_context_.run(); });
+    thread_ = std::thread([this] { run_tasks(); });
     pthread_setname_np(thread_.native_handle(), "kestrel-api");
   }
 
   [[nodiscard]] std::shared_ptr<TaskQueue> get_task_queue() const override { return task_queue_; }
 
  private:
+  // Connections catch their own exceptions. The request of any other task that throws ends at its timeout.
+  void run_tasks() {
+    while (!io_context_.stopped()) {
+      try {
+        io_context_.run();
+      } catch (const std::exception& error) {
+        spdlog::error("an API task failed: {}", error.what());
+      }
+    }
+  }
+
   bool is_stale(const asio::local::stream_protocol::endpoint& endpoint) {
     asio::local::stream_protocol::socket socket(io_context_);
     ErrorCode error;

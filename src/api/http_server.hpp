@@ -28,7 +28,7 @@ class TaskQueue {
 
 // One request that awaits its response. Only the connection owns it, and destroys it when the response has been sent
 // or stored, or the client has gone away; handlers keep weak pointers. The methods are for the server's thread only.
-class HttpExchange {
+class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
  public:
   virtual ~HttpExchange() = default;
 

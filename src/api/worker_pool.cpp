@@ -17,7 +17,15 @@ WorkerPool::~WorkerPool() {
 }
 
 void WorkerPool::submit_job(HttpExchange& exchange, Job job) {
-  const auto shared_job = std::make_shared<Job>(std::move(job));
+  const auto shared_job = std::make_shared<Job>([job = std::move(job), weak = exchange.weak_from_this()]() -> Task {
+    try {
+      return job();
+    } catch (const std::exception& error) {
+      return [weak, response = make_error_response(500, error.what())] {
+        if (const auto locked = weak.lock()) locked->send_response(response);
+      };
+    }
+  });
   exchange.add_cleanup([shared_job] {});
   std::unique_lock lock(mutex_);
   jobs_.push_back(shared_job);

@@ -1,4 +1,3 @@
-find_package(spdlog REQUIRED GLOBAL)
 pkg_check_modules(CLI11 REQUIRED IMPORTED_TARGET CLI11)
 pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET GLOBAL libsystemd)
 add_kestrel_module(daemon kestrel_config kestrel_platform kestrel_api kestrel_files spdlog::spdlog PkgConfig::SYSTEMD)
