@@ -114,35 +114,23 @@ Result<> TunDevice::read_packets(bool is_readable, const PacketHandler& handle_p
     ingress_clock_.handle_lost_timestamps();
   }
 
-  for (std::size_t packet_count = 0; packet_count < kBatchPacketCount;) {
-    const bool may_have_packet = std::exchange(is_readable, false) || ingress_clock_.may_have_packets();
-    const ssize_t size = may_have_packet ? read(get_descriptor(), read_buffer_.data(), read_buffer_.size()) : 0;
-    if (size < 0 && errno == EBADFD) return make_error("the TUN device was deleted");
-    // This follows the read, so that no packet overtakes an earlier command, such as its own first fragment.
-    // During a change of the filter, it must reach the tap's entry for the packet that was read.
-    packet_count +=
-        read_commands(next_filter_ ? 2 * kCommandQueueLength : kBatchPacketCount - packet_count, handle_packet);
-    if (size <= static_cast<ssize_t>(sizeof(OffloadHeader))) {
-      // The idle timeout moves only once per interval, because each move re-arms the timer.
-      if (sample.end_time >= idle_timeout_) idle_timeout_ = sample.end_time + kIdleSampleInterval;
-      next_timeout_ = std::min(ingress_clock_.handle_empty_queue(), idle_timeout_);
-      // A packet that met the previous filter may reach the queue until then.
-      const TimePoint change_end = filter_change_time_ + IngressClock::kMaxEnqueueDelay;
-      if (next_filter_ && sample.start_time >= change_end) finish_filter_change(handle_packet);
-      if (next_filter_) next_timeout_ = std::min(next_timeout_, change_end);
-      break;
-    }
-    const TimePoint now = read_clock();
-    const TimePoint ingress_time = ingress_clock_.take_ingress_time(now);
-    const MutableByteView bytes = MutableByteView(read_buffer_).first(size);
-    const ByteView packet = bytes.subspan(sizeof(OffloadHeader));
-    if (next_filter_ && ingress_time > filter_change_time_) finish_filter_change(handle_packet);
-    if (command_filter_.accepts_packet(packet)) {
-      ++packet_count;
+  if (timestamp_tap_->has_entry(kBatchPacketCount)) bypass_queue(handle_packet);
+  const Result<bool> is_empty = read_queue(is_readable, handle_packet);
+  if (!is_empty) return tl::unexpected(is_empty.error());
+  if (*is_empty) {
+    // The idle timeout moves only once per interval, because each move re-arms the timer.
+    if (sample.end_time >= idle_timeout_) idle_timeout_ = sample.end_time + kIdleSampleInterval;
+    next_timeout_ = std::min(ingress_clock_.handle_empty_queue(), idle_timeout_);
+    // A packet that met the previous filter may reach the queue until then.
+    const TimePoint change_end = filter_change_time_ + IngressClock::kMaxEnqueueDelay;
+    if (next_filter_ && sample.start_time >= change_end) finish_filter_change();
+    if (next_filter_) {
+      next_timeout_ = std::min(next_timeout_, change_end);
     } else {
-      if (!remove_held_command(packet)) ++queue_packet_count_;
-      packet_count += pass_packets(bytes, ingress_time, now, handle_packet);
+      pass_held_commands(held_commands_.size(), handle_packet);
     }
+  } else {
+    bypass_queue(handle_packet);
   }
   if (command_clock_.may_have_packets()) next_timeout_ = sample.end_time;
   if (sample.end_time - drop_count_time_ >= kDropCountInterval) {
@@ -152,45 +140,62 @@ Result<> TunDevice::read_packets(bool is_readable, const PacketHandler& handle_p
   return {};
 }
 
-std::size_t TunDevice::read_commands(std::size_t max_count, const PacketHandler& handle_packet) {
-  std::size_t packet_count = 0;
-  while (command_clock_.may_have_packets()) {
-    if (packet_count >= max_count) return packet_count;
-    const MutableByteView bytes =
-        MutableByteView(command_buffer_).first(command_tap_->read_oldest_packet(command_buffer_));
+Result<bool> TunDevice::read_queue(bool is_readable, const PacketHandler& handle_packet) {
+  read_command_tap();
+  for (std::size_t packet_count = 0; packet_count < kBatchPacketCount;) {
+    const bool may_have_packet = std::exchange(is_readable, false) || ingress_clock_.may_have_packets();
+    const ssize_t size = may_have_packet ? read(get_descriptor(), read_buffer_.data(), read_buffer_.size()) : 0;
+    if (size < 0 && errno == EBADFD) return make_error("the TUN device was deleted");
+    if (size <= static_cast<ssize_t>(sizeof(OffloadHeader))) return true;
+    // The tap sees a packet before the queue, so held_commands_ now has any entry for this one.
+    read_command_tap();
     const TimePoint now = read_clock();
-    const TimePoint ingress_time = command_clock_.take_ingress_time(now);
-    if (bytes.empty()) {
-      ++packet_count;
-    } else if (next_filter_ && !command_filter_.accepts_packet(bytes.subspan(sizeof(OffloadHeader)))) {
-      held_commands_.push_back({{bytes.begin(), bytes.end()}, ingress_time});
+    const TimePoint ingress_time = ingress_clock_.take_ingress_time(now);
+    if (next_filter_ && ingress_time > filter_change_time_) finish_filter_change();
+    const MutableByteView bytes = MutableByteView(read_buffer_).first(size);
+    const ByteView packet = bytes.subspan(sizeof(OffloadHeader));
+    const bool is_selected = command_filter_.accepts_packet(packet);
+    const auto is_same = [&](const HeldCommand& command) { return std::ranges::equal(command.get_packet(), packet); };
+    const auto held =
+        is_selected || next_filter_ ? std::ranges::find_if(held_commands_, is_same) : held_commands_.end();
+    if (held != held_commands_.end()) {
+      packet_count += pass_held_commands(held - held_commands_.begin() + 1, handle_packet);
+    } else if (is_selected) {
       ++packet_count;
     } else {
-      packet_count += pass_packets(bytes, ingress_time, now, handle_packet);
+      ++queue_packet_count_;
     }
+    if (!is_selected) packet_count += pass_packets(bytes, ingress_time, now, handle_packet);
+  }
+  return false;
+}
+
+void TunDevice::read_command_tap() {
+  for (std::size_t count = 0; command_clock_.may_have_packets(); ++count) {
+    // That is more than the tap held when the call began.
+    if (count == 2 * kCommandQueueLength) return;
+    const ByteView bytes = ByteView(command_buffer_).first(command_tap_->read_oldest_packet(command_buffer_));
+    const TimePoint ingress_time = command_clock_.take_ingress_time(read_clock());
+    if (!bytes.empty()) held_commands_.push_back({{bytes.begin(), bytes.end()}, ingress_time});
   }
   command_clock_.handle_empty_timestamps();
+}
+
+std::size_t TunDevice::pass_held_commands(std::size_t count, const PacketHandler& handle_packet) {
+  std::size_t packet_count = 0;
+  for (; count > 0; --count, held_commands_.pop_front()) {
+    HeldCommand& command = held_commands_.front();
+    if (!command_filter_.accepts_packet(command.get_packet())) continue;
+    packet_count += pass_packets(command.bytes, command.ingress_time, read_clock(), handle_packet);
+  }
   return packet_count;
 }
 
-// Also removes the earlier ones, whose copies the device's queue has dropped and which `packet` would overtake.
-bool TunDevice::remove_held_command(ByteView packet) {
-  const auto held = std::ranges::find_if(held_commands_, [&](const HeldCommand& command) {
-    return std::ranges::equal(ByteView(command.bytes).subspan(sizeof(OffloadHeader)), packet);
-  });
-  if (held == held_commands_.end()) return false;
-  held_commands_.erase(held_commands_.begin(), held + 1);
-  return true;
-}
-
-void TunDevice::finish_filter_change(const PacketHandler& handle_packet) {
-  command_filter_ = *std::exchange(next_filter_, std::nullopt);
-  for (HeldCommand& command : std::exchange(held_commands_, {})) {
-    // Otherwise it met a filter that has been replaced since, and its copy is read from the device's queue.
-    if (command_filter_.accepts_packet(ByteView(command.bytes).subspan(sizeof(OffloadHeader)))) {
-      pass_packets(command.bytes, command.ingress_time, read_clock(), handle_packet);
-    }
-  }
+// During a change of the filter, a command could overtake earlier ones of its flow that the tap has not seen.
+void TunDevice::bypass_queue(const PacketHandler& handle_packet) {
+  if (next_filter_) return;
+  read_command_tap();
+  pass_held_commands(held_commands_.size(), handle_packet);
 }
 
 // The device's queue dropped what the tap saw, the daemon did not read, and the queue cannot still hold.

@@ -43,18 +43,24 @@ class TunDevice {
 
  private:
   struct HeldCommand {
+    [[nodiscard]] ByteView get_packet() const { return ByteView(bytes).subspan(sizeof(OffloadHeader)); }
+
     Bytes bytes;  // An OffloadHeader and the packet.
     TimePoint ingress_time;
   };
 
   TunDevice(FileDescriptor descriptor, int interface_index, std::unique_ptr<TransmitTap> timestamp_tap,
             std::unique_ptr<TransmitTap> command_tap, const ClockSample& sample);
-  // Returns the number of packets, which stops at about `max_count`.
-  std::size_t read_commands(std::size_t max_count, const PacketHandler& handle_packet);
-  // Returns false if `packet` is not in held_commands_.
-  bool remove_held_command(ByteView packet);
+  // Reads a batch from the device's queue, and returns true if that is then empty.
+  Result<bool> read_queue(bool is_readable, const PacketHandler& handle_packet);
+  void read_command_tap();
+  // Removes the first `count` of held_commands_, and passes those that command_filter_ selects. The device's queue
+  // supplies the others. Returns the number of packets.
+  std::size_t pass_held_commands(std::size_t count, const PacketHandler& handle_packet);
+  // Passes the commands that wait behind more than a batch.
+  void bypass_queue(const PacketHandler& handle_packet);
   // Requires that the device's queue holds no packet from before filter_change_time_.
-  void finish_filter_change(const PacketHandler& handle_packet);
+  void finish_filter_change() { command_filter_ = *std::exchange(next_filter_, std::nullopt); }
   void count_queue_drops();
 
   FileDescriptor descriptor_;
@@ -67,7 +73,8 @@ class TunDevice {
   // The kernel's filter since `filter_change_time_`, while earlier packets may still be queued.
   std::optional<CommandFilter> next_filter_;
   TimePoint filter_change_time_;
-  // What only next_filter_ selects. It must not overtake those packets, so until then the device's queue supplies it.
+  // Read from the tap. Each waits for its copy in the device's queue, because the tap can miss earlier packets of its
+  // flow: fragments without ports, and those from before a change of the filter.
   std::deque<HeldCommand> held_commands_;
   std::uint64_t queue_packet_count_ = 0;  // Read from the device's queue, without the copies of commands.
   TimePoint drop_count_time_ = kDistantPast;

@@ -120,6 +120,29 @@ TEST_F(TunQueueTest, CommandsThatTheFullQueueDropsDuringAChangeAreReadInOrder) {
   expect_every_packet_in_order();
 }
 
+TEST_F(TunQueueTest, CommandDoesNotOvertakeAFragmentedOne) {
+  run_command("ip address add fd09::1/64 dev tun0 nodad");
+  ASSERT_TRUE(wait_for_local_route("fd09::1"));
+  select_flow(true);
+  std::this_thread::sleep_for(2 * IngressClock::kMaxEnqueueDelay);
+  read_batch();
+  for (const auto& [local, remote] : {std::pair{"10.9.0.1:8", "10.9.0.2:7"}, {"[fd09::1]:8", "[fd09::2]:7"}}) {
+    const TestSocket socket(local);
+    std::vector<bool> expected_fragments;
+    for (std::uint8_t round = 0; round < 10; ++round) {
+      socket.send_datagram(remote, Bytes(3000, round));
+      socket.send_datagram(remote, {round});
+      expected_fragments.insert(expected_fragments.end(), {true, true, true, false});
+    }
+    std::vector<bool> fragments;
+    ASSERT_TRUE(tun_->read_packets(true, [&](ByteView packet, TimePoint, TimePoint) {
+      const PacketInfo info = parse_ip_packet(packet).value();
+      if (!info.key.destination.is_multicast()) fragments.push_back(info.is_fragment);
+    }));
+    EXPECT_EQ(fragments, expected_fragments) << remote;
+  }
+}
+
 TEST_F(TunQueueTest, NeverPostdatesAPacketInALongerQueue) {
   for (const std::size_t queue_length : {TunDevice::kQueueLength + 100, 3 * TunDevice::kQueueLength}) {
     run_command(fmt::format("ip link set tun0 txqueuelen {}", queue_length));
