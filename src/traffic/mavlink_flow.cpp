@@ -13,7 +13,6 @@ constexpr std::size_t kMinRunLength = 3;
 
 void MavlinkFlow::parse_datagram(ByteView datagram) {
   highest_kind_ = MavlinkKind::kTransfer;
-  has_only_state_ = true;
   may_be_overtaken_ = !parser_.has_partial_frame();
   has_urgent_frame_ = false;
   first_state_key_ = 0;
@@ -42,7 +41,6 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   is_recognized_ = is_recognized_ || frame.is_verified_heartbeat();
   highest_kind_ = std::max(highest_kind_, kind);
   may_be_overtaken_ &= !frame.is_signed;
-  has_only_state_ &= kind == kState;
   has_urgent_frame_ |= kind == kEvent || kind == kCommand;
   if (kind == kState && first_state_key_ == 0) first_state_key_ = frame.compute_state_key();
 
@@ -62,10 +60,10 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
 PacketTraits MavlinkFlow::get_traits(TrafficClass traffic_class) const {
   const bool is_command_class = traffic_class == TrafficClass::kCommand;
   if (highest_kind_ == MavlinkKind::kControl) return {.is_urgent = has_urgent_frame_};
-  if (has_urgent_frame_) return {.is_urgent = true, .is_deferrable = !(is_command_class && has_command())};
+  if (has_urgent_frame_) return {.is_urgent = true, .is_deferrable = is_command_class && !has_command()};
   // A key guarantees state a turn under overload, which would delay stick input.
   return {.supersession_key = has_control_stream_ ? 0 : first_state_key_,
-          .is_deferrable = is_command_class || first_state_key_ == 0 || !has_only_state_};
+          .is_deferrable = is_command_class || first_state_key_ == 0};
 }
 
 }  // namespace kestrel

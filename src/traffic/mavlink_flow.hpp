@@ -42,7 +42,6 @@ class MavlinkFlow {
   // Of the last datagram.
   MavlinkKind highest_kind_ = MavlinkKind::kTransfer;
   bool may_be_overtaken_ = false;
-  bool has_only_state_ = false;
   bool has_urgent_frame_ = false;
   std::uint64_t first_state_key_ = 0;
 };

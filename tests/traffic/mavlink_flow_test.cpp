@@ -5,7 +5,7 @@ namespace {
 
 using enum TrafficClass;
 
-constexpr PacketTraits kEventTraits{.is_urgent = true, .is_deferrable = true};
+constexpr PacketTraits kEventTraits{.is_urgent = true};
 constexpr PacketTraits kTransferTraits{.is_deferrable = true};
 
 // A quadrotor's heartbeat with a valid checksum.
@@ -63,7 +63,7 @@ TEST_F(MavlinkFlowTest, KeepsAGroundStationsFlowInTheCommandClassSignedOrNot) {
       EXPECT_FALSE(result.accepts_radio_status);
     }
     EXPECT_EQ(get_traits(kCommandLong, sender), PacketTraits{.is_urgent = true});
-    EXPECT_EQ(get_traits(kMissionItemInt, sender), kEventTraits);
+    EXPECT_EQ(get_traits(kMissionItemInt, sender), (PacketTraits{.is_urgent = true, .is_deferrable = true}));
     EXPECT_EQ(get_traits(kRtcmData, sender), kTransferTraits);
     EXPECT_EQ(classify_mavlink(make_mavlink_frame(kRtcmData, sender, Bytes(180))).traffic_class,
               is_signed ? kCommand : kDefault);

@@ -93,6 +93,22 @@ OutboundFlows::Flow& OutboundFlows::get_ip_flow(const PacketInfo& info, const Cl
   return *flow;
 }
 
+// A rule's class has the deadline that the operator expects. So has the command class, unless only radios are left: one
+// that carries sticks has no room for a burst of requests, and it is not fast for a packet of any length.
+bool OutboundFlows::may_defer_packet(const Classification& classification, std::size_t payload_size) {
+  if (!classification.is_deferrable && !classification.is_self_repairing) return false;
+  if (classification.traffic_class != TrafficClass::kCommand) return !classification.is_configured;
+  const Duration max_fast_delay = state_.node.get_class(TrafficClass::kCommand).deadline * 3 / 4;
+  const auto is_too_thin = [&](const PathOption& option) {
+    const Link& link = option.path->link;
+    const Duration airtime = from_seconds(static_cast<double>(payload_size) / link.get_configured_rate());
+    return link.get_traits().is_reserved_for_commands &&
+           (!classification.is_configured || option.path->get_one_way_delay() + airtime > max_fast_delay);
+  };
+  const auto& usable = context_.selector.get_paths(TrafficClass::kCommand).usable;
+  return !usable.empty() && std::ranges::all_of(usable, is_too_thin);
+}
+
 void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                                     TimePoint ingress_time) {
   const TimePoint now = state_.get_now();
@@ -106,8 +122,8 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
                         .is_uncompressed = flow.udp_template && !is_compressed,
                         .is_unordered = is_cumulative,
                         .supersession_key = is_cumulative ? 1U : 0U,
-                        .prefers_radio = classification.accepts_radio_status,
-                        .is_deferrable = classification.is_self_repairing};
+                        .prefers_radio = classification.accepts_radio_status};
+  offered.is_deferrable = may_defer_packet(classification, offered.payload.size());
   if (classification.traffic_class == TrafficClass::kCommand) {
     const auto size = static_cast<double>(offered.payload.size());
     if (!flow.policer.try_add_bytes(size + kPacketOverhead, now)) {
@@ -182,7 +198,6 @@ void OutboundFlows::offer_service_packet(const ServicePacket& packet) {
 
 void OutboundFlows::queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits) {
   const TrafficClass traffic_class = flow.key.traffic_class;
-  offered.is_deferrable |= traits.is_deferrable;
   if ((flow.queue.empty() && !is_sheddable(traits)) || flow.get_policy() == Policy::kFec) {
     flow.is_last_packet_urgent = traits.is_urgent;
     return offer_packet(flow, offered);
@@ -196,7 +211,7 @@ void OutboundFlows::queue_packet(Flow& flow, OfferedPacket offered, const Packet
   const ClassPaths& paths = context_.selector.get_paths(traffic_class);
   const ClassSettings& settings = state_.node.get_class(traffic_class);
   Duration lifetime = paths.is_extended ? *paths.extended_deadline : settings.deadline;
-  if (traits.is_deferrable) lifetime = settings.max_deadline;
+  if (offered.is_deferrable) lifetime = settings.max_deadline;
   if (const PathOption* radio =
           offered.prefers_radio ? context_.selector.find_preferred_radio(traffic_class) : nullptr) {
     lifetime -= radio->base_delay;

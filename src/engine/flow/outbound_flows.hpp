@@ -93,6 +93,8 @@ class OutboundFlows final : public ItemListener {
                     const std::optional<UdpTemplate>& udp_template);
   Flow& create_flow(const Key& key, Policy policy, FlowKind kind, Bytes context);
   void unregister_flow(const Flow& flow);
+  // Returns true if the packet's deadline is the max_deadline of its class.
+  bool may_defer_packet(const Classification& classification, std::size_t payload_size);
   void offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered);
   void queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits);
   bool read_queue(Flow& flow);

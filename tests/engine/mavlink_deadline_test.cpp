@@ -1,0 +1,108 @@
+// The deadlines of MAVLink messages of each kind.
+#include "../traffic/classifier_fixture.hpp"
+#include "network_assertions.hpp"
+
+namespace kestrel {
+namespace {
+
+using enum TrafficClass;
+
+constexpr std::uint16_t kMavlinkPort = 14550;
+constexpr std::uint32_t kUnknownMessage = 50'001;
+
+class MavlinkDeadlineTest : public testing::Test {
+ protected:
+  void start_network(std::vector<TestMedium> media, std::uint64_t seed = 1) {
+    send_times_.clear();
+    ages_.clear();
+    network_.emplace(2, std::move(media), seed);
+    network_->start_engines();
+    network_->observe_delivery = [this](ByteView packet) {
+      const ByteView payload = parse_ip_packet(packet).value().payload;
+      const auto sent = send_times_.find({payload.begin(), payload.end()});
+      if (sent != send_times_.end()) ages_[sent->second.first].push_back(network_->get_time() - sent->second.second);
+    };
+  }
+
+  void send_message(std::uint16_t port, std::uint32_t id, MavlinkSender sender, std::size_t size = 9) {
+    UdpTemplate header = TestFlow{}.make_template();
+    header.key.destination_port = port;
+    const Bytes frame = make_mavlink_frame(id, sender, network_->make_payload(size));
+    send_times_[frame] = {id, network_->get_time()};
+    network_->send_packet(0, make_udp_packet(header, frame));
+  }
+
+  // Sends each message at 10 Hz, while each host in turn pauses for 1.2 s.
+  void expect_deadline(std::uint16_t port, MavlinkSender sender, const std::vector<std::uint32_t>& ids,
+                       TrafficClass traffic_class) {
+    start_network({make_mesh(), make_lte()});
+    for (std::size_t step = 0; step < 100; ++step, network_->run_for(100ms)) {
+      if (step % 50 == 20) network_->get_host(step / 50).pause_engine();
+      if (step % 50 == 32) network_->get_host(step / 50).resume_engine();
+      for (const std::uint32_t id : ids) send_message(port, id, sender);
+    }
+    for (const std::uint32_t id : ids) {
+      ASSERT_GE(ages_[id].size(), 70U) << "message " << id;
+      EXPECT_LE(std::ranges::max(ages_[id]), EngineSettings{}.classes[to_index(traffic_class)].deadline)
+          << "message " << id;
+    }
+  }
+
+  std::optional<EngineNetwork> network_;
+  std::map<Bytes, std::pair<std::uint32_t, Duration>> send_times_;  // With the message id.
+  std::map<std::uint32_t, std::vector<Duration>> ages_;             // By message id.
+};
+
+TEST_F(MavlinkDeadlineTest, NoMessageOfAGroundStationIsLateBesideAFastLink) {
+  for (const std::uint16_t port : {kMavlinkPort, get_class_port(kCommand)}) {
+    expect_deadline(port, kGroundStation, {kHeartbeat, kUnknownMessage, kMissionItemInt, kAttitude}, kCommand);
+  }
+}
+
+TEST_F(MavlinkDeadlineTest, NoEventOrStateOfAVehicleIsLateBesideAFastLink) {
+  expect_deadline(kMavlinkPort, {}, {kHeartbeat, kCommandAck, kAttitude}, kPosition);
+}
+
+TEST_F(MavlinkDeadlineTest, ARuleGivesTransfersTheDeadlineOfItsClass) {
+  start_network({make_mesh()});
+  TestHost& host = network_->get_host(0);
+  host.settings.rules.push_back({.traffic_class = kPosition, .destination_ports = {{kMavlinkPort, kMavlinkPort}}});
+  host.reload_settings();
+  network_->get_host(1).pause_engine();
+  for (int step = 0; step < 30; ++step, network_->run_for(100ms)) {
+    if (step == 12) network_->get_host(1).resume_engine();
+    send_message(kMavlinkPort, kLogData, {});
+  }
+  ASSERT_GE(ages_[kLogData].size(), 15U);
+  EXPECT_LE(std::ranges::max(ages_[kLogData]), 500ms);
+}
+
+TEST_F(MavlinkDeadlineTest, ALongRequestUnderARuleCrossesASlowRadio) {
+  start_network({{"radio", 10ms, 0, 23, LinkType::kSerial}});
+  TestHost& host = network_->get_host(0);
+  host.settings.rules.push_back({.traffic_class = kCommand, .destination_ports = {{kMavlinkPort, kMavlinkPort}}});
+  host.reload_settings();
+  for (int step = 0; step < 10; ++step, network_->run_for(1s)) {
+    send_message(kMavlinkPort, kUnknownMessage, kGroundStation, 250);
+  }
+  EXPECT_EQ(ages_[kUnknownMessage].size(), 10U);
+}
+
+TEST_F(MavlinkDeadlineTest, EventsBesideStateSurviveALossySatellite) {
+  for (const bool has_radio : {false, true}) {
+    for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+      start_network(has_radio ? std::vector{make_radio(0.1), make_satellite(0.1)} : std::vector{make_satellite(0.1)},
+                    seed);
+      network_->run_for(3s);
+      for (int step = 0; step < 400; ++step, network_->run_for(100ms)) {
+        send_message(kMavlinkPort, kAttitude, {});
+        if (step % 2 == 0) send_message(kMavlinkPort, kCommandAck, {});
+      }
+      network_->run_for(2s);
+      EXPECT_GE(ages_[kCommandAck].size(), 197U) << "has_radio=" << has_radio << " seed=" << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
