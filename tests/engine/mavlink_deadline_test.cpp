@@ -104,5 +104,17 @@ TEST_F(MavlinkDeadlineTest, EventsBesideStateSurviveALossySatellite) {
   }
 }
 
+TEST_F(MavlinkDeadlineTest, TransferThatArrivesAfterTheStateBehindItCountsAsDiscarded) {
+  start_network({make_satellite(0.1)});
+  for (int step = 0; step < 400; ++step, network_->run_for(100ms)) {
+    send_message(kMavlinkPort, kAttitude, {});
+    send_message(kMavlinkPort, kLogData, {});
+  }
+  network_->run_for(3s);
+  const ClassCounters counters = network_->get_host(0).get_peer_status(1).classes[to_index(kPosition)];
+  EXPECT_LE(counters.acknowledged_packets - counters.dropped_packets[to_index(DropReason::kDiscardedByPeer)],
+            ages_[kAttitude].size() + ages_[kLogData].size());
+}
+
 }  // namespace
 }  // namespace kestrel

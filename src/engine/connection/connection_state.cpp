@@ -7,6 +7,8 @@ constexpr Duration kSuspectDuration = 1s;
 constexpr Duration kAppliedLimitLifetime = 2s;
 constexpr Duration kReleaseCheckInterval = 5ms;
 constexpr Duration kMinBlockedDuration = 150ms;
+// Above the interval of an idle path's pings.
+constexpr Duration kMaxAlternativeSilence = 2s;
 // For the serialization of a probe, and the error of the estimate.
 constexpr Duration kFastDelayTolerance = 5ms;
 
@@ -84,20 +86,24 @@ bool ConnectionState::is_fast(const PeerPath& path, TrafficClass traffic_class) 
 PathDelays ConnectionState::list_inbound_delays(const DeadlinePolicy& policy, TimePoint ingress_time, TimePoint time,
                                                 Duration known_rise) const {
   PathDelays delays;
+  PathDelays returned_delays;
   for (const auto& inbound : inbound_paths) {
     if (!inbound) continue;
     const bool is_crowded = inbound->reverse != nullptr && inbound->reverse->link.is_crowded();
-    const PathDelay delay =
+    PathDelay delay =
         make_path_delay(inbound->reference, inbound->merge_delay, node.now, policy.get_confirmation_time());
-    if (inbound->outage.get_exemption_time(ingress_time, policy.get_repair_window(delay),
-                                           policy.get_confirmation_time(is_crowded),
-                                           policy.has_grace_period() ? time : kNever) > time) {
-      delays.push_back(delay);
-      const Duration last_delay = inbound->reference.get_value(node.now) + inbound->excess_delay;
-      delays.back().reference += std::max(0us, std::min(known_rise, last_delay - delay.reference));
-    }
+    const auto is_exempt = [&, window = policy.get_repair_window(delay)](TimePoint delivery_time) {
+      return inbound->outage.get_exemption_time(ingress_time, window, policy.get_confirmation_time(is_crowded),
+                                                delivery_time) <= time;
+    };
+    const bool is_live = !is_exempt(policy.has_grace_period() ? time : kNever);
+    if (!is_live && is_exempt(kNever)) continue;
+    const Duration last_delay = inbound->reference.get_value(node.now) + inbound->excess_delay;
+    delay.reference += std::max(0us, std::min(known_rise, last_delay - delay.reference));
+    (is_live ? delays : returned_delays).push_back(delay);
   }
-  return delays;
+  // A path that has just returned gives way to a slower one, but must set the deadline if there is none.
+  return delays.empty() ? returned_delays : delays;
 }
 
 Duration ConnectionState::compute_inbound_delay_spread() const {
@@ -151,6 +157,13 @@ void ConnectionState::record_delivery_window(TrafficClass traffic_class, const D
   if (window.get_guaranteed_age() >= limit.guaranteed_age || node.now - limit.time > kAppliedLimitLifetime) {
     limit = {window.get_guaranteed_age(), node.now};
   }
+}
+
+bool ConnectionState::is_abandoned(const InboundPath& inbound) const {
+  return inbound.heavy_loss.is_lossy() && std::ranges::any_of(inbound_paths, [&](const auto& other) {
+           return other && !other->is_serial && !other->heavy_loss.is_lossy() &&
+                  node.now - other->receive_time < kMaxAlternativeSilence;
+         });
 }
 
 bool ConnectionState::needs_pause(const InboundPath& inbound) const {

@@ -12,6 +12,7 @@ constexpr std::size_t kMaxHeldBytes = std::size_t{48} << 20;
 // The wait for a gap ends this long before the waiting packet expires, which allows for a late timer.
 constexpr Duration kGapMargin = 5ms;
 constexpr Duration kClockWait = 20ms;
+constexpr std::size_t kMaxSkippedCount = 64;
 
 }  // namespace
 
@@ -89,6 +90,8 @@ bool FlowReceiver::prepare_range(std::uint64_t floor, std::uint64_t first, std::
 
 bool FlowReceiver::add_record(const PacketRecord& record) {
   if (!prepare_range(record.floor, record.sequence, record.sequence + 1)) return false;
+  // Its acknowledgement would otherwise count it as delivered.
+  if (std::erase(skipped_sequences_, record.sequence) > 0) count_discard(DropReason::kLate);
   // A packet that was given up is kept only because it may help to decode others.
   if (record.sequence < (has_free_memory() ? slots_.get_begin() : next_sequence_)) return true;
   const TimePoint ingress_time =
@@ -180,6 +183,12 @@ std::optional<DeliveryWindow> FlowReceiver::get_window(const Slot& slot) const {
   return DeliveryWindow{};
 }
 
+void FlowReceiver::record_skip() {
+  if (is_coded_ || kind_ == FlowKind::kService) return;
+  if (skipped_sequences_.size() == kMaxSkippedCount) skipped_sequences_.erase(skipped_sequences_.begin());
+  skipped_sequences_.push_back(next_sequence_);
+}
+
 void FlowReceiver::count_discard(DropReason reason) {
   state_.count_drop(traffic_class_, reason);
   if (!is_real_time(traffic_class_)) return;
@@ -246,7 +255,7 @@ TimePoint FlowReceiver::deliver_packets() {
         wakeup_time = timeout;
         break;
       }
-      while (slots_[next_sequence_ + 1].missing_units != 0) ++next_sequence_;
+      for (record_skip(); slots_[next_sequence_ + 1].missing_units != 0; record_skip()) ++next_sequence_;
     }
     ++next_sequence_;
   }

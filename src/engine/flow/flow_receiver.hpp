@@ -61,6 +61,8 @@ class FlowReceiver {
   // Returns when to try again if the packet must wait.
   std::optional<TimePoint> try_deliver(Slot& slot, std::uint64_t sequence, ByteView payload);
   void deliver_payload(std::uint64_t sequence, ByteView payload, bool is_uncompressed, const DeliveryWindow& window);
+  // Call when next_sequence_ is given up.
+  void record_skip();
   void count_discard(DropReason reason);
   void discard_slots(std::uint64_t sequence);
   void update_held_bytes();
@@ -80,6 +82,7 @@ class FlowReceiver {
   std::uint64_t next_sequence_ = 0;
   std::uint64_t gap_end_ = 0;  // No complete packet waits before it.
   std::uint64_t floor_ = 0;
+  std::vector<std::uint64_t> skipped_sequences_;  // The newest that were given up while their sender still resent them.
   ErasureDecoder decoder_;
   std::size_t symbol_bytes_ = 0;
   std::size_t held_bytes_ = 0;

@@ -70,7 +70,10 @@ void OutboundFlows::unregister_flow(const Flow& flow) {
 OutboundFlows::Flow& OutboundFlows::get_ip_flow(const PacketInfo& info, const Classification& classification,
                                                 const std::optional<UdpTemplate>& udp_template) {
   const TrafficClass traffic_class = classification.traffic_class;
-  Key key{.flow = info.key, .traffic_class = traffic_class, .priority = classification.priority};
+  Key key{.flow = info.key,
+          .traffic_class = traffic_class,
+          .priority = classification.priority,
+          .is_deferred = classification.is_unordered && classification.is_deferrable};
   Flow* flow = find_flow(key);
   if (flow == nullptr && live_flow_counts_[to_index(traffic_class)] >= kMaxFlowCounts[to_index(traffic_class)]) {
     key.flow = {};

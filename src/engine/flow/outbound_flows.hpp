@@ -62,6 +62,9 @@ class OutboundFlows final : public ItemListener {
     std::optional<Service> service;
     std::optional<LinkId> required_link;
     Bytes service_prefix;
+    // Unordered packets that may wait have a flow of their own, in which no shorter deadline ends the wait for a
+    // resend.
+    bool is_deferred = false;
 
     bool operator==(const Key&) const = default;
   };
