@@ -1,5 +1,6 @@
 #include "cli/program.hpp"
 
+#include "cli/argument_parser.hpp"
 #include "cli/command.hpp"
 
 namespace kestrel {
@@ -64,8 +65,7 @@ int run_program(std::vector<std::string> arguments, const Streams& streams) {
   program.require_subcommand(0, 1);
 
   try {
-    std::ranges::reverse(arguments);  // CLI11 consumes them from the back.
-    program.parse(arguments);
+    parse_arguments(program, std::move(arguments));
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() == 0) return program.exit(error, streams.output, streams.error);
     report_error(context, fmt::format("{}; run with --help for the usage", error.what()));
