@@ -1,6 +1,9 @@
 // This process reads the files, so the daemon needs no access to them.
 #include <fcntl.h>
 
+#include <future>
+#include <thread>
+
 #include "cli/command.hpp"
 #include "cli/send_progress.hpp"
 #include "crypto/keys.hpp"
@@ -11,6 +14,9 @@
 namespace kestrel {
 namespace {
 
+// After the timeout, the transfer has this long to end by itself.
+constexpr Duration kTimeoutGracePeriod = 1s;
+
 struct SendOptions {
   std::string peer;
   std::vector<std::string> paths;
@@ -19,6 +25,21 @@ struct SendOptions {
 };
 
 FileDescriptor open_source_file(const OutgoingFile& file) { return open_path(file.path, O_RDONLY); }
+
+std::string describe_timeout(const SendOptions& options) {
+  return fmt::format("the transfer did not finish in {} s; run the command again to resume", options.timeout_seconds);
+}
+
+// A read from a stalled disk cannot be interrupted, so only the end of the process enforces the timeout.
+void exit_after_timeout(const CommandContext& context, const SendOptions& options, std::future<void> completion) {
+  if (completion.wait_for(from_seconds(options.timeout_seconds) + kTimeoutGracePeriod) == std::future_status::ready) {
+    return;
+  }
+  alarm(1);  // The output may be on that disk too.
+  if (context.is_json) context.print_result({{"error", describe_timeout(options)}}, "");
+  context.streams.error << describe_timeout(options) << '\n';
+  std::_Exit(kExitFailure);
+}
 
 SendTotals count_files(const std::vector<std::string>& paths) {
   SendTotals totals;
@@ -32,11 +53,11 @@ SendTotals count_files(const std::vector<std::string>& paths) {
 
 class SendOperation {
  public:
-  SendOperation(CommandContext& context, const SendOptions& options)
+  SendOperation(CommandContext& context, const SendOptions& options, ApiTransport& transport)
       : context_(context),
         options_(options),
         display_(context, count_files(options.paths), start_time_),
-        transport_(context.get_client(), options.peer),
+        transport_(transport),
         sender_(transport_, {.open_file = open_source_file,
                              .report_outcome = std::bind_front(&SendOperation::print_outcome, this),
                              .id_salt = options.is_repeated ? SystemRandom().draw_integer() : 0}) {}
@@ -62,18 +83,13 @@ class SendOperation {
       if (sender_.is_idle() || (has_more && can_add_file())) continue;
       const TimePoint now = read_clock();
       const TimePoint display_time = display_.update_display(sender_.get_progress(), done_count_, now);
-      if (now >= deadline) {
-        return make_error("the transfer did not finish in {} s; run the command again to resume",
-                          options_.timeout_seconds);
-      }
+      if (now >= deadline) return make_error("{}", describe_timeout(options_));
       transport_.wait_for_change(std::min({*send_time, display_time, deadline}) - read_clock());
     }
     return {};
   }
 
-  [[nodiscard]] bool can_add_file() const {
-    return sender_.get_file_count() < FileSender::kMaxFileCount && snapshot_bytes_ < kMaxSnapshotBytes;
-  }
+  [[nodiscard]] bool can_add_file() const { return sender_.can_add_file() && snapshot_bytes_ < kMaxSnapshotBytes; }
 
   bool add_next_file(TreeWalker& walker) {
     std::optional<TreeEntry> entry = walker.read_entry();
@@ -109,7 +125,7 @@ class SendOperation {
       if (!outcome.is_delivered()) {
         event["error"] = outcome.error;
       } else if (!file.is_directory) {
-        event["sha256"] = format_hexadecimal(outcome.hash);
+        event["sha256"] = format_hexadecimal(outcome.content.hash);
       }
       context_.print_result(event, "");
     } else if (!outcome.is_delivered()) {
@@ -142,7 +158,7 @@ class SendOperation {
   const SendOptions& options_;
   TimePoint start_time_ = read_clock();
   ProgressDisplay display_;
-  ApiTransport transport_;
+  ApiTransport& transport_;
   FileSender sender_;
   std::uint64_t snapshot_bytes_ = 0;  // Of the sender's files.
   std::uint64_t done_count_ = 0;
@@ -152,10 +168,21 @@ class SendOperation {
 };
 
 Result<int> send_files(CommandContext& context, const SendOptions& options) {
+  std::jthread watchdog;
+  std::promise<void> completion;  // Its destruction ends the watchdog.
+  // Streams without a descriptor belong to a caller that the process must outlive.
+  if (options.timeout_seconds > 0 && context.streams.output_descriptor >= 0) {
+    watchdog = std::jthread(exit_after_timeout, std::cref(context), std::cref(options), completion.get_future());
+  }
   if (const Result<> result = TreeWalker(options.paths).check_paths(); !result) return tl::unexpected(result.error());
   return context.get_client()
       .request_json("GET", "/v1/peers/" + encode_url_component(options.peer))
-      .and_then([&](const Json&) { return SendOperation(context, options).send_files(); });
+      .and_then([&](const Json&) {
+        ApiTransport transport(context.get_client(), options.peer);
+        // From here on, `kestrel wait --bulk` waits for this command. The transfer reports a lasting error.
+        std::ignore = transport.take_state();
+        return SendOperation(context, options, transport).send_files();
+      });
 }
 
 }  // namespace

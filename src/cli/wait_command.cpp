@@ -45,13 +45,39 @@ Result<std::string> find_pending_condition(const Json& status, const WaitOptions
   return stored_count == 0 ? "" : format_count(stored_count, "message") + " not delivered";
 }
 
+// Returns what is still awaited, or an empty string.
+std::string find_pending_files(ApiClient& client, const WaitOptions& options, Duration timeout) {
+  const Result<HttpResponse> response = client.send_request({"GET", "/v1/files"}, timeout);
+  if (response && response->status == 404) return "";  // The server transfers no files.
+  const Result<Json> files = response.and_then(parse_json_response);
+  if (!files) return "the outbox directory has not been scanned: " + files.error().message;
+  if (const Json& error = files->at("outbox_error"); !error.is_null()) return error;
+  for (const Json& peer : files->at("peers")) {
+    const std::string name = peer.at("name");
+    if (!options.peers.empty() && std::ranges::find(options.peers, name) == options.peers.end()) continue;
+    if (peer.at("command_count") != 0) return fmt::format("`kestrel send` is still sending to {:?}", name);
+    if (const std::uint64_t count = peer.at("outbox_count"); count > 0) {
+      const Json& reason = peer.at("wait_reason");
+      return fmt::format("{} in the outbox for {:?}{}", format_count(count, "file"), name,
+                         reason.is_null() ? "" : ": " + reason.get<std::string>());
+    }
+  }
+  return files->at("starting") ? "the daemon has just started, and a running `kestrel send` may not have connected"
+                               : "";
+}
+
 Result<int> wait_until_ready(CommandContext& context, const WaitOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + from_seconds(options.timeout_seconds);
+  const auto get_request_timeout = [&] {
+    return std::max<Duration>(std::chrono::duration_cast<Duration>(deadline - std::chrono::steady_clock::now()), 1s);
+  };
   while (true) {
-    const auto remaining = std::chrono::duration_cast<Duration>(deadline - std::chrono::steady_clock::now());
-    const auto status = context.get_client().request_json("GET", "/v1/status", std::max<Duration>(remaining, 1s));
-    const auto pending = status ? find_pending_condition(*status, options) : status.error().message;
+    const auto status = context.get_client().request_json("GET", "/v1/status", get_request_timeout());
+    auto pending = status ? find_pending_condition(*status, options) : status.error().message;
     if (!pending) return tl::unexpected(pending.error());
+    if (pending->empty() && options.waits_for_bulk) {
+      pending = find_pending_files(context.get_client(), options, get_request_timeout());
+    }
     if (pending->empty()) break;
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error("timed out after {} s: {}", options.timeout_seconds, *pending);
@@ -69,7 +95,7 @@ CommandAction define_wait_command(CLI::App& command) {
   command.add_option("PEER", options->peers, "Also wait until these peers are connected")->type_name("PEER");
   command.add_flag("--all", options->waits_for_all_peers, "Also wait until every peer is connected");
   command.add_flag("--bulk", options->waits_for_bulk,
-                   "Also wait until the stored messages (to PEER, if given) are delivered");
+                   "Also wait until the stored messages and the files (to PEER, if given) are delivered");
   add_seconds_option(command, "--timeout", options->timeout_seconds, "Time after which to fail");
   return [options](CommandContext& context) { return wait_until_ready(context, *options); };
 }

@@ -29,11 +29,14 @@ Session& open_session(FileChannel& channel, const std::shared_ptr<TaskQueue>& ta
   const auto* current = std::any_cast<std::shared_ptr<Session>>(&state);
   if (current != nullptr && (*current)->peer == request.get_text("peer")) return **current;
   const auto session = std::make_shared<Session>(Session{request.get_text("peer")});
-  session->transport = channel.open_transport(session->peer, [task_queue, weak = std::weak_ptr(session)] {
-    task_queue->post_task([weak] {
-      if (const auto locked = weak.lock()) locked->send_state();
-    });
-  });
+  session->transport = channel.open_transport(
+      session->peer,
+      [task_queue, weak = std::weak_ptr(session)] {
+        task_queue->post_task([weak] {
+          if (const auto locked = weak.lock()) locked->send_state();
+        });
+      },
+      true);
   state = session;
   return *session;
 }

@@ -33,8 +33,8 @@ Value take_front(std::deque<Value>& queue) {
 
 class FileChannel::Transport final : public FileTransport {
  public:
-  Transport(FileChannel& channel, std::string peer, SessionId id)
-      : channel_(channel), peer_(std::move(peer)), id_(id) {}
+  Transport(FileChannel& channel, std::string peer, SessionId id, bool is_command)
+      : channel_(channel), peer_(std::move(peer)), id_(id), is_command_(is_command) {}
 
   ~Transport() override {
     channel_.set_listener(id_, {});
@@ -87,13 +87,14 @@ class FileChannel::Transport final : public FileTransport {
       return tl::unexpected(BulkError{BulkErrorCode::kBacklogFull,
                                       fmt::format("{} other transfers to the peer are running", kMaxSenderCount)});
     }
-    sessions.try_emplace(id_);
+    sessions[id_].is_command = is_command_;
     return entry->second;
   }
 
   FileChannel& channel_;
   std::string peer_;
   SessionId id_;
+  bool is_command_;
 };
 
 FileChannel::FileChannel(std::function<void(PeerId)> notify_readable)
@@ -117,12 +118,23 @@ void FileChannel::set_peers(const std::vector<BulkPeer>& peers) {
   for (const BulkPeer& peer : peers) peers_[peer.id].name = peer.name;
 }
 
-std::unique_ptr<FileTransport> FileChannel::open_transport(std::string peer, Listener listener) {
+std::unique_ptr<FileTransport> FileChannel::open_transport(std::string peer, Listener listener, bool is_command) {
   std::unique_lock lock(mutex_);
   const SessionId id = ++last_serial_number_;
   lock.unlock();
   set_listener(id, std::move(listener));
-  return std::make_unique<Transport>(*this, std::move(peer), id);
+  return std::make_unique<Transport>(*this, std::move(peer), id, is_command);
+}
+
+std::map<std::string, std::size_t> FileChannel::count_commands() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, std::size_t> counts;
+  for (const auto& [peer_id, peer] : peers_) {
+    for (const auto& [session_id, session] : peer.sessions) {
+      if (session.is_command) ++counts[peer.name];
+    }
+  }
+  return counts;
 }
 
 void FileChannel::set_request_listener(Listener listener) { set_listener(kReceiverId, std::move(listener)); }

@@ -44,7 +44,9 @@ class FileChannel final : public ChannelHandler {
 
   // `listener` runs when the state may have changed. The transport's destruction drops its unsent requests, and must
   // precede the channel's. The transports to one peer take turns.
-  std::unique_ptr<FileTransport> open_transport(std::string peer, Listener listener);
+  std::unique_ptr<FileTransport> open_transport(std::string peer, Listener listener, bool is_command = false);
+  // By peer name, the transports in use that were opened with `is_command`.
+  [[nodiscard]] std::map<std::string, std::size_t> count_commands() const;
 
   // `listener` runs when a request has arrived. The earlier one does not run after this returns.
   void set_request_listener(Listener listener);
@@ -68,6 +70,7 @@ class FileChannel final : public ChannelHandler {
   struct Session {
     std::deque<Bytes> requests;  // Not yet begun.
     TransportState state;
+    bool is_command = false;
   };
 
   // The part of a peer's state that ends with its channel.

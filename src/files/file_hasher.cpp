@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 namespace kestrel {
 namespace {
 
@@ -15,7 +17,21 @@ FileHash compute_hash(ByteView bytes) {
   return hasher.finish_hash();
 }
 
+FileHash compute_file_hash(const FileDescriptor& file, std::uint64_t size, const std::stop_token& stop_token) {
+  FileHasher hasher;
+  hasher.read_prefix(file, size, stop_token);
+  return hasher.finish_hash();
+}
+
 std::string format_hexadecimal(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
+
+FileId parse_file_id(std::string_view text) {
+  FileId id{};
+  for (std::size_t index = 0; index < std::min(id.size(), text.size() / 2); ++index) {
+    std::from_chars(text.data() + 2 * index, text.data() + 2 * index + 2, id[index], 16);
+  }
+  return id;
+}
 
 void FileHasher::read_prefix(const FileDescriptor& file, std::uint64_t size, const std::stop_token& stop_token) {
   for (Bytes buffer; size_ < size; append_bytes(buffer)) {

@@ -13,7 +13,11 @@ namespace kestrel {
 struct OperationStopped : std::exception {};
 
 FileHash compute_hash(ByteView bytes);
+// Of the first `size` bytes. Throws FileError or OperationStopped.
+FileHash compute_file_hash(const FileDescriptor& file, std::uint64_t size, const std::stop_token& stop_token);
 std::string format_hexadecimal(ByteView bytes);
+// The inverse of format_hexadecimal. Missing and invalid digits give zeros.
+FileId parse_file_id(std::string_view text);
 
 class FileHasher {
  public:

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <csignal>
 #include <memory>
 
 namespace kestrel {
@@ -44,7 +45,8 @@ void check_file_operation(std::int64_t result, std::string_view action) {
 }
 
 FileVersion get_file_version(const struct stat& status) {
-  return {static_cast<std::uint64_t>(status.st_size), to_nanoseconds(status.st_mtim), to_nanoseconds(status.st_ctim)};
+  return {static_cast<std::uint64_t>(status.st_size), to_nanoseconds(status.st_mtim), to_nanoseconds(status.st_ctim),
+          status.st_ino};
 }
 
 struct stat read_file_status(const FileDescriptor& file) {
@@ -59,6 +61,16 @@ std::optional<struct stat> find_entry(const FileDescriptor& directory, const std
   if (result < 0 && errno == ENOENT) return std::nullopt;
   check_file_operation(result, "read a file's status");
   return status;
+}
+
+bool try_acquire_read_lease(const FileDescriptor& file) {
+  // A writer's open would otherwise raise SIGIO, which ends the process. SIGURG is ignored by default.
+  check_file_operation(fcntl(file.get_number(), F_SETSIG, SIGURG), "set the lease's signal");
+  const int result = fcntl(file.get_number(), F_SETLEASE, F_RDLCK);
+  if (result < 0 && errno == EAGAIN) return false;
+  check_file_operation(
+      result, "check for writers, which needs the file's ownership or CAP_LEASE, and a file system with leases");
+  return true;
 }
 
 FileDescriptor open_path(const std::string& path, int flags) { return open_at(AT_FDCWD, path, flags); }
@@ -149,19 +161,22 @@ void write_range(const FileDescriptor& file, std::uint64_t offset, ByteView byte
 }
 
 void SyncBatch::add_file(const FileDescriptor& file) {
-  if (files_.size() > kMaxFsyncCount) return;
-  const ino_t inode = read_file_status(file).st_ino;
-  if (std::ranges::none_of(files_, [&](const auto& entry) { return entry.first == inode; })) {
-    files_.emplace_back(inode, duplicate_descriptor(file));
+  const struct stat status = read_file_status(file);
+  auto& files = files_[status.st_dev];
+  if (files.size() <= kMaxFsyncCount &&
+      std::ranges::none_of(files, [&](const auto& entry) { return entry.first == status.st_ino; })) {
+    files.emplace_back(status.st_ino, duplicate_descriptor(file));
   }
 }
 
 void SyncBatch::sync_files() {
-  const auto files = std::exchange(files_, {});
-  if (files.size() > kMaxFsyncCount) {
-    return check_file_operation(syncfs(files.front().second.get_number()), "sync the file system");
+  for (const auto& [device, files] : std::exchange(files_, {})) {
+    if (files.size() > kMaxFsyncCount) {
+      check_file_operation(syncfs(files.front().second.get_number()), "sync the file system");
+      continue;
+    }
+    for (const auto& [inode, file] : files) check_file_operation(fsync(file.get_number()), "sync a file");
   }
-  for (const auto& [inode, file] : files) check_file_operation(fsync(file.get_number()), "sync a file");
 }
 
 FileDescriptor open_directory_beneath(const FileDescriptor& root, std::string_view path, SyncBatch* creation_batch) {

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <stdexcept>
 #include <vector>
@@ -24,13 +25,17 @@ class FileError : public std::runtime_error {
 // Throws "cannot ACTION: " and the description of errno if `result` is negative.
 void check_file_operation(std::int64_t result, std::string_view action);
 
-// A write, a rename or a replacement of the file changes it. It omits the inode number, which a FAT file system does
-// not keep across mounts.
+// An equal version does not prove equal contents: timestamps are coarse, and a write through mmap may set none.
 struct FileVersion {
   std::uint64_t size = 0;
   std::int64_t modification_time_ns = 0;
+  // These also change while the contents stay: with the file's links, and at each mount of a FAT file system.
   std::int64_t change_time_ns = 0;
+  std::uint64_t inode = 0;
 
+  [[nodiscard]] bool has_same_size_and_modification_time(const FileVersion& other) const {
+    return size == other.size && modification_time_ns == other.modification_time_ns;
+  }
   bool operator==(const FileVersion&) const = default;
 };
 
@@ -41,6 +46,10 @@ inline std::uint64_t get_allocated_bytes(const struct stat& status) {
 struct stat read_file_status(const FileDescriptor& file);
 // Does not follow a symbolic link. Returns nothing if the entry does not exist.
 std::optional<struct stat> find_entry(const FileDescriptor& directory, const std::string& name);
+
+// Returns false while the file is open for writing. The lease blocks later writers' opens until `file` is closed.
+// Fails if the kernel does not reveal the writers.
+bool try_acquire_read_lease(const FileDescriptor& file);
 
 // Follows symbolic links.
 FileDescriptor open_path(const std::string& path, int flags);
@@ -65,14 +74,14 @@ void write_range(const FileDescriptor& file, std::uint64_t offset, ByteView byte
 void start_writeback(const FileDescriptor& file, std::uint64_t offset, std::uint64_t size);
 void resize_file(const FileDescriptor& file, std::uint64_t size);
 
-// Makes files and directories of one file system durable: a few with fsync, and more with one syncfs.
+// Makes files and directories durable: a few of a file system with fsync, and more with one syncfs.
 class SyncBatch {
  public:
   void add_file(const FileDescriptor& file);
   void sync_files();
 
  private:
-  std::vector<std::pair<ino_t, FileDescriptor>> files_;
+  std::map<dev_t, std::vector<std::pair<ino_t, FileDescriptor>>> files_;
 };
 
 // Opens the directory at the relative `path`, one component at a time, so that no symbolic link is followed. `path`

@@ -73,7 +73,7 @@ void InboxWorker::log_results(const std::string& peer, std::span<const FileRecor
     if (result.status == RecordStatus::kComplete) {
       ++complete_count;
       last_name = records[index].name;
-    } else if (result.status >= RecordStatus::kHashMismatch) {
+    } else if (result.status >= RecordStatus::kHashMismatch && result.status <= RecordStatus::kRefused) {
       log_problem(fmt::format("did not accept a file from {}: {}", peer,
                               result.status == RecordStatus::kHashMismatch ? "its hash differs" : result.text));
     }

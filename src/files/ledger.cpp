@@ -9,7 +9,8 @@ namespace {
 constexpr std::array<const char*, 2> kMigrations = {
     "CREATE TABLE files (peer TEXT, id BLOB, sequence INTEGER, hash BLOB, PRIMARY KEY (peer, id)) WITHOUT ROWID;"
     "CREATE INDEX files_by_age ON files (peer, sequence)",
-    "CREATE TABLE partial_files (peer TEXT, id BLOB, size INTEGER, PRIMARY KEY (peer, id)) WITHOUT ROWID"};
+    "CREATE TABLE partial_files (peer TEXT, id BLOB, size INTEGER, PRIMARY KEY (peer, id)) WITHOUT ROWID;"
+    "ALTER TABLE files ADD COLUMN name BLOB"};
 constexpr std::uint64_t kFormatVersion = kMigrations.size();
 
 }  // namespace
@@ -37,13 +38,15 @@ FileLedger::FileLedger(const std::string& path, const std::function<PartialSizes
   database_.flush_log();
 }
 
-std::optional<FileHash> FileLedger::find_hash(std::string_view peer, const FileId& id) {
-  Query query = database_.start_query("SELECT hash FROM files WHERE peer = ? AND id = ?", peer, ByteView(id));
-  FileHash hash{};
+std::optional<LedgerEntry> FileLedger::find_entry(std::string_view peer, const FileId& id) {
+  Query query = database_.start_query("SELECT hash, name FROM files WHERE peer = ? AND id = ?", peer, ByteView(id));
   if (!query.fetch_row()) return std::nullopt;
-  if (query.get_blob(0).size() != hash.size()) throw StoreError(StoreFailure::kCorrupt, "a hash has the wrong size");
-  std::ranges::copy(query.get_blob(0), hash.begin());
-  return hash;
+  LedgerEntry entry{.id = id, .name = query.get_text(1)};
+  if (query.get_blob(0).size() != entry.hash.size()) {
+    throw StoreError(StoreFailure::kCorrupt, "a hash has the wrong size");
+  }
+  std::ranges::copy(query.get_blob(0), entry.hash.begin());
+  return entry;
 }
 
 std::uint64_t FileLedger::find_partial_size(std::string_view peer, const FileId& id) {
@@ -62,11 +65,21 @@ void FileLedger::record_progress(std::string_view peer, std::span<const LedgerEn
   for (const auto& [key, size] : sizes) save_partial_size(key.first, key.second, size);
   for (const LedgerEntry& entry : entries) {
     save_partial_size(peer, entry.id, 0);
-    database_.execute_statement("REPLACE INTO files VALUES (?, ?, ?, ?)", peer, ByteView(entry.id), ++sequence,
-                                ByteView(entry.hash));
+    database_.execute_statement("REPLACE INTO files VALUES (?, ?, ?, ?, ?)", peer, ByteView(entry.id), ++sequence,
+                                ByteView(entry.hash), std::string_view(entry.name));
   }
   database_.execute_statement("DELETE FROM files INDEXED BY files_by_age WHERE peer = ? AND sequence <= ? - ?", peer,
                               sequence, max_entries_per_peer_);
+  database_.execute_statement("COMMIT");
+}
+
+void FileLedger::change_ids(std::string_view peer, std::span<const std::pair<FileId, FileId>> ids) {
+  if (ids.empty()) return;
+  database_.execute_statement("BEGIN");
+  for (const auto& [old_id, new_id] : ids) {
+    database_.execute_statement("UPDATE OR REPLACE files SET id = ? WHERE peer = ? AND id = ?", ByteView(new_id), peer,
+                                ByteView(old_id));
+  }
   database_.execute_statement("COMMIT");
 }
 

@@ -13,6 +13,7 @@ namespace kestrel {
 struct LedgerEntry {
   FileId id{};
   FileHash hash{};
+  std::string name;  // The last component in the inbox, if it is not the sender's.
 };
 
 // By peer and file.
@@ -27,11 +28,13 @@ class FileLedger {
   FileLedger(const std::string& path, const std::function<PartialSizes()>& list_partial_files,
              std::uint64_t max_entries_per_peer = kMaxEntriesPerPeer);
 
-  std::optional<FileHash> find_hash(std::string_view peer, const FileId& id);
+  std::optional<LedgerEntry> find_entry(std::string_view peer, const FileId& id);
   // Returns 0 for an unknown file.
   std::uint64_t find_partial_size(std::string_view peer, const FileId& id);
   // Replaces the partial sizes of `entries` by them, and deletes the peer's oldest entries beyond the limit.
   void record_progress(std::string_view peer, std::span<const LedgerEntry> entries, const PartialSizes& sizes = {});
+  // Moves each entry from the first id to the second. An unknown id is ignored.
+  void change_ids(std::string_view peer, std::span<const std::pair<FileId, FileId>> ids);
   // Deletes the file's entry, and sets its partial size.
   void reset_file(std::string_view peer, const FileId& id, std::uint64_t partial_size);
 

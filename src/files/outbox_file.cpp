@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include <csignal>
 #include <cstdio>
 
 #include "base/strings.hpp"
@@ -13,21 +12,10 @@ namespace {
 
 // How long a file must have been unchanged.
 constexpr Duration kSettleTime = 500ms;
-// Added where timestamps are whole seconds. FAT rounds them to this, and a file that follows another of its name and
-// size within that time would have the same version, so the receiver would take it for the earlier one.
+// Added where timestamps are whole seconds. FAT rounds them to this, so a file can be that much younger than they say.
 constexpr Duration kCoarseTimeResolution = 2s;
 constexpr std::size_t kStagingHashBytes = 8;
-
-// Returns false while the file is open for writing. The lease blocks later writers' opens until `file` is closed.
-bool try_acquire_read_lease(const FileDescriptor& file) {
-  // A writer's open would otherwise raise SIGIO, which ends the process. SIGURG is ignored by default.
-  check_file_operation(fcntl(file.get_number(), F_SETSIG, SIGURG), "set the lease's signal");
-  const int result = fcntl(file.get_number(), F_SETLEASE, F_RDLCK);
-  if (result < 0 && errno == EAGAIN) return false;
-  check_file_operation(
-      result, "check for writers, which needs the file's ownership or CAP_LEASE, and a file system with leases");
-  return true;
-}
+constexpr std::size_t kIdDigitCount = 2 * sizeof(FileId);
 
 // Omits the change time, which a rename updates.
 std::string hash_file_identity(const struct stat& status) {
@@ -39,6 +27,29 @@ std::string hash_file_identity(const struct stat& status) {
 int rename_entry(const FileDescriptor& directory, const std::string& old_name, const std::string& new_name) {
   return renameat2(directory.get_number(), old_name.c_str(), directory.get_number(), new_name.c_str(),
                    RENAME_NOREPLACE);
+}
+
+std::string format_short_hash(const FileHash& hash) { return format_hexadecimal(ByteView(hash).first(sizeof(FileId))); }
+
+// Ignores the change time, which a rename updates.
+bool is_same_file(const struct stat& status, const FileVersion& version) {
+  return status.st_ino == version.inode && get_file_version(status).has_same_size_and_modification_time(version);
+}
+
+bool has_sent_content(const FileDescriptor& file, const std::string& staged_name, const SentFile& sent,
+                      const std::stop_token& stop_token) {
+  const struct stat status = read_file_status(file);
+  if (!parse_staged_name(staged_name)) return staged_name.ends_with(hash_file_identity(status));
+  return (sent.version && is_same_file(status, *sent.version)) ||
+         staged_name.ends_with(format_short_hash(compute_file_hash(file, status.st_size, stop_token)));
+}
+
+void restore_staged_file(const FileDescriptor& directory, const std::string& staged_name, const std::string& name,
+                         const struct stat& status) {
+  if (name.empty() || rename_entry(directory, staged_name, name) < 0) {
+    check_file_operation(rename_entry(directory, staged_name, "recovered-" + hash_file_identity(status)),
+                         "restore the changed file");
+  }
 }
 
 }  // namespace
@@ -61,41 +72,81 @@ FileDescriptor open_outbox_file(const FileDescriptor& directory, const std::stri
   return file;
 }
 
-std::optional<Duration> get_settle_time(const FileDescriptor& file) {
+std::optional<Duration> get_settle_time(const FileDescriptor& file, WallTime now) {
   if (!try_acquire_read_lease(file)) return std::nullopt;
   const std::chrono::nanoseconds change_time(get_file_version(read_file_status(file)).change_time_ns);
-  const auto age = std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()) -
-                   std::chrono::duration_cast<Duration>(change_time);
+  const auto age =
+      std::chrono::duration_cast<Duration>(now.time_since_epoch()) - std::chrono::duration_cast<Duration>(change_time);
   const Duration settle_time = kSettleTime + (change_time % 1s == 0s ? kCoarseTimeResolution : 0s);
   // The age is negative after the clock has been set back.
   return std::max(settle_time - std::chrono::abs(age), Duration{});
 }
 
-bool remove_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version) {
-  const FileDescriptor file = open_entry(directory, name, O_RDONLY);
-  if (!try_acquire_read_lease(file)) return false;
-  const struct stat status = read_file_status(file);
-  if (get_file_version(status) != version) return false;
-  // unlink cannot be made conditional, and another process can open or replace `name` at any time.
-  const std::string staged_name = std::string(kStagedFilePrefix) + hash_file_identity(status);
-  check_file_operation(rename_entry(directory, name, staged_name), "delete the file");
-  return finish_removal(directory, staged_name, name);
+void check_outside_inbox(const FileDescriptor& directory, const std::filesystem::path& inbox_path) {
+  const auto is_same_directory = [](const struct stat& first, const struct stat& second) {
+    return first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+  };
+  struct stat inbox{};
+  if (stat(inbox_path.c_str(), &inbox) < 0) return;
+  struct stat status = read_file_status(directory);
+  for (std::string path = ".."; !is_same_directory(status, inbox); path += "/..") {
+    const struct stat child = status;
+    if (fstatat(directory.get_number(), path.c_str(), &status, 0) < 0 || is_same_directory(status, child)) return;
+  }
+  throw FileError("it is part of inbox_directory, so received files would be sent again; use a directory of its own");
 }
 
-bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, const std::string& original_name) {
+std::string format_staged_name(const FileIds& ids, const FileHash& hash) {
+  return fmt::format("{}{}{}{}", kStagedFilePrefix, format_hexadecimal(ids.id), format_hexadecimal(ids.version_id),
+                     format_short_hash(hash));
+}
+
+std::optional<FileIds> parse_staged_name(std::string_view staged_name) {
+  if (staged_name.size() != kStagedFilePrefix.size() + 3 * kIdDigitCount) return std::nullopt;
+  staged_name.remove_prefix(kStagedFilePrefix.size());
+  return FileIds{parse_file_id(staged_name), parse_file_id(staged_name.substr(kIdDigitCount))};
+}
+
+bool stage_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version,
+                     const std::string& staged_name) {
+  const FileDescriptor file = open_entry(directory, name, O_RDONLY);
+  if (!try_acquire_read_lease(file) || get_file_version(read_file_status(file)) != version) return false;
+  // unlink cannot be made conditional, and another process can open or replace `name` at any time.
+  if (rename_entry(directory, name, staged_name) < 0) {
+    // Only a deletion frees the space.
+    if (errno != ENOSPC && errno != EDQUOT) check_file_operation(-1, "delete the file");
+    const auto status = find_entry(directory, name);
+    if (!status || get_file_version(*status) != version || fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) {
+      return false;
+    }
+    remove_entry(directory, name);
+    return true;
+  }
   const auto status = find_entry(directory, staged_name);
-  if (!status) return false;
-  const std::string hash = hash_file_identity(*status);
-  if (staged_name.substr(kStagedFilePrefix.size()) == hash) {
-    const FileDescriptor file = open_entry(directory, staged_name, O_RDONLY);
-    if (try_acquire_read_lease(file) && hash_file_identity(read_file_status(file)) == hash) {
+  if (!status) return true;
+  // A writer's open has begun to break the lease if its type has changed.
+  if (!is_same_file(*status, version) || fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) {
+    restore_staged_file(directory, staged_name, name, *status);
+    return false;
+  }
+  return true;
+}
+
+bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, const SentFile& sent,
+                    const std::stop_token& stop_token) {
+  const auto status = find_entry(directory, staged_name);
+  if (!status) return true;
+  if (S_ISREG(status->st_mode) &&
+      (!sent.version || get_file_version(*status).has_same_size_and_modification_time(*sent.version))) {
+    const FileDescriptor file = open_outbox_file(directory, staged_name);
+    if (!try_acquire_read_lease(file)) return false;
+    if (has_sent_content(file, staged_name, sent, stop_token)) {
+      if (fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) return false;
       remove_entry(directory, staged_name);
       return true;
     }
   }
-  if (original_name.empty() || rename_entry(directory, staged_name, original_name) < 0) {
-    check_file_operation(rename_entry(directory, staged_name, "recovered-" + hash), "restore the changed file");
-  }
+  restore_staged_file(directory, staged_name, sent.name, *status);
   return false;
 }
 

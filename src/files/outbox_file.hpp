@@ -1,10 +1,12 @@
-// Decides whether a file in the outbox directory may be read, and whether it is finished. All throw FileError.
+// Decides whether a file in the outbox directory may be read and is finished, and deletes it. All throw FileError.
 #pragma once
 
 #include "base/time.hpp"
-#include "files/source_reader.hpp"
+#include "files/sender.hpp"
 
 namespace kestrel {
+
+using WallTime = std::chrono::system_clock::time_point;
 
 // A sent file has this prefix between its rename and its deletion.
 inline constexpr std::string_view kStagedFilePrefix = ".kestrel-sent-";
@@ -18,13 +20,30 @@ FileDescriptor open_outbox_file(const FileDescriptor& directory, const std::stri
 
 // Returns how long to wait before `file` counts as finished, or nothing while a process has it open for writing.
 // Fails if the kernel does not reveal the writers.
-std::optional<Duration> get_settle_time(const FileDescriptor& file);
+std::optional<Duration> get_settle_time(const FileDescriptor& file, WallTime now = std::chrono::system_clock::now());
 
-// Deletes the entry if it still has `version` and no writer. Returns false otherwise.
-bool remove_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version);
+// Fails if `directory` is `inbox_path` or lies inside it, whatever links or mounts lead there.
+void check_outside_inbox(const FileDescriptor& directory, const std::filesystem::path& inbox_path);
 
-// Deletes the staged entry if it is the sent file and has no writer. Otherwise returns false, and renames it to
-// `original_name`, or to recovered-HASH if that name is empty or in use.
-bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, const std::string& original_name);
+// The name holds all that the deletion needs after a restart.
+std::string format_staged_name(const FileIds& ids, const FileHash& hash);
+// Returns nothing for a name of version 0.1.
+std::optional<FileIds> parse_staged_name(std::string_view staged_name);
+
+// Renames the entry to `staged_name` if it still has `version` and no writer, and returns false otherwise. On a disk
+// that is too full for the rename, deletes it.
+bool stage_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version,
+                     const std::string& staged_name);
+
+// A staged file as it was sent. Both are empty after a restart.
+struct SentFile {
+  std::string name;
+  std::optional<FileVersion> version;
+};
+
+// Deletes the staged entry if it is the sent file and has no writer. If it has changed, renames it to `sent.name`, or
+// to recovered-HASH if that name is empty or in use. Returns false if the file still exists.
+bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, const SentFile& sent,
+                    const std::stop_token& stop_token = {});
 
 }  // namespace kestrel

@@ -8,9 +8,12 @@ namespace {
 
 // Many events share one scan.
 constexpr Duration kScanDelay = 50ms;
-constexpr Duration kRetryInterval = 10s;
+// No event reports a mount, a changed symbolic link, or a file in a directory that could not be watched.
+constexpr Duration kScanInterval = 10s;
+constexpr Duration kStatusInterval = 1s;
 // The peers that have files share FileSender::kMaxFileCount, but each has at least this many in progress.
 constexpr std::size_t kMinFileCount = 16;
+constexpr std::size_t kMaxUnknownNameCount = 100;
 constexpr std::uint32_t kWatchedEvents = IN_CREATE | IN_MOVED_TO | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE_SELF;
 
 }  // namespace
@@ -18,8 +21,8 @@ constexpr std::uint32_t kWatchedEvents = IN_CREATE | IN_MOVED_TO | IN_CLOSE_WRIT
 OutboxWorker::OutboxWorker(FileChannel& channel, FileSettings settings, FileLogger log_event)
     : channel_(channel),
       settings_(std::move(settings)),
-      context_{std::bind_front(&OutboxWorker::open_transport, this), root_, std::move(log_event),
-               std::bind_front(&OutboxWorker::watch_directory, this)},
+      context_{std::bind_front(&OutboxWorker::open_transport, this), root_, settings_.inbox_directory,
+               std::move(log_event), std::bind_front(&OutboxWorker::watch_directory, this)},
       thread_(start_worker_thread("kestrel-outbox", loop_, std::bind_front(&OutboxWorker::run_step, this))) {}
 
 void OutboxWorker::update_settings(FileSettings settings) {
@@ -31,6 +34,15 @@ void OutboxWorker::update_settings(FileSettings settings) {
   });
 }
 
+void OutboxWorker::request_status(std::function<void(const OutboxStatus&)> callback) {
+  loop_.post_task([this, callback = std::move(callback)] { status_callbacks_.push_back(callback); });
+}
+
+OutboxStatus OutboxWorker::get_status() const {
+  const std::lock_guard lock(status_mutex_);
+  return status_;
+}
+
 std::unique_ptr<FileTransport> OutboxWorker::open_transport(const std::string& peer) {
   return channel_.open_transport(peer, [this, peer] {
     loop_.post_task([this, peer] {
@@ -40,9 +52,32 @@ std::unique_ptr<FileTransport> OutboxWorker::open_transport(const std::string& p
 }
 
 TimePoint OutboxWorker::run_step(const std::stop_token& stop_token) {
-  if (settings_.outbox_directory.empty()) return kNever;
   context_.stop_token = stop_token;
-  if (read_clock() >= scan_time_) scan_peers();
+  if (read_clock() >= scan_time_ || !status_callbacks_.empty()) scan_peers();
+  const TimePoint timeout = run_outboxes();
+  if (!status_callbacks_.empty()) {
+    for (auto& [peer, outbox] : outboxes_) outbox.refresh_status();
+    publish_status();
+    return kDistantPast;
+  }
+  if (read_clock() < status_time_) return std::min(timeout, status_time_);
+  publish_status();
+  return timeout;
+}
+
+void OutboxWorker::publish_status() {
+  OutboxStatus status{error_, unknown_names_};
+  for (const auto& [peer, outbox] : outboxes_) {
+    PeerOutboxStatus peer_status = outbox.get_status();
+    if (peer_status.file_count + peer_status.problem_count > 0) status.peers.push_back(std::move(peer_status));
+  }
+  for (const auto& callback : std::exchange(status_callbacks_, {})) callback(status);
+  status_time_ = read_clock() + kStatusInterval;
+  const std::lock_guard lock(status_mutex_);
+  status_ = std::move(status);
+}
+
+TimePoint OutboxWorker::run_outboxes() {
   TimePoint timeout = scan_time_;
   std::size_t busy_count = std::ranges::count_if(outboxes_, [](const auto& entry) { return entry.second.has_files(); });
   for (auto& [peer, outbox] : outboxes_) {
@@ -73,34 +108,47 @@ void OutboxWorker::close_outbox() {
   watched_peers_.clear();
   inotify_ = {};
   root_ = {};
+  has_watch_failed_ = false;
 }
 
 void OutboxWorker::scan_peers() {
-  scan_time_ = kNever;
-  std::string problem;
+  const std::string previous_error = std::exchange(error_, {});
+  const std::vector<std::string> previous_names = std::exchange(unknown_names_, {});
+  scan_time_ = settings_.outbox_directory.empty() ? kNever : read_clock() + kScanInterval;
+  if (settings_.outbox_directory.empty()) return;
   try {
     if (root_.is_open() && !root_.is_file_at(settings_.outbox_directory.c_str())) close_outbox();
     if (!root_.is_open()) open_outbox();
     visit_entries(root_, [&](const std::string& name) {
       if (settings_.peers.contains(name)) {
         outboxes_.try_emplace(name, context_, name).first->second.request_scan(kDistantPast);
-      } else if (!name.starts_with('.') && problem.empty()) {
-        problem = fmt::format("{:?} in the outbox is not the name of a peer; put files in OUTBOX/PEER/", name);
+      } else if (!name.starts_with('.') && name != "lost+found" && unknown_names_.size() < kMaxUnknownNameCount) {
+        unknown_names_.push_back(name);
       }
       return true;
     });
   } catch (const std::runtime_error& error) {
-    problem = fmt::format("cannot use the outbox {:?}: {}", settings_.outbox_directory.native(), error.what());
-    scan_time_ = read_clock() + kRetryInterval;
+    error_ = fmt::format("cannot use the outbox {:?}: {}", settings_.outbox_directory.native(), error.what());
   }
-  if (std::exchange(last_problem_, problem) != problem && !problem.empty()) context_.log_event(problem);
+  if (!error_.empty() && error_ != previous_error) context_.log_event(error_);
+  for (const std::string& name : unknown_names_) {
+    if (std::ranges::find(previous_names, name) != previous_names.end()) continue;
+    context_.log_event(fmt::format("{:?} in the outbox is not the name of a peer; put files in OUTBOX/PEER/", name));
+  }
 }
 
 void OutboxWorker::watch_directory(const std::string& peer, const FileDescriptor& directory) {
   const std::string path = fmt::format("/proc/self/fd/{}", directory.get_number());
   const int watch = inotify_add_watch(inotify_.get_number(), path.c_str(), kWatchedEvents);
-  check_file_operation(watch, "watch the directory (see fs.inotify.max_user_watches)");
-  watched_peers_[watch] = peer;
+  if (watch >= 0) {
+    watched_peers_[watch] = peer;
+  } else if (!std::exchange(has_watch_failed_, true)) {
+    context_.log_event(make_system_error("new files may wait {} s, because a directory of the outbox cannot be watched "
+                                         "(see fs.inotify.max_user_watches)",
+                                         kScanInterval / 1s)
+                           .value()
+                           .message);
+  }
 }
 
 void OutboxWorker::read_events() {

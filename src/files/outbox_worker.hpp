@@ -12,6 +12,10 @@ class OutboxWorker {
 
   // Thread-safe, and does not block.
   void update_settings(FileSettings settings);
+  // Likewise. `callback` runs on the worker's thread after a scan that began after this call, if ever.
+  void request_status(std::function<void(const OutboxStatus&)> callback);
+  // Likewise. The status is up to a second old.
+  [[nodiscard]] OutboxStatus get_status() const;
 
  private:
   TimePoint run_step(const std::stop_token& stop_token);
@@ -21,6 +25,8 @@ class OutboxWorker {
   void scan_peers();
   void watch_directory(const std::string& peer, const FileDescriptor& directory);
   void read_events();
+  TimePoint run_outboxes();
+  void publish_status();
 
   FileChannel& channel_;
   FileSettings settings_;
@@ -32,7 +38,13 @@ class OutboxWorker {
   OutboxContext context_;
   std::map<int, std::string> watched_peers_;  // By watch descriptor. The name is empty for the root.
   std::map<std::string, PeerOutbox> outboxes_;
-  std::string last_problem_;
+  std::string error_;
+  std::vector<std::string> unknown_names_;
+  bool has_watch_failed_ = false;
+  std::vector<std::function<void(const OutboxStatus&)>> status_callbacks_;
+  mutable std::mutex status_mutex_;
+  OutboxStatus status_;
+  TimePoint status_time_ = kDistantPast;  // Of the next update of status_.
   TimePoint scan_time_ = kDistantPast;
   std::jthread thread_;
 };

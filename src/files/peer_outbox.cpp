@@ -2,14 +2,22 @@
 
 #include <fcntl.h>
 
-#include "files/outbox_file.hpp"
-
 namespace kestrel {
 namespace {
 
-constexpr Duration kRetryInterval = 60s;
 // A scan is followed by a pause of this many times its duration, which bounds the cost of a busy directory.
 constexpr int kScanPauseFactor = 4;
+// Many removals share one scan.
+constexpr Duration kRescanDelay = 50ms;
+constexpr Duration kSyncRetryInterval = 10s;
+
+bool is_entry_error(const FileError& error) {
+  return std::set{EACCES, ELOOP, ENOENT, ENOTDIR, EWOULDBLOCK}.contains(error.error_number);
+}
+
+std::string replace_last_component(const std::string& name, const std::string& component) {
+  return name.substr(0, name.rfind('/') + 1) + component;
+}
 
 }  // namespace
 
@@ -19,51 +27,81 @@ PeerOutbox::PeerOutbox(const OutboxContext& context, std::string peer)
       transport_(context.open_transport(peer_)),
       sender_(*transport_, {.open_file =
                                 [this](const OutgoingFile& file) {
-                                  return open_outbox_file(open_parent_directory(file),
+                                  return open_outbox_file(open_parent_directory(file.name),
                                                           split_last_component(file.name).second);
                                 },
                             .report_outcome = std::bind_front(&PeerOutbox::handle_outcome, this),
+                            .report_release = [this](const FileIds& ids) { released_ids_.push_back(ids); },
                             .stop_token = context.stop_token}) {}
 
 TimePoint PeerOutbox::run_step() {
-  if (read_clock() >= retry_time_) {
-    retry_time_ = kNever;
-    for (const std::string& name : std::exchange(failed_names_, {})) names_.erase(name);
-    request_scan(kDistantPast);
-  }
-  if (read_clock() >= scan_time_) scan_files();
-  if (read_clock() >= send_time_) {
-    const Result<TimePoint> next_time = sender_.advance_transfers(read_clock());
-    send_time_ = next_time.value_or(read_clock() + kRetryInterval);
+  if (context_.read_time() >= retry_time_) retry_failures();
+  if (context_.read_time() >= scan_time_) scan_files();
+  if (context_.read_time() >= send_time_) {
+    const Result<TimePoint> next_time = sender_.advance_transfers(context_.read_time());
+    send_time_ = next_time.value_or(context_.read_time() + kRetryInterval);
     const std::string& reason = next_time ? sender_.get_progress().wait_reason : next_time.error().message;
     if (!reason.empty()) log_problem(fmt::format("files for {} are waiting: {:?}", peer_, reason));
   }
-  if (is_scan_truncated_ && names_.size() <= context_.max_file_count / 2) request_scan(kDistantPast);
-  return std::min({scan_time_, send_time_, retry_time_});
+  release_staged_files();
+  unlink_staged_files();
+  if (is_scan_truncated_ && sender_.can_add_file(context_.max_file_count / 2)) request_scan(kDistantPast);
+  const TimePoint unlink_time = released_ids_.empty() ? kNever : removals_.at(released_ids_.front()).unlink_time;
+  return std::min({scan_time_, send_time_, retry_time_, unlink_time, unsynced_ids_.empty() ? kNever : sync_time_});
+}
+
+void PeerOutbox::refresh_status() {
+  if (get_status().file_count == 0) scan_files();
+}
+
+PeerOutboxStatus PeerOutbox::get_status() const {
+  PeerOutboxStatus status{.peer = peer_,
+                          .file_count = names_.size() - (removals_.size() - recovered_count_) + unsettled_count_,
+                          .wait_reason = names_.empty() ? unsettled_reason_ : sender_.get_progress().wait_reason,
+                          .problem_count = failures_.size() + sender_.get_deferred_count()};
+  if (!sync_error_.empty()) status.wait_reason = sync_error_;
+  const auto add_problem = [&](const std::string& name, const std::string& reason) {
+    if (status.problems.size() == PeerOutboxStatus::kMaxListedProblemCount) return false;
+    status.problems.push_back({name, reason});
+    return true;
+  };
+  sender_.visit_deferred_files(
+      [&](const OutgoingFile& file, const std::string& reason) { return add_problem(file.name, reason); });
+  for (const auto& [name, failure] : failures_) {
+    add_problem(name, failure.reason);
+    if (!failure.is_file || names_.contains(name)) continue;
+    ++status.file_count;
+    if (status.wait_reason.empty()) status.wait_reason = fmt::format("{:?} failed: {}", name, failure.reason);
+  }
+  if (is_scan_truncated_) status.file_count = std::max<std::uint64_t>(status.file_count, 1);
+  return status;
 }
 
 void PeerOutbox::scan_files() {
-  const TimePoint start_time = read_clock();
+  const TimePoint start_time = context_.read_time();
+  ++scan_number_;
   scan_time_ = kNever;
   is_scan_truncated_ = false;
-  const std::string previous_problem = std::exchange(scan_problem_, {});
+  unsettled_count_ = 0;
+  unsettled_reason_.clear();
   scan_entry(context_.root, peer_, "");
-  min_scan_time_ = read_clock() + kScanPauseFactor * (read_clock() - start_time);
+  min_scan_time_ = context_.read_time() + kScanPauseFactor * (context_.read_time() - start_time);
   request_scan(std::exchange(scan_time_, kNever));
-  if (scan_problem_.empty()) return;
-  retry_time_ = std::min(retry_time_, start_time + kRetryInterval);
-  if (scan_problem_ != previous_problem) context_.log_event(scan_problem_);
+  if (is_scan_truncated_) return;
+  std::erase_if(failures_, [&](const auto& entry) { return entry.second.scan_number != scan_number_; });
+  is_retrying_ = false;
 }
 
 void PeerOutbox::scan_directory(const FileDescriptor& directory, const std::string& prefix) {
   visit_entries(directory, [&](const std::string& entry_name) {
     if (context_.stop_token.stop_requested()) throw OperationStopped();
+    if (entry_name.starts_with('.') && !entry_name.starts_with(kStagedFilePrefix)) return true;
     const std::string name = prefix + entry_name;
-    if ((entry_name.starts_with('.') && !entry_name.starts_with(kStagedFilePrefix)) || names_.contains(name)) {
-      return true;
+    if (!names_.contains(name)) {
+      scan_entry(directory, entry_name, name);
+    } else if (const auto failure = failures_.find(name); failure != failures_.end()) {
+      failure->second.scan_number = scan_number_;
     }
-    is_scan_truncated_ = names_.size() >= context_.max_file_count;
-    if (!is_scan_truncated_) scan_entry(directory, entry_name, name);
     return !is_scan_truncated_;
   });
 }
@@ -73,54 +111,185 @@ void PeerOutbox::scan_entry(const FileDescriptor& directory, const std::string& 
                             const std::string& name) try {
   const auto status = find_entry(directory, entry_name);
   if (!status) return;
-  if (entry_name.starts_with(kStagedFilePrefix)) {
-    // A crash interrupted remove_sent_file. A restored file causes another scan.
-    finish_removal(directory, entry_name, "");
-    return;
+  const bool is_staged = entry_name.starts_with(kStagedFilePrefix);
+  if (const Result<> result = check_file_name(name); !result && !name.empty() && !is_staged) {
+    throw FileError(result.error().message);
   }
-  if (const Result<> result = check_file_name(name); !result && !name.empty()) throw FileError(result.error().message);
-  if (S_ISDIR(status->st_mode) || name.empty()) {
+  if (name.empty() || S_ISDIR(status->st_mode)) {
     const FileDescriptor child = open_entry(directory, entry_name, O_RDONLY | O_DIRECTORY);
+    check_outside_inbox(child, context_.inbox_directory);
+    if (name.empty()) check_outside_inbox(child, context_.inbox_directory / peer_);
     context_.watch_directory(peer_, child);
     return scan_directory(child, name.empty() ? "" : name + "/");
   }
-  if (!S_ISREG(status->st_mode)) throw FileError("it is not a regular file");
+  if (!S_ISREG(status->st_mode)) {
+    record_failure(name, "it is not a regular file").is_file = false;
+    return;
+  }
+  if (const auto failure = failures_.find(name);
+      failure != failures_.end() && failure->second.skipped_version == get_file_version(*status)) {
+    failure->second.scan_number = scan_number_;
+  } else if (is_staged) {
+    recover_removal(directory, entry_name, name);
+  } else {
+    scan_file(directory, entry_name, name);
+  }
+} catch (const FileError& error) {
+  if (error.error_number != ENOENT) record_failure(name, error.what()).is_file = entry_name != "lost+found";
+}
+
+void PeerOutbox::scan_file(const FileDescriptor& directory, const std::string& entry_name, const std::string& name) {
+  // A staged file may have had this name, so the first scan only looks for those, and their release comes first.
+  if (scan_number_ == 1 || recovered_count_ > 0) {
+    ++unsettled_count_;
+    if (scan_number_ == 1) request_scan(kDistantPast);
+    return;
+  }
+  is_scan_truncated_ = !sender_.can_add_file(context_.max_file_count);
+  if (is_scan_truncated_) return;
   const FileDescriptor file = open_outbox_file(directory, entry_name);
-  const std::optional<Duration> settle_time = get_settle_time(file);
-  // A writer's close causes a scan, unless it opened the file by another hard link.
-  if (settle_time != Duration{}) return request_scan(read_clock() + settle_time.value_or(kRetryInterval));
+  const std::optional<Duration> settle_time = get_settle_time(file, context_.read_wall_time());
+  if (settle_time != Duration{}) {
+    ++unsettled_count_;
+    if (!settle_time) unsettled_reason_ = fmt::format("{:?} is open for writing", name);
+    // A writer's close causes a scan, unless it opened the file by another hard link.
+    return request_scan(context_.read_time() + settle_time.value_or(kRetryInterval));
+  }
+  if (const auto failure = failures_.find(name); failure != failures_.end()) {
+    failure->second.scan_number = scan_number_;
+  }
   names_.insert(name);
   OutgoingFile outgoing{.name = name, .is_moved = true};
   outgoing.set_status(read_file_status(file));
   sender_.add_file(std::move(outgoing));
   send_time_ = kDistantPast;
+}
+
+// A restart or a writer has interrupted the removal. A restored file causes another scan.
+void PeerOutbox::recover_removal(const FileDescriptor& directory, const std::string& entry_name,
+                                 const std::string& name) {
+  const std::optional<FileIds> ids = parse_staged_name(entry_name);
+  if (!ids) {
+    if (!finish_removal(directory, entry_name, {}, context_.stop_token)) ++unsettled_count_;
+  } else if (removals_.contains(*ids) ||
+             (scan_number_ > 1 && !try_acquire_read_lease(open_outbox_file(directory, entry_name)))) {
+    ++unsettled_count_;
+    request_scan(context_.read_time() + kRetryInterval);
+  } else {
+    start_removal(*ids, {.staged_name = name});
+  }
+}
+
+// A round of retries ends before the next begins, so that a long one reaches every file, new ones included.
+void PeerOutbox::retry_failures() {
+  retry_time_ = failures_.empty() ? kNever : context_.read_time() + kRetryInterval;
+  if (std::exchange(is_retrying_, true)) return;
+  for (auto& [name, failure] : failures_) failure.skipped_version.reset();
+  request_scan(kDistantPast);
+}
+
+FileDescriptor PeerOutbox::open_parent_directory(const std::string& name) const {
+  return open_directory_beneath(context_.root, peer_ + "/" + split_last_component(name).first);
+}
+
+void PeerOutbox::handle_outcome(const FileOutcome& outcome) try {
+  const std::string& name = outcome.file.name;
+  names_.erase(name);
+  if (outcome.state == FileState::kFailed) throw FileError(outcome.error);
+  const std::string entry_name = split_last_component(name).second;
+  const std::string staged_name = format_staged_name(outcome.ids, outcome.content.hash);
+  if (outcome.state == FileState::kChanged || removals_.contains(outcome.ids) ||
+      !stage_sent_file(open_parent_directory(name), entry_name, outcome.content.version, staged_name)) {
+    log_problem(fmt::format("{:?} changed while it was being sent to {}", name, peer_));
+    request_scan(kDistantPast);
+  } else {
+    names_.insert(name);
+    start_removal(outcome.ids, {replace_last_component(name, staged_name), {entry_name, outcome.content.version}});
+  }
+  failures_.erase(name);
 } catch (const FileError& error) {
-  if (error.error_number == ENOENT || !scan_problem_.empty()) return;
-  scan_problem_ = fmt::format("cannot send {:?} from the outbox: {}", peer_ + "/" + name, error.what());
+  skip_until_retry(outcome.file.name, error);
 }
 
-FileDescriptor PeerOutbox::open_parent_directory(const OutgoingFile& file) const {
-  return open_directory_beneath(context_.root, peer_ + "/" + split_last_component(file.name).first);
+void PeerOutbox::start_removal(const FileIds& ids, Removal removal) {
+  removal.unlink_time = context_.read_time() + kRemovalDelay;
+  if (removal.sent.name.empty()) ++recovered_count_;
+  names_.insert(removal.staged_name);
+  removals_.emplace(ids, std::move(removal));
+  unsynced_ids_.push_back(ids);
 }
 
-void PeerOutbox::handle_outcome(const FileOutcome& outcome) {
-  const OutgoingFile& file = outcome.file;
-  try {
-    if (outcome.state == FileState::kFailed) throw FileError(outcome.error);
-    if (outcome.state == FileState::kChanged ||
-        !remove_sent_file(open_parent_directory(file), split_last_component(file.name).second, file.version)) {
-      log_problem(fmt::format("{:?} changed while it was being sent to {}", file.name, peer_));
-      request_scan(kDistantPast);
-    }
-  } catch (const FileError& error) {
-    if (error.error_number != ENOENT) {
-      if (failed_names_.empty()) log_problem(fmt::format("{:?} stays in the outbox: {:?}", file.name, error.what()));
-      failed_names_.push_back(file.name);
-      retry_time_ = std::min(retry_time_, read_clock() + kRetryInterval);
-      return;
+// A file that returned after a power loss and its release would arrive twice.
+void PeerOutbox::release_staged_files() try {
+  if (unsynced_ids_.empty() || context_.read_time() < sync_time_) return;
+  SyncBatch sync_batch;
+  for (const FileIds& ids : unsynced_ids_) {
+    const std::string& staged_name = removals_.at(ids).staged_name;
+    try {
+      const FileDescriptor directory = open_parent_directory(staged_name);
+      sync_batch.add_file(directory);
+      // Contents that a power loss had truncated would be recovered and sent.
+      sync_batch.add_file(open_entry(directory, split_last_component(staged_name).second, O_RDONLY));
+    } catch (const FileError& error) {
+      // An entry that a user has removed or locked must not hold up the others.
+      if (!is_entry_error(error)) throw;
     }
   }
-  names_.erase(file.name);
+  sync_batch.sync_files();
+  for (const FileIds& ids : std::exchange(unsynced_ids_, {})) sender_.release_file(ids);
+  sync_error_.clear();
+  send_time_ = kDistantPast;
+} catch (const FileError& error) {
+  sync_error_ = error.what();
+  sync_time_ = context_.read_time() + kSyncRetryInterval;
+  log_problem(fmt::format("files that {} has received stay in the outbox: {:?}", peer_, sync_error_));
+}
+
+void PeerOutbox::unlink_staged_files() {
+  for (; !released_ids_.empty() && removals_.at(released_ids_.front()).unlink_time <= context_.read_time();
+       released_ids_.pop_front()) {
+    const Removal removal = take_removal(released_ids_.front());
+    try {
+      finish_removal(open_parent_directory(removal.staged_name), split_last_component(removal.staged_name).second,
+                     removal.sent, context_.stop_token);
+      failures_.erase(removal.staged_name);
+    } catch (const FileError& error) {
+      skip_until_retry(removal.staged_name, error);
+    }
+  }
+}
+
+PeerOutbox::Removal PeerOutbox::take_removal(const FileIds& ids) {
+  Removal removal = std::move(removals_.extract(ids).mapped());
+  names_.erase(removal.staged_name);
+  if (removal.sent.name.empty()) {
+    --recovered_count_;
+  } else {
+    names_.erase(replace_last_component(removal.staged_name, removal.sent.name));
+  }
+  // Scans have skipped the file's name.
+  request_scan(context_.read_time() + kRescanDelay);
+  return removal;
+}
+
+PeerOutbox::Failure& PeerOutbox::record_failure(const std::string& name, const std::string& reason) {
+  Failure& failure = failures_[name];
+  if (failure.reason != reason) {
+    context_.log_event(fmt::format("{:?} stays in the outbox: {:?}", peer_ + "/" + name, reason));
+  }
+  retry_time_ = std::min(retry_time_, context_.read_time() + kRetryInterval);
+  return failure = {.reason = reason, .scan_number = scan_number_};
+}
+
+void PeerOutbox::skip_until_retry(const std::string& name, const FileError& error) {
+  if (error.error_number == ENOENT) return request_scan(kDistantPast);
+  Failure& failure = record_failure(name, error.what());
+  try {
+    const auto status = find_entry(open_parent_directory(name), split_last_component(name).second);
+    if (status) failure.skipped_version = get_file_version(*status);
+  } catch (const FileError&) {
+    request_scan(kDistantPast);  // It fails at the directory.
+  }
 }
 
 void PeerOutbox::log_problem(std::string message) {

@@ -1,7 +1,11 @@
 // Sends the files in OUTBOX/PEER, and deletes each one that the peer has confirmed.
+//
+// A confirmed file is renamed to a staged name, synced, released at the receiver, and then unlinked. Until its release
+// the receiver recognizes it whatever has happened to its links, and afterwards takes an equal file for a new one.
 #pragma once
 
-#include "files/sender.hpp"
+#include "files/outbox_file.hpp"
+#include "files/outbox_status.hpp"
 #include "files/worker.hpp"
 
 namespace kestrel {
@@ -10,15 +14,22 @@ struct OutboxContext {
   // Arranges a call of handle_transport_change when the transport's state changes.
   std::function<std::unique_ptr<FileTransport>(const std::string& peer)> open_transport;
   const FileDescriptor& root;
+  const std::filesystem::path& inbox_directory;
   FileLogger log_event;
-  // Arranges a call of request_scan when `directory` changes. Throws FileError.
+  // Arranges, if it can, a call of request_scan when `directory` changes.
   std::function<void(const std::string& peer, const FileDescriptor& directory)> watch_directory;
+  std::function<TimePoint()> read_time = read_clock;
+  std::function<WallTime()> read_wall_time = std::chrono::system_clock::now;
   std::stop_token stop_token;
-  std::size_t max_file_count = 0;  // For each peer.
+  std::size_t max_file_count = FileSender::kMaxFileCount;  // For each peer.
 };
 
 class PeerOutbox {
  public:
+  // How long a staged file is kept for a writer whose `open` had resolved the name before the rename.
+  static constexpr Duration kRemovalDelay = 1s;
+  static constexpr Duration kRetryInterval = 60s;
+
   PeerOutbox(const OutboxContext& context, std::string peer);
 
   void request_scan(TimePoint time) { scan_time_ = std::min(scan_time_, std::max(time, min_scan_time_)); }
@@ -28,22 +39,62 @@ class PeerOutbox {
   TimePoint run_step();
   [[nodiscard]] bool has_files() const { return !names_.empty() || is_scan_truncated_; }
 
+  // Makes a file_count of 0 true as of now.
+  void refresh_status();
+  [[nodiscard]] PeerOutboxStatus get_status() const;
+
  private:
+  struct Failure {
+    std::string reason;
+    bool is_file = true;  // False for an entry that is never sent, such as a symbolic link.
+    // If set, the file is skipped while it has this version, until the next retry.
+    std::optional<FileVersion> skipped_version;
+    std::uint64_t scan_number = 0;  // Of the last scan that saw the entry.
+  };
+
+  struct Removal {
+    std::string staged_name;  // With its directory.
+    SentFile sent;
+    TimePoint unlink_time;
+  };
+
   void scan_files();
   void scan_directory(const FileDescriptor& directory, const std::string& prefix);
   void scan_entry(const FileDescriptor& directory, const std::string& entry_name, const std::string& name);
-  [[nodiscard]] FileDescriptor open_parent_directory(const OutgoingFile& file) const;
+  void scan_file(const FileDescriptor& directory, const std::string& entry_name, const std::string& name);
+  void recover_removal(const FileDescriptor& directory, const std::string& entry_name, const std::string& name);
+  void retry_failures();
+
+  [[nodiscard]] FileDescriptor open_parent_directory(const std::string& name) const;
   void handle_outcome(const FileOutcome& outcome);
+  void start_removal(const FileIds& ids, Removal removal);
+  void release_staged_files();
+  void unlink_staged_files();
+  Removal take_removal(const FileIds& ids);
+
+  Failure& record_failure(const std::string& name, const std::string& reason);
+  void skip_until_retry(const std::string& name, const FileError& error);
   void log_problem(std::string message);
 
   const OutboxContext& context_;
   std::string peer_;
   std::unique_ptr<FileTransport> transport_;
   FileSender sender_;
-  std::set<std::string> names_;  // Of the sender's files and of failed_names_.
-  std::vector<std::string> failed_names_;
+  std::set<std::string> names_;  // Of the sender's files, and both names of each removal.
+  std::map<std::string, Failure> failures_;
+  bool is_retrying_ = false;  // No scan has reached the end since the last retry began.
+
+  std::map<FileIds, Removal> removals_;
+  std::vector<FileIds> unsynced_ids_;
+  TimePoint sync_time_ = kDistantPast;  // Of the next attempt.
+  std::string sync_error_;
+  std::deque<FileIds> released_ids_;
+  std::size_t recovered_count_ = 0;  // Of the removals whose original name is unknown.
+
+  std::uint64_t scan_number_ = 0;
   bool is_scan_truncated_ = false;
-  std::string scan_problem_;
+  std::uint64_t unsettled_count_ = 0;  // Of the last scan's files that could not start yet.
+  std::string unsettled_reason_;
   std::string last_problem_;
   TimePoint scan_time_ = kDistantPast;
   TimePoint min_scan_time_ = kDistantPast;

@@ -39,16 +39,18 @@ void read_array(ByteReader& reader, MutableByteView output) {
   std::ranges::copy(reader.read_bytes(output.size()), output.begin());
 }
 
+bool has_version_id(RecordType type) { return type == RecordType::kQuery || type == RecordType::kRelease; }
+bool has_name(RecordType type) { return type <= RecordType::kDirectory; }
+
 FileRecord read_record(ByteReader& reader) {
-  FileRecord record{.type = static_cast<RecordType>(reader.read_varint(to_index(RecordType::kDiscard)))};
+  FileRecord record{.type = static_cast<RecordType>(reader.read_varint(to_index(RecordType::kRelease)))};
   if (record.type != RecordType::kDirectory) read_array(reader, record.id);
+  if (has_version_id(record.type)) read_array(reader, record.version_id);
   if (record.type == RecordType::kQuery || record.type == RecordType::kData) {
     record.size = reader.read_varint(INT64_MAX);
     record.hole_size = reader.read_varint(record.size);
   }
-  if (record.type == RecordType::kData || record.type == RecordType::kDirectory) {
-    record.name = read_text(reader, kMaxFileNameBytes);
-  }
+  if (has_name(record.type)) record.name = read_text(reader, kMaxFileNameBytes);
   if (record.type != RecordType::kData) return record;
   record.modification_time_ns = static_cast<std::int64_t>(reader.read_varint());
   record.is_moved = reader.read_varint(1) == 1;
@@ -90,11 +92,12 @@ Bytes begin_request_body(std::uint64_t request_id) {
 void append_record(Bytes& body, const FileRecord& record) {
   append_varint(body, to_index(record.type));
   if (record.type != RecordType::kDirectory) append_bytes(body, record.id);
+  if (has_version_id(record.type)) append_bytes(body, record.version_id);
   if (record.type == RecordType::kQuery || record.type == RecordType::kData) {
     append_varint(body, record.size);
     append_varint(body, record.hole_size);
   }
-  if (record.type == RecordType::kData || record.type == RecordType::kDirectory) append_text(body, record.name);
+  if (has_name(record.type)) append_text(body, record.name);
   if (record.type != RecordType::kData) return;
   append_varint(body, static_cast<std::uint64_t>(record.modification_time_ns));
   append_varint(body, record.is_moved ? 1 : 0);
@@ -137,7 +140,7 @@ Result<FileReply> decode_reply(ByteView body) {
   while (reader.get_remaining_size() > 0) {
     if (reply.results.size() == kMaxRecordCount) return make_error("more than {} results", kMaxRecordCount);
     RecordResult& result = reply.results.emplace_back();
-    result.status = static_cast<RecordStatus>(reader.read_varint(to_index(RecordStatus::kRefused)));
+    result.status = static_cast<RecordStatus>(reader.read_varint(to_index(RecordStatus::kUseVersionId)));
     if (result.status == RecordStatus::kPartial) {
       result.offset = reader.read_varint();
       continue;

@@ -31,13 +31,15 @@ using FileHash = std::array<std::uint8_t, 32>;  // SHA-256
 // A valid name is a relative path with no empty, "." or ".." component.
 Result<> check_file_name(std::string_view name);
 
-enum class RecordType : std::uint8_t { kQuery, kData, kDirectory, kDiscard };
+enum class RecordType : std::uint8_t { kQuery, kData, kDirectory, kDiscard, kRelease };
 
 // Views refer to the encoded body.
 struct FileRecord {
   RecordType type{};
-  FileId id{};            // Not kDirectory.
-  std::string_view name;  // kData and kDirectory. Not validated.
+  FileId id{};  // Not kDirectory.
+  // kQuery and kRelease. It also depends on the change time. Version 0.1 used it as the id.
+  FileId version_id{};
+  std::string_view name;  // kData and kDirectory. kQuery: its directory part, which may be empty. Not validated.
   // kQuery and kData.
   std::uint64_t size = 0;       // Of the file.
   std::uint64_t hole_size = 0;  // The part of `size` that the source has not allocated.
@@ -63,13 +65,15 @@ enum class RecordStatus : std::uint8_t {
   kHashMismatch,  // The receiver has discarded its bytes.
   kDeferred,      // The record may succeed later.
   kRefused,
+  kUseVersionId,  // The receiver knows the file only by the query's `version_id`.
 };
 
 struct RecordResult {
   RecordStatus status{};
   std::uint64_t offset = 0;
   FileHash hash{};
-  // kDeferred and kRefused: the reason. kComplete: the last component of the name, if the receiver has changed it.
+  // kDeferred and kRefused: the reason.
+  // kComplete and kDuplicate: the last component of the name, if the receiver has changed it.
   std::string text;
 
   bool operator==(const RecordResult&) const = default;

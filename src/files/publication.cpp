@@ -26,36 +26,42 @@ bool is_same_file(const VerifiedFile& file, const FileDescriptor& directory, con
   if (!source || !target || !S_ISREG(target->st_mode) || source->st_size != target->st_size) return false;
   if (get_file_version(*source).modification_time_ns != get_file_version(*target).modification_time_ns) return false;
   const FileDescriptor existing = open_entry(directory, name, O_RDONLY);
-  FileHasher hasher;
-  hasher.read_prefix(existing, source->st_size, stop_token);
   // Another program may have written the existing file without a sync.
-  return hasher.finish_hash() == file.hash && fsync(existing.get_number()) == 0;
+  return compute_file_hash(existing, source->st_size, stop_token) == file.hash && fsync(existing.get_number()) == 0;
 } catch (const FileError&) {
   return false;
 }
 
 }  // namespace
 
-std::string publish_file(const VerifiedFile& file, const FileDescriptor& directory, const std::string& name,
-                         const std::stop_token& stop_token) {
-  const auto try_name = [&](const std::string& candidate) {
-    const int result = renameat2(file.directory.get_number(), file.name.c_str(), directory.get_number(),
-                                 candidate.c_str(), RENAME_NOREPLACE);
-    if (result == 0) return true;
-    if (errno != EEXIST) check_file_operation(result, "move the file into the inbox");
-    if (file.is_moved || !is_same_file(file, directory, candidate, stop_token)) return false;
-    remove_entry(file.directory, file.name);
-    return true;
-  };
-  if (try_name(name)) return name;
-  const std::string hash_text = format_hexadecimal(ByteView(file.hash).first(kShortHashBytes));
-  std::string candidate = insert_tag(name, hash_text);
-  // A counter would need one attempt for each earlier file with this name and hash.
-  while (!try_name(candidate)) {
-    const auto number = static_cast<std::uint32_t>(SystemRandom().draw_integer());
-    candidate = insert_tag(name, fmt::format("{}-{:08x}", hash_text, number));
+bool try_publish_file(const VerifiedFile& file, const FileDescriptor& directory, const std::string& name,
+                      const std::stop_token& stop_token) {
+  const int result =
+      renameat2(file.directory.get_number(), file.name.c_str(), directory.get_number(), name.c_str(), RENAME_NOREPLACE);
+  if (result == 0) return true;
+  if (errno != EEXIST) check_file_operation(result, "move the file into the inbox");
+  if (file.is_moved || !is_same_file(file, directory, name, stop_token)) return false;
+  remove_entry(file.directory, file.name);
+  return true;
+}
+
+// A counter would need one attempt for each earlier file with this name and hash.
+std::string make_alternative_name(std::string_view name, const FileHash& hash, bool is_random) {
+  std::string tag = format_hexadecimal(ByteView(hash).first(kShortHashBytes));
+  if (is_random) tag += fmt::format("-{:08x}", static_cast<std::uint32_t>(SystemRandom().draw_integer()));
+  return insert_tag(name, tag);
+}
+
+void check_destination(const FileDescriptor& root, std::string path) {
+  for (;; path = split_last_component(path).first) {
+    try {
+      const FileDescriptor directory = open_directory_beneath(root, path);
+      return check_file_operation(faccessat(directory.get_number(), ".", W_OK, AT_EACCESS),
+                                  "write to the file's directory");
+    } catch (const FileError& error) {
+      if (error.error_number != ENOENT || path.empty()) throw;
+    }
   }
-  return candidate;
 }
 
 }  // namespace kestrel

@@ -6,7 +6,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <charconv>
 #include <map>
 #include <set>
 
@@ -24,7 +23,6 @@ constexpr const char* kWorkDirectoryName = ".kestrel";
 constexpr const char* kLedgerName = ".ledger.db";
 // A hasher that is dropped is restored from the partial file.
 constexpr std::size_t kMaxHasherCount = 4096;
-constexpr std::chrono::hours kMaxPartialAge = 30 * 24h;
 
 FileDescriptor create_work_directory(const FileDescriptor& root) {
   if (mkdirat(root.get_number(), kWorkDirectoryName, 0700) < 0 && errno != EEXIST) {
@@ -33,24 +31,16 @@ FileDescriptor create_work_directory(const FileDescriptor& root) {
   return open_entry(root, kWorkDirectoryName, O_RDONLY | O_DIRECTORY);
 }
 
-SpaceBudget read_space_budget(const FileDescriptor& directory, PeerUsage& usage) {
+SpaceBudget read_space_budget(const FileDescriptor& directory, PeerUsage& usage, TimePoint now) {
   struct statvfs status{};
   check_file_operation(fstatvfs(directory.get_number(), &status), "read the inbox's free space");
-  return {status, usage, read_clock()};
+  return {status, usage, now};
 }
 
 RecordResult describe_failure(const FileError& error) {
   const std::set<int> permanent_errors = {EEXIST, EFBIG, EILSEQ, EINVAL, ELOOP, ENAMETOOLONG, ENOTDIR};
   return {.status = permanent_errors.contains(error.error_number) ? RecordStatus::kRefused : RecordStatus::kDeferred,
           .text = error.what()};
-}
-
-FileId parse_file_id(std::string_view text) {
-  FileId id{};
-  for (std::size_t index = 0; index < std::min(id.size(), text.size() / 2); ++index) {
-    std::from_chars(text.data() + 2 * index, text.data() + 2 * index + 2, id[index], 16);
-  }
-  return id;
 }
 
 PartialSizes list_partial_files(const std::filesystem::path& work_path) {
@@ -66,10 +56,9 @@ PartialSizes list_partial_files(const std::filesystem::path& work_path) {
 std::uint64_t count_components(std::string_view name) { return std::ranges::count(name, '/') + 1; }
 
 void set_modification_time(const FileDescriptor& file, std::int64_t time_ns) {
-  constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
-  const std::int64_t clamped_ns = std::max<std::int64_t>(time_ns, 0);
-  const timespec times[2] = {{.tv_nsec = UTIME_OMIT},
-                             {clamped_ns / kNanosecondsPerSecond, clamped_ns % kNanosecondsPerSecond}};
+  const std::chrono::nanoseconds time(time_ns);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  const timespec times[2] = {{.tv_nsec = UTIME_OMIT}, {seconds.count(), (time % 1s + 1s) % 1s / 1ns}};
   futimens(file.get_number(), times);  // A file system that refuses the time still takes the file.
 }
 
@@ -90,14 +79,16 @@ struct FileReceiver::OpenInbox {
         ledger(work_path / kLedgerName, std::bind_front(list_partial_files, work_path)) {
     // A process that was killed may have left renames that are visible and not yet durable.
     check_file_operation(syncfs(root.get_number()), "sync the inbox");
+    if (const auto status = find_entry(work_directory, kLedgerName)) ledger_inode = status->st_ino;
   }
 
-  // False after a user has deleted or moved the inbox, or mounted over it.
+  // False after a user has deleted or moved the inbox, its work directory or the ledger, or mounted over them.
   [[nodiscard]] bool is_current() const {
-    struct stat status{};
-    const struct stat open_status = read_file_status(work_directory);
-    return lstat(work_path.c_str(), &status) == 0 && status.st_dev == open_status.st_dev &&
-           status.st_ino == open_status.st_ino;
+    if (!root.is_file_at(work_path.parent_path().c_str()) || !work_directory.is_file_at(work_path.c_str())) {
+      return false;
+    }
+    const auto status = find_entry(work_directory, kLedgerName);
+    return status && status->st_ino == ledger_inode;
   }
 
   PeerUsage& get_usage(const std::string& peer) {
@@ -108,51 +99,57 @@ struct FileReceiver::OpenInbox {
   FileDescriptor root;
   FileDescriptor work_directory;
   FileLedger ledger;
-  std::map<std::pair<std::string, FileId>, FileHasher> hashers;
+  ino_t ledger_inode = 0;
+  // Each is valid only while its file has the version that the last write left.
+  std::map<std::pair<std::string, FileId>, std::pair<FileHasher, FileVersion>> hashers;
+  std::map<std::string, PartialFilePolicy> policies;
   std::map<std::string, PeerUsage> usages;
 };
 
 // Records that share each sync.
 class FileReceiver::Batch {
  public:
-  Batch(OpenInbox& inbox, const std::string& peer, const std::stop_token& stop_token)
+  Batch(OpenInbox& inbox, const std::string& peer, const std::stop_token& stop_token, TimePoint now)
       : inbox_(inbox),
         peer_(peer),
         stop_token_(stop_token),
+        now_(now),
+        policy_(inbox.policies[peer]),
         partial_directory_(open_directory_beneath(inbox.work_directory, peer, &sync_batch_)),
-        space_(read_space_budget(inbox.root, inbox.get_usage(peer))),
+        space_(read_space_budget(inbox.root, inbox.get_usage(peer), now)),
         file_mode_(read_file_status(inbox.root).st_mode & 0666) {}
 
   std::vector<RecordResult> apply_records(std::span<const FileRecord> records) {
+    policy_.record_request(now_);
     std::vector<RecordResult> results;
     for (const FileRecord& record : records) {
+      if (record.type != RecordType::kRelease) apply_releases();
       try {
         results.push_back(apply_record(record));
       } catch (const FileError& error) {
         results.push_back(describe_failure(error));
       }
     }
+    apply_releases();
     sync_partial_files();
     inbox_.ledger.record_progress(peer_, verified_entries_, written_sizes_);
-    for (std::size_t index = 0; index < records.size(); ++index) {
-      if (records[index].type == RecordType::kData && results[index].status == RecordStatus::kComplete) {
-        publish_record(records[index], results[index]);
-      }
-    }
+    publish_records(records, results);
     sync_batch_.sync_files();
-    if (!new_partial_ids_.empty()) evict_partial_files();
+    if (!new_partial_ids_.empty()) {
+      for (const FileId& id : policy_.select_excess_files(partial_directory_)) discard_partial_file(id);
+    }
     return results;
   }
 
  private:
   RecordResult apply_record(const FileRecord& record) {
-    if (record.type == RecordType::kData || record.type == RecordType::kDirectory) {
+    if (record.type == RecordType::kData || record.type == RecordType::kDirectory || !record.name.empty()) {
       if (const Result<> result = check_file_name(record.name); !result) {
         throw FileError(result.error().message, EINVAL);
       }
     }
     if (record.type == RecordType::kDirectory) {
-      space_.consume_space(0, count_components(record.name));
+      space_->consume_space(0, count_components(record.name));
       open_destination(std::string(record.name));
       return {RecordStatus::kComplete};
     }
@@ -162,13 +159,25 @@ class FileReceiver::Batch {
       discard_partial_file(record.id);
       return {RecordStatus::kPartial};
     }
+    if (record.type == RecordType::kRelease) {
+      // The entry still recognizes the source on a disk that was restored from an image.
+      released_ids_.emplace_back(record.id, record.version_id);
+      return {RecordStatus::kPartial};
+    }
 
     const auto partial = find_entry(partial_directory_, format_hexadecimal(record.id));
-    if (const std::optional<FileHash> hash = inbox_.ledger.find_hash(peer_, record.id)) {
-      if (!partial) return {.status = RecordStatus::kDuplicate, .hash = *hash};
+    if (const std::optional<LedgerEntry> entry = inbox_.ledger.find_entry(peer_, record.id)) {
+      if (!partial) return {.status = RecordStatus::kDuplicate, .hash = entry->hash, .text = entry->name};
       if (record.type == RecordType::kQuery) return {RecordStatus::kPartial, record.size};
       completed_ids_.insert(record.id);
-      return {.status = RecordStatus::kComplete, .hash = *hash};
+      policy_.record_write(record.id);
+      return {.status = RecordStatus::kComplete, .hash = entry->hash, .text = entry->name};
+    }
+    if (record.type == RecordType::kQuery) {
+      if (!partial && is_known_file(record.version_id)) return {RecordStatus::kUseVersionId};
+      // A file that could not be published must not cross the links.
+      if (record.name != checked_path_) check_destination(inbox_.root, peer_ + "/" + std::string(record.name));
+      checked_path_ = record.name;
     }
     std::uint64_t partial_size = partial ? std::min<std::uint64_t>(partial->st_size, get_valid_size(record.id)) : 0;
     if (partial_size > record.size) {
@@ -176,12 +185,29 @@ class FileReceiver::Batch {
       partial_size = 0;
     }
     const std::uint64_t allocated_size = partial_size > 0 ? get_allocated_bytes(*partial) : 0;
-    space_.check_space(
-        std::min(record.size - partial_size, subtract_saturating(record.size - record.hole_size, allocated_size)), 1);
+    require_space(record.id, std::min(record.size - partial_size,
+                                      subtract_saturating(record.size - record.hole_size, allocated_size)));
     if (record.type == RecordType::kQuery || record.offset > partial_size) {
       return {RecordStatus::kPartial, partial_size};
     }
     return write_record(record, partial_size);
+  }
+
+  void apply_releases() { inbox_.ledger.change_ids(peer_, std::exchange(released_ids_, {})); }
+
+  bool is_known_file(const FileId& id) {
+    return inbox_.ledger.find_entry(peer_, id) || find_entry(partial_directory_, format_hexadecimal(id));
+  }
+
+  void require_space(const FileId& id, std::uint64_t size) try {
+    space_->check_space(size, 1);
+  } catch (const FileError&) {
+    const std::vector<FileId> ids = policy_.select_files_for_space(partial_directory_, id, size, *space_);
+    if (ids.empty()) throw;
+    for (const FileId& idle_id : ids) discard_partial_file(idle_id);
+    inbox_.get_usage(peer_).invalidate_count();
+    space_.emplace(read_space_budget(inbox_.root, inbox_.get_usage(peer_), now_));
+    space_->check_space(size, 1);
   }
 
   std::uint64_t get_valid_size(const FileId& id) {
@@ -192,8 +218,10 @@ class FileReceiver::Batch {
   RecordResult write_record(const FileRecord& record, std::uint64_t partial_size) {
     std::uint64_t nonzero_size = 0;
     for (const ByteView range : find_nonzero_ranges(record.offset, record.data)) nonzero_size += range.size();
-    space_.consume_space(nonzero_size, record.is_last() ? count_components(record.name) : (partial_size == 0 ? 1 : 0));
-    const FileDescriptor file = open_entry(partial_directory_, format_hexadecimal(record.id), O_RDWR | O_CREAT);
+    space_->consume_space(nonzero_size, record.is_last() ? count_components(record.name) : (partial_size == 0 ? 1 : 0));
+    const FileDescriptor file =
+        open_entry(partial_directory_, format_hexadecimal(record.id), O_RDWR | (partial_size == 0 ? O_CREAT : 0));
+    policy_.record_write(record.id);
     written_sizes_[{peer_, record.id}] = partial_size;
     if (partial_size == 0) {
       new_partial_ids_.insert(record.id);
@@ -202,11 +230,13 @@ class FileReceiver::Batch {
     sync_batch_.add_file(file);
 
     auto cached = inbox_.hashers.extract({peer_, record.id});
-    FileHasher hasher =
-        cached && cached.mapped().get_size() <= partial_size ? std::move(cached.mapped()) : FileHasher();
+    const FileVersion version = get_file_version(read_file_status(file));
+    const bool is_cache_valid =
+        cached && cached.mapped().second == version && cached.mapped().first.get_size() <= partial_size;
+    FileHasher hasher = is_cache_valid ? std::move(cached.mapped().first) : FileHasher();
     hasher.read_prefix(file, partial_size, stop_token_);
     const ByteView new_bytes = hasher.get_new_bytes(record.offset, record.data);
-    if (get_file_version(read_file_status(file)).size > partial_size) resize_file(file, partial_size);
+    if (version.size > partial_size) resize_file(file, partial_size);
     append_sparse_bytes(file, partial_size, new_bytes);
     // The disk works while this and the next records are hashed, so the batch's sync has little left to wait for.
     if (!record.is_last()) start_writeback(file, partial_size, new_bytes.size());
@@ -215,7 +245,8 @@ class FileReceiver::Batch {
     if (!record.is_last()) {
       const std::uint64_t offset = written_sizes_[{peer_, record.id}] = hasher.get_size();
       if (inbox_.hashers.size() == kMaxHasherCount) inbox_.hashers.erase(inbox_.hashers.begin());
-      inbox_.hashers.emplace(std::pair(peer_, record.id), std::move(hasher));
+      inbox_.hashers.emplace(std::pair(peer_, record.id),
+                             std::pair(std::move(hasher), get_file_version(read_file_status(file))));
       return {RecordStatus::kPartial, offset};
     }
     if (hasher.finish_hash() != record.hash) {
@@ -243,56 +274,73 @@ class FileReceiver::Batch {
     return destination_;
   }
 
-  void publish_record(const FileRecord& record, RecordResult& result) try {
+  // Another name is in the ledger before the rename, so that a repeated query learns it also after a crash.
+  void publish_records(std::span<const FileRecord> records, std::span<RecordResult> results) {
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      if (records[index].type == RecordType::kData && results[index].status == RecordStatus::kComplete) {
+        indexes.push_back(index);
+      }
+    }
+    while (!indexes.empty()) {
+      std::erase_if(indexes, [&](std::size_t index) { return try_publish_record(records[index], results[index]); });
+      std::vector<LedgerEntry> entries;
+      for (const std::size_t index : indexes) {
+        RecordResult& result = results[index];
+        result.text =
+            make_alternative_name(split_last_component(records[index].name).second, result.hash, !result.text.empty());
+        entries.push_back({records[index].id, result.hash, result.text});
+      }
+      inbox_.ledger.record_progress(peer_, entries);
+    }
+  }
+
+  // Returns false if the name, which is `result.text` unless that is empty, is taken.
+  bool try_publish_record(const FileRecord& record, RecordResult& result) try {
     const auto [path, name] = split_last_component(record.name);
     const FileDescriptor& directory = open_destination(path);
     sync_batch_.add_file(directory);
     sync_batch_.add_file(partial_directory_);
-    const std::string used_name =
-        publish_file({partial_directory_, format_hexadecimal(record.id), result.hash, record.is_moved}, directory, name,
-                     stop_token_);
-    if (used_name != name) result.text = used_name;
+    if (!try_publish_file({partial_directory_, format_hexadecimal(record.id), result.hash, record.is_moved}, directory,
+                          result.text.empty() ? name : result.text, stop_token_)) {
+      return false;
+    }
     new_partial_ids_.erase(record.id);
+    policy_.record_publication(record.id);
+    return true;
   } catch (const FileError& error) {
     result = describe_failure(error);
+    policy_.record_failed_publication(record.id);
     // Otherwise a partial file that a user has deleted would count as published.
     inbox_.ledger.reset_file(peer_, record.id, record.size);
+    return true;
   }
 
   void discard_partial_file(const FileId& id) {
     const std::string name = format_hexadecimal(id);
     inbox_.hashers.erase({peer_, id});
     written_sizes_.erase({peer_, id});
+    policy_.record_deletion(id);
     if (!find_entry(partial_directory_, name)) return;
     inbox_.ledger.reset_file(peer_, id, 0);
     remove_entry(partial_directory_, name);
   }
 
-  void evict_partial_files() {
-    std::multimap<std::int64_t, FileId> ids_by_time;
-    visit_entries(partial_directory_, [&](const std::string& name) {
-      if (const auto status = find_entry(partial_directory_, name)) {
-        ids_by_time.emplace(get_file_version(*status).change_time_ns, parse_file_id(name));
-      }
-      return true;
-    });
-    for (std::size_t count = ids_by_time.size(); const auto& [time_ns, id] : ids_by_time) {
-      const std::chrono::nanoseconds age(ids_by_time.rbegin()->first - time_ns);
-      if (count-- > kMaxPartialsPerPeer || age > kMaxPartialAge) discard_partial_file(id);
-    }
-  }
-
   OpenInbox& inbox_;
   const std::string& peer_;
   const std::stop_token& stop_token_;
+  TimePoint now_;
+  PartialFilePolicy& policy_;
   SyncBatch sync_batch_;
   FileDescriptor partial_directory_;
-  SpaceBudget space_;
+  std::optional<SpaceBudget> space_;
   mode_t file_mode_;
+  std::optional<std::string_view> checked_path_;
   std::string destination_path_;
   FileDescriptor destination_;
   std::set<FileId> completed_ids_;
   std::set<FileId> new_partial_ids_;
+  std::vector<std::pair<FileId, FileId>> released_ids_;
   PartialSizes written_sizes_;
   std::vector<LedgerEntry> verified_entries_;
 };
@@ -302,7 +350,8 @@ FileReceiver::FileReceiver(std::filesystem::path inbox_directory, std::stop_toke
 
 FileReceiver::~FileReceiver() = default;
 
-std::vector<RecordResult> FileReceiver::apply_records(const std::string& peer, std::span<const FileRecord> records) {
+std::vector<RecordResult> FileReceiver::apply_records(const std::string& peer, std::span<const FileRecord> records,
+                                                      TimePoint now) {
   const auto fail_records = [&](RecordStatus status, std::string text) {
     return std::vector(records.size(), RecordResult{.status = status, .text = std::move(text)});
   };
@@ -314,7 +363,7 @@ std::vector<RecordResult> FileReceiver::apply_records(const std::string& peer, s
       inbox_.reset();
       inbox_ = std::make_unique<OpenInbox>(inbox_directory_);
     }
-    return Batch(*inbox_, peer, stop_token_).apply_records(records);
+    return Batch(*inbox_, peer, stop_token_, now).apply_records(records);
   } catch (const std::runtime_error& error) {
     inbox_.reset();
     return fail_records(RecordStatus::kDeferred,

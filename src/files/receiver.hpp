@@ -5,15 +5,15 @@
 #include <memory>
 #include <stop_token>
 
-#include "files/protocol.hpp"
+#include "files/partial_files.hpp"
+#include "platform/clock.hpp"
 
 namespace kestrel {
 
 // For one thread.
 class FileReceiver {
  public:
-  // Of unfinished files. The least recently written one beyond the limit is deleted.
-  static constexpr std::size_t kMaxPartialsPerPeer = 4 * kMaxSenderCount;
+  static constexpr std::size_t kMaxPartialsPerPeer = PartialFilePolicy::kMaxFileCount;
 
   // Touches the directory only when a request arrives.
   explicit FileReceiver(std::filesystem::path inbox_directory, std::stop_token stop_token = {});
@@ -21,7 +21,8 @@ class FileReceiver {
 
   // Returns one result for each record, after their effects are on stable storage. Records may be repeated, also
   // after a crash inside this call. Throws only OperationStopped.
-  std::vector<RecordResult> apply_records(const std::string& peer, std::span<const FileRecord> records);
+  std::vector<RecordResult> apply_records(const std::string& peer, std::span<const FileRecord> records,
+                                          TimePoint now = read_clock());
 
  private:
   struct OpenInbox;

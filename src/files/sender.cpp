@@ -4,8 +4,6 @@
 namespace kestrel {
 namespace {
 
-// A smaller file is sent without a query, which would cost a round trip.
-constexpr std::uint64_t kMaxUnqueriedBytes = 4096;
 // One call of advance_transfers ends after this many posts, so that its caller can do other work.
 constexpr std::size_t kMaxStepCount = 8;
 // With the hash and the payload's trailer.
@@ -18,6 +16,9 @@ constexpr Duration kTransportRetryInterval = 1s;
 // Doubles while it keeps ending without progress.
 constexpr Duration kMinDeferralInterval = 2s;
 constexpr Duration kMaxBackoff = 5min;
+// In each interval, this many deferred files are checked for a change.
+constexpr Duration kDeferredCheckInterval = 1s;
+constexpr std::size_t kDeferredCheckCount = 256;
 
 FileId derive_file_id(ByteView identity) {
   FileId id{};
@@ -25,10 +26,11 @@ FileId derive_file_id(ByteView identity) {
   return id;
 }
 
-FileId make_file_id(const OutgoingFile& file, std::uint64_t salt) {
-  const std::string identity = fmt::format("{} {} {} {} {}", salt, file.version.size, file.version.modification_time_ns,
-                                           file.version.change_time_ns, file.name);
-  return derive_file_id(to_bytes(identity));
+// The id omits the change time, which every new or deleted hard link sets. The version id must stay as in version 0.1.
+FileIds make_file_ids(const OutgoingFile& file, std::uint64_t salt) {
+  const std::string prefix = fmt::format("{} {} {}", salt, file.version.size, file.version.modification_time_ns);
+  return {derive_file_id(to_bytes(fmt::format("{} {} {}", prefix, file.is_moved ? "move" : "copy", file.name))),
+          derive_file_id(to_bytes(fmt::format("{} {} {}", prefix, file.version.change_time_ns, file.name)))};
 }
 
 bool is_transient(BulkErrorCode code) {
@@ -44,15 +46,25 @@ FileSender::FileSender(FileTransport& transport, FileSenderOptions options)
 void FileSender::add_file(OutgoingFile file) {
   const TransferKey key = ++last_key_;
   const Result<> name_result = check_file_name(file.name);
-  const bool is_queried = file.version.size > kMaxUnqueriedBytes;
-  const FileId id = make_file_id(file, options_.id_salt);
-  transfers_.emplace(key, Transfer{{std::move(file), options_.open_file, options_.stop_token}, id});
+  const FileIds ids = make_file_ids(file, options_.id_salt);
+  transfers_.emplace(key, Transfer{{std::move(file), options_.open_file, options_.stop_token}, ids});
   if (!name_result) {
     finish_transfer(key, {.state = FileState::kFailed, .error = name_result.error().message});
-  } else if (is_queried) {
-    queue_query(key);
   } else {
-    queue_data(key, 0);
+    queue_query(key);
+  }
+}
+
+bool FileSender::is_idle() const {
+  return transfers_.empty() && discarded_ids_.empty() && release_ids_.empty() && deferred_release_ids_.empty() &&
+         requests_.empty();
+}
+
+void FileSender::visit_deferred_files(
+    const std::function<bool(const OutgoingFile&, const std::string&)>& visitor) const {
+  if (deferred_count_ == 0) return;
+  for (const auto& [key, transfer] : transfers_) {
+    if (!transfer.deferral_reason.empty() && !visitor(transfer.reader.get_file(), transfer.deferral_reason)) return;
   }
 }
 
@@ -61,7 +73,9 @@ Result<TimePoint> FileSender::advance_transfers(TimePoint now) {
   if (now >= deferral_end_time_) {
     deferral_end_time_ = kNever;
     while (!deferred_keys_.empty()) queue_query(*deferred_keys_.begin());
+    std::ranges::copy(std::exchange(deferred_release_ids_, {}), std::back_inserter(release_ids_));
   }
+  if (now >= deferred_check_time_) check_deferred_files(now);
   if (now < retry_time_) return retry_time_;
   BulkResult<> result = receive_replies(now);
   for (std::size_t count = 0; result && count < kMaxStepCount && can_post_request(); ++count) {
@@ -74,9 +88,9 @@ Result<TimePoint> FileSender::advance_transfers(TimePoint now) {
   }
   progress_.wait_reason = get_wait_reason(now);
   const bool may_report_silence = !requests_.empty() && progress_.wait_reason.empty();
-  return std::min({can_post_request() ? now : kNever,
-                   may_report_silence ? silence_start_time_ + kSilenceReportDelay : kNever,
-                   deferred_keys_.empty() ? kNever : deferral_end_time_});
+  return std::min(
+      {can_post_request() ? now : kNever, may_report_silence ? silence_start_time_ + kSilenceReportDelay : kNever,
+       has_deferred_records() ? deferral_end_time_ : kNever, deferred_keys_.empty() ? kNever : deferred_check_time_});
 }
 
 BulkResult<> FileSender::receive_replies(TimePoint now) {
@@ -95,7 +109,7 @@ BulkResult<> FileSender::receive_replies(TimePoint now) {
 std::string FileSender::get_wait_reason(TimePoint now) const {
   if (!is_idle() && !is_reachable_) return "the peer is unreachable";
   if (!requests_.empty() && now >= silence_start_time_ + kSilenceReportDelay) return "the peer has not answered";
-  return deferral_reason_;
+  return deferred_count_ > 0 || has_deferred_records() ? deferral_reason_ : "";
 }
 
 void FileSender::handle_reply(const FileReply& reply, TimePoint now) {
@@ -109,9 +123,46 @@ void FileSender::handle_reply(const FileReply& reply, TimePoint now) {
   window_.record_reply(request.size, reply.window_bytes, now);
   silence_start_time_ = now;
   for (std::size_t index = 0; index < reply.results.size(); ++index) {
-    handle_result(request.records[index], reply.results[index], now);
+    if (index < request.release_ids.size()) {
+      handle_release_result(request.release_ids[index], reply.results[index], now);
+    } else {
+      handle_result(request.records[index], reply.results[index], now);
+    }
   }
-  if (deferred_keys_.empty()) deferral_reason_.clear();
+}
+
+void FileSender::handle_release_result(const FileIds& ids, const RecordResult& result, TimePoint now) {
+  if (result.status != RecordStatus::kDeferred) return options_.report_release(ids);
+  start_deferral(result, now);
+  deferred_release_ids_.push_back(ids);
+}
+
+void FileSender::start_deferral(const RecordResult& result, TimePoint now) {
+  if (!has_deferred_records()) {
+    deferral_end_time_ = now + deferral_interval_;
+    deferral_interval_ = std::min(2 * deferral_interval_, kMaxBackoff);
+  }
+  deferral_reason_ = "at the receiver, " + result.text;
+}
+
+// No other read would notice that a file which the receiver cannot take has been replaced.
+void FileSender::check_deferred_files(TimePoint now) {
+  deferred_check_time_ = now + kDeferredCheckInterval;
+  for (std::size_t count = std::min(deferred_keys_.size(), kDeferredCheckCount); count > 0; --count) {
+    const auto next = deferred_keys_.upper_bound(last_checked_key_);
+    last_checked_key_ = next == deferred_keys_.end() ? *deferred_keys_.begin() : *next;
+    try {
+      transfers_.at(last_checked_key_).reader.check_version();
+    } catch (const FileError& error) {
+      fail_transfer(last_checked_key_, error);
+    }
+  }
+}
+
+void FileSender::set_deferral_reason(Transfer& transfer, std::string reason) {
+  deferred_count_ -= transfer.deferral_reason.empty() ? 0 : 1;
+  transfer.deferral_reason = std::move(reason);
+  deferred_count_ += transfer.deferral_reason.empty() ? 0 : 1;
 }
 
 void FileSender::handle_result(const SentRecord& record, const RecordResult& result, TimePoint now) {
@@ -125,10 +176,11 @@ void FileSender::handle_result(const SentRecord& record, const RecordResult& res
     case RecordStatus::kPartial:
       if (result.offset > size) return fail_transfer(record.key, FileError("the receiver's offset exceeds the size"));
       set_done_bytes(*transfer, result.offset);
+      set_deferral_reason(*transfer, "");
       if (record.type == RecordType::kQuery || result.offset < record.end_offset || record.end_offset == size ||
           result.offset > transfer->next_offset) {
         queue_data(record.key, result.offset);
-      } else if (deferred_keys_.empty()) {
+      } else if (deferred_count_ == 0) {
         deferral_interval_ = kMinDeferralInterval;
       }
       return;
@@ -139,13 +191,14 @@ void FileSender::handle_result(const SentRecord& record, const RecordResult& res
       return handle_mismatch(record.key);
     case RecordStatus::kDeferred:
       dequeue_transfer(record.key);
-      if (deferred_keys_.empty()) {
-        deferral_end_time_ = now + deferral_interval_;
-        deferral_interval_ = std::min(2 * deferral_interval_, kMaxBackoff);
-      }
+      start_deferral(result, now);
       deferred_keys_.insert(record.key);
-      deferral_reason_ = "at the receiver, " + result.text;
-      return;
+      return set_deferral_reason(*transfer, deferral_reason_);
+    case RecordStatus::kUseVersionId:
+      if (std::exchange(transfer->ids.id, transfer->ids.version_id) == transfer->ids.version_id) {
+        return handle_mismatch(record.key);
+      }
+      return queue_query(record.key);
     case RecordStatus::kRefused:
       return finish_transfer(record.key, {.state = FileState::kFailed, .error = "at the receiver, " + result.text});
   }
@@ -153,17 +206,23 @@ void FileSender::handle_result(const SentRecord& record, const RecordResult& res
 
 void FileSender::handle_completion(TransferKey key, const RecordResult& result) try {
   Transfer& transfer = transfers_.at(key);
-  if (!transfer.reader.get_file().is_directory && transfer.reader.read_hash() != result.hash) {
-    // Timestamps are coarse, so two contents can have one version. The next id is the same in every run.
-    Bytes identity(transfer.id.begin(), transfer.id.end());
-    std::ranges::copy(transfer.reader.read_hash(), std::back_inserter(identity));
-    transfer.id = derive_file_id(identity);
+  const bool is_directory = transfer.reader.get_file().is_directory;
+  // Only the contents show that the receiver has what the source holds now.
+  const FileContentState content = is_directory ? FileContentState{} : transfer.reader.read_current_state();
+  if (!is_directory && content.hash != result.hash) {
+    if (transfer.reader.get_hash() == result.hash) throw FileChangedError();
+    // The receiver has other contents under this id. The next id is the same in every run.
+    Bytes identity(transfer.ids.id.begin(), transfer.ids.id.end());
+    std::ranges::copy(content.hash, std::back_inserter(identity));
+    if (transfer.ids.version_id == transfer.ids.id) transfer.ids.version_id = derive_file_id(identity);
+    transfer.ids.id = derive_file_id(identity);
+    transfer.reader.require_hash(content.hash);
     return handle_mismatch(key);
   }
-  if (deferred_keys_.empty()) deferral_interval_ = kMinDeferralInterval;
+  if (deferred_count_ == 0) deferral_interval_ = kMinDeferralInterval;
   const bool is_new = result.status == RecordStatus::kComplete;
   finish_transfer(key, {.state = is_new ? FileState::kDelivered : FileState::kAlreadyDelivered,
-                        .hash = result.hash,
+                        .content = content,
                         .received_name = result.text});
 } catch (const FileError& error) {
   fail_transfer(key, error);
@@ -182,13 +241,17 @@ void FileSender::abandon_oldest_request() {
   for (const SentRecord& record : requests_.front().records) {
     if (find_transfer(record) != nullptr) queue_query(record.key);
   }
+  std::ranges::copy(requests_.front().release_ids, std::back_inserter(release_ids_));
   window_.record_loss();
   request_bytes_ -= requests_.front().size;
   requests_.pop_front();
 }
 
 bool FileSender::can_post_request() const {
-  if (discarded_ids_.empty() && query_keys_.empty() && data_keys_[0].empty() && data_keys_[1].empty()) return false;
+  if (release_ids_.empty() && discarded_ids_.empty() && query_keys_.empty() && data_keys_[0].empty() &&
+      data_keys_[1].empty()) {
+    return false;
+  }
   return requests_.size() < kMaxRequestCount && request_bytes_ < window_.get_window_bytes() &&
          queued_bytes_ < window_.get_queue_bytes();
 }
@@ -206,6 +269,7 @@ BulkResult<> FileSender::post_request(TimePoint now) {
       transfer->next_offset = record.offset;
       (record.type == RecordType::kQuery ? query_keys_ : get_data_queue(record.key)).insert(record.key);
     }
+    std::ranges::copy(request.release_ids, std::back_inserter(release_ids_));
     return result;
   }
   if (requests_.empty()) silence_start_time_ = now;
@@ -221,6 +285,11 @@ Bytes FileSender::build_request(SentRequest& request) {
   Bytes body = begin_request_body(request.id);
   body.reserve(max_size + kMaxRecordHeaderBytes);
   const auto has_space = [&] { return body.size() < max_size && request.records.size() < kMaxRecordCount; };
+  for (; has_space() && !release_ids_.empty(); release_ids_.pop_back()) {
+    const FileIds& ids = request.release_ids.emplace_back(release_ids_.back());
+    append_record(body, {RecordType::kRelease, ids.id, ids.version_id});
+    request.records.push_back({RecordType::kRelease});
+  }
   for (; has_space() && !discarded_ids_.empty(); discarded_ids_.pop_back()) {
     append_record(body, {.type = RecordType::kDiscard, .id = discarded_ids_.back()});
     request.records.push_back({RecordType::kDiscard});
@@ -229,7 +298,9 @@ Bytes FileSender::build_request(SentRequest& request) {
     const TransferKey key = query_keys_.extract(query_keys_.begin()).value();
     const Transfer& transfer = transfers_.at(key);
     const OutgoingFile& file = transfer.reader.get_file();
-    append_record(body, {.id = transfer.id, .size = file.version.size, .hole_size = file.hole_size});
+    const std::string path = split_last_component(file.name).first;
+    append_record(
+        body, {RecordType::kQuery, transfer.ids.id, transfer.ids.version_id, path, file.version.size, file.hole_size});
     request.records.push_back({RecordType::kQuery, key, transfer.generation});
   }
   for (const std::uint64_t turn : {request.id, request.id + 1}) {
@@ -248,7 +319,8 @@ void FileSender::append_data_record(TransferKey key, std::uint64_t max_size, Byt
   buffer.resize(std::max(buffer.size(), size));
   const MutableByteView data(buffer.data(), size);
   FileRecord record{file.is_directory ? RecordType::kDirectory : RecordType::kData,
-                    transfer.id,
+                    transfer.ids.id,
+                    {},
                     file.name,
                     file.version.size,
                     file.hole_size,
@@ -258,7 +330,7 @@ void FileSender::append_data_record(TransferKey key, std::uint64_t max_size, Byt
                     data};
   if (!file.is_directory) transfer.reader.read_bytes(record.offset, data);
   if (record.is_last()) {
-    record.hash = transfer.reader.read_hash();
+    record.hash = transfer.reader.get_hash().value_or(FileHash{});
     get_data_queue(key).erase(key);
   }
   append_record(body, record);
@@ -301,6 +373,8 @@ void FileSender::set_done_bytes(Transfer& transfer, std::uint64_t size) {
 void FileSender::finish_transfer(TransferKey key, FileOutcome outcome) {
   Transfer& transfer = transfers_.at(key);
   outcome.file = transfer.reader.get_file();
+  outcome.ids = transfer.ids;
+  set_deferral_reason(transfer, "");
   set_done_bytes(transfer, outcome.file.version.size);
   dequeue_transfer(key);
   transfers_.erase(key);
@@ -311,7 +385,7 @@ void FileSender::finish_transfer(TransferKey key, FileOutcome outcome) {
 void FileSender::fail_transfer(TransferKey key, const FileError& error) {
   const bool is_changed = dynamic_cast<const FileChangedError*>(&error) != nullptr || error.error_number == ENOENT;
   const Transfer& transfer = transfers_.at(key);
-  if (is_changed && transfer.next_offset > 0) discarded_ids_.push_back(transfer.id);
+  if (is_changed && transfer.next_offset > 0) discarded_ids_.push_back(transfer.ids.id);
   finish_transfer(key, {.state = is_changed ? FileState::kChanged : FileState::kFailed, .error = error.what()});
 }
 

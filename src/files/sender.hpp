@@ -14,10 +14,18 @@ enum class FileState : std::uint8_t { kDelivered, kAlreadyDelivered, kChanged, k
 inline constexpr std::array<std::string_view, 4> kFileStateNames = {"delivered", "already_delivered", "changed",
                                                                     "failed"};
 
+struct FileIds {
+  FileId id{};          // From the name, the size and the modification time.
+  FileId version_id{};  // From the change time too.
+
+  auto operator<=>(const FileIds&) const = default;
+};
+
 struct FileOutcome {
   OutgoingFile file;
   FileState state{};
-  FileHash hash{};            // If delivered.
+  FileIds ids;
+  FileContentState content;   // If delivered: the source's after the confirmation, which is the receiver's.
   std::string received_name;  // Empty unless the receiver has chosen another last component.
   std::string error;
 
@@ -34,6 +42,7 @@ struct SendProgress {
 struct FileSenderOptions {
   FileOpener open_file;
   std::function<void(const FileOutcome&)> report_outcome;  // Must not call the sender.
+  std::function<void(const FileIds&)> report_release;      // Likewise.
   std::uint64_t id_salt = 0;  // Files with different salts are different files to the receiver.
   std::stop_token stop_token;
 };
@@ -41,20 +50,30 @@ struct FileSenderOptions {
 // For one thread.
 class FileSender {
  public:
-  // Callers keep get_file_count() below this, which bounds the memory.
+  // The limit for can_add_file, which bounds the memory.
   static constexpr std::size_t kMaxFileCount = 4096;
+  static constexpr std::size_t kDeferredCountFactor = 16;
 
   FileSender(FileTransport& transport, FileSenderOptions options);
 
-  // No two unfinished files may have the same name and version. May report the outcome at once.
+  // No two unfinished files may have the same name. May report the outcome at once.
   void add_file(OutgoingFile file);
+  // Tells the receiver that a moved file is durably deleted, so that an equal file that follows is a new one. No file
+  // with its name may be added before report_release.
+  void release_file(const FileIds& ids) { release_ids_.push_back(ids); }
 
   // Handles replies and posts requests. Call it again at the returned time, when the transport's state changes, and
   // after add_file. Fails only if the transport will never accept requests. Throws OperationStopped.
   Result<TimePoint> advance_transfers(TimePoint now);
 
-  [[nodiscard]] std::size_t get_file_count() const { return transfers_.size(); }
-  [[nodiscard]] bool is_idle() const { return transfers_.empty() && discarded_ids_.empty() && requests_.empty(); }
+  // Files that the receiver has deferred count less, so that they do not hold up the others.
+  [[nodiscard]] bool can_add_file(std::size_t max_count = kMaxFileCount) const {
+    return transfers_.size() - deferred_count_ + deferred_count_ / kDeferredCountFactor < max_count;
+  }
+  [[nodiscard]] bool is_idle() const;
+  // Visits the files that the receiver has deferred, with the reason, until `visitor` returns false.
+  void visit_deferred_files(const std::function<bool(const OutgoingFile&, const std::string&)>& visitor) const;
+  [[nodiscard]] std::size_t get_deferred_count() const { return deferred_count_; }
   [[nodiscard]] const SendProgress& get_progress() const { return progress_; }
 
  private:
@@ -62,7 +81,8 @@ class FileSender {
 
   struct Transfer {
     SourceReader reader;
-    FileId id{};
+    FileIds ids;
+    std::string deferral_reason;  // Stays while the file is queried again.
     std::uint64_t next_offset = 0;
     std::uint64_t done_bytes = 0;
     std::uint64_t generation = 0;  // Results for records of an earlier generation are ignored.
@@ -81,12 +101,18 @@ class FileSender {
     std::uint64_t id = 0;
     std::uint64_t size = 0;
     std::vector<SentRecord> records;
+    std::vector<FileIds> release_ids;  // Of the first records.
   };
 
   BulkResult<> receive_replies(TimePoint now);
   [[nodiscard]] std::string get_wait_reason(TimePoint now) const;
   void handle_reply(const FileReply& reply, TimePoint now);
   void handle_result(const SentRecord& record, const RecordResult& result, TimePoint now);
+  void handle_release_result(const FileIds& ids, const RecordResult& result, TimePoint now);
+  void start_deferral(const RecordResult& result, TimePoint now);
+  void check_deferred_files(TimePoint now);
+  void set_deferral_reason(Transfer& transfer, std::string reason);
+  [[nodiscard]] bool has_deferred_records() const { return !deferred_keys_.empty() || !deferred_release_ids_.empty(); }
   void handle_completion(TransferKey key, const RecordResult& result);
   void handle_mismatch(TransferKey key);
   void abandon_oldest_request();
@@ -118,7 +144,10 @@ class FileSender {
   // Small and large files. The queues take turns, so a small file does not wait behind a large one.
   std::array<std::set<TransferKey>, 2> data_keys_;
   std::set<TransferKey> deferred_keys_;
+  std::size_t deferred_count_ = 0;  // Of the transfers with a deferral_reason.
   std::vector<FileId> discarded_ids_;
+  std::vector<FileIds> release_ids_;
+  std::vector<FileIds> deferred_release_ids_;
 
   std::deque<SentRequest> requests_;  // Unanswered.
   std::uint64_t request_bytes_ = 0;
@@ -130,6 +159,8 @@ class FileSender {
   TimePoint silence_start_time_ = kNever;  // Of the last reply or sent byte.
   TimePoint retry_time_ = kDistantPast;
   TimePoint deferral_end_time_ = kNever;
+  TimePoint deferred_check_time_ = kDistantPast;
+  TransferKey last_checked_key_ = 0;
   std::string deferral_reason_;
   Duration deferral_interval_;
 };

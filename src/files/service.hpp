@@ -7,11 +7,17 @@
 
 namespace kestrel {
 
+class Router;
+class TaskQueue;
+
 // Every method is thread-safe and does not block. `channel` and `bulk` must outlive the service.
 class FileService {
  public:
   FileService(FileChannel& channel, BulkService& bulk, const FileSettings& settings, const FileLogger& log_event)
-      : inbox_worker_(channel, settings, log_event), outbox_worker_(channel, settings, log_event), migration_(bulk) {}
+      : channel_(channel),
+        inbox_worker_(channel, settings, log_event),
+        outbox_worker_(channel, settings, log_event),
+        migration_(bulk) {}
 
   void update_settings(const FileSettings& settings) {
     inbox_worker_.update_settings(settings);
@@ -21,7 +27,12 @@ class FileService {
   // Must be called as the bulk service's inbox listener is.
   void handle_readable_stream(const StreamAddress& address) { migration_.handle_readable_stream(address); }
 
+  // For ApiSettings::add_routes. The service must outlive the server.
+  void add_routes(Router& router, const std::shared_ptr<TaskQueue>& task_queue);
+
  private:
+  FileChannel& channel_;
+  TimePoint start_time_ = read_clock();
   InboxWorker inbox_worker_;
   OutboxWorker outbox_worker_;
   StoreMigration migration_;

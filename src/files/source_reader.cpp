@@ -45,7 +45,8 @@ void take_snapshot_if_generated(OutgoingFile& file, const FileOpener& open_file)
 void SourceReader::read_bytes(std::uint64_t offset, MutableByteView output) {
   if (file_.snapshot) {
     copy_bytes(ByteView(*file_.snapshot).subspan(offset, output.size()), output);
-    return hasher_.append_bytes(hasher_.get_new_bytes(0, *file_.snapshot));
+    if (!hash_) hash_ = compute_hash(*file_.snapshot);
+    return;
   }
   const FileDescriptor file = open_file_(file_);
   check_version(file);
@@ -62,15 +63,49 @@ void SourceReader::read_bytes(std::uint64_t offset, MutableByteView output) {
   }
   check_version(file);
   hasher_.append_bytes(hasher_.get_new_bytes(offset, output));
+  if (hash_ || hasher_.get_size() < file_.version.size) return;
+  if (required_hash_ && required_hash_ != hasher_.finish_hash()) throw FileChangedError();
+  // The last bytes make the receiver publish the file, which must not be a mixture of two contents.
+  if (may_have_changed() && read_current_state().hash != hasher_.finish_hash()) throw FileChangedError();
+  hash_ = hasher_.finish_hash();
 }
 
-const FileHash& SourceReader::read_hash() {
-  if (hasher_.get_size() < file_.version.size) read_bytes(file_.version.size, {});
-  return hasher_.finish_hash();
+FileContentState SourceReader::read_current_state() const {
+  if (file_.snapshot) return {file_.version, compute_hash(*file_.snapshot)};
+  const FileDescriptor file = open_file_(file_);
+  check_version(file);
+  FileContentState state{get_file_version(read_file_status(file))};
+  try {
+    state.hash = compute_file_hash(file, file_.version.size, stop_token_);
+  } catch (const FileError&) {
+    check_version(file);
+    throw;
+  }
+  check_version(file);
+  if (required_hash_ && required_hash_ != state.hash) throw FileChangedError();
+  return state;
+}
+
+void SourceReader::check_version() const {
+  if (!file_.snapshot && !file_.is_directory) check_version(open_file_(file_));
+}
+
+void SourceReader::reset_hash() {
+  hasher_ = {};
+  hash_.reset();
 }
 
 void SourceReader::check_version(const FileDescriptor& file) const {
-  if (get_file_version(read_file_status(file)) != file_.version) throw FileChangedError();
+  if (!get_file_version(read_file_status(file)).has_same_size_and_modification_time(file_.version)) {
+    throw FileChangedError();
+  }
+}
+
+bool SourceReader::may_have_changed() const try {
+  const FileDescriptor file = open_file_(file_);
+  return !try_acquire_read_lease(file) || get_file_version(read_file_status(file)) != file_.version;
+} catch (const FileError&) {
+  return true;
 }
 
 }  // namespace kestrel

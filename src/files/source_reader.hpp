@@ -24,6 +24,11 @@ struct FileChangedError : FileError {
   FileChangedError() : FileError("the file changed while it was being sent") {}
 };
 
+struct FileContentState {
+  FileVersion version;  // Before the file was read.
+  FileHash hash{};
+};
+
 inline constexpr std::size_t kMaxSnapshotBytes = std::size_t{16} << 20;
 
 // A file that is generated when it is read, as in /proc and /sys, reports a size that is not its length. Sets
@@ -38,19 +43,30 @@ class SourceReader {
 
   [[nodiscard]] const OutgoingFile& get_file() const { return file_; }
 
-  // Throws FileError, FileChangedError or OperationStopped. Reads the bytes before `offset` too, unless it has already.
+  // These throw FileError, FileChangedError or OperationStopped.
+  // Reads the bytes before `offset` too, unless it has already.
   void read_bytes(std::uint64_t offset, MutableByteView output);
-  // Reads whatever has not been read.
-  const FileHash& read_hash();
-  void reset_hash() { hasher_ = {}; }
+  // Reads the whole file again.
+  [[nodiscard]] FileContentState read_current_state() const;
+  // Checks only the size and the modification time.
+  void check_version() const;
+
+  // Of the bytes that read_bytes has read, once it has reached the end.
+  [[nodiscard]] const std::optional<FileHash>& get_hash() const { return hash_; }
+  void reset_hash();
+  // From now on, contents with another hash count as changed.
+  void require_hash(const FileHash& hash) { required_hash_ = hash; }
 
  private:
   void check_version(const FileDescriptor& file) const;
+  [[nodiscard]] bool may_have_changed() const;
 
   OutgoingFile file_;
   const FileOpener& open_file_;
   const std::stop_token& stop_token_;
   FileHasher hasher_;
+  std::optional<FileHash> hash_;
+  std::optional<FileHash> required_hash_;
 };
 
 }  // namespace kestrel

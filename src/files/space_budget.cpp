@@ -26,6 +26,18 @@ struct Resource {
   std::uint64_t free;
 };
 
+// What the peer could write after the deletion of `freed`.
+DiskUsage compute_allowance(const struct statvfs& status, PeerUsage& usage, const DiskUsage& freed, TimePoint now) {
+  const Resource bytes(status.f_bavail * status.f_frsize + freed.size, status.f_blocks * status.f_frsize, 1U << 30);
+  // A file system that allocates inodes on demand reports none.
+  const Resource inodes(status.f_files == 0 ? UINT64_MAX : status.f_favail + freed.inode_count, status.f_files,
+                        1U << 16);
+  const DiskUsage used =
+      usage.estimate_usage({bytes.get_usage_limit() + freed.size, inodes.get_usage_limit() + freed.inode_count}, now);
+  return {bytes.get_allowance(subtract_saturating(used.size, freed.size)),
+          inodes.get_allowance(subtract_saturating(used.inode_count, freed.inode_count))};
+}
+
 }  // namespace
 
 DiskUsage PeerUsage::estimate_usage(const DiskUsage& limit, TimePoint now) {
@@ -56,13 +68,16 @@ void PeerUsage::add_usage(const DiskUsage& usage) {
 }
 
 SpaceBudget::SpaceBudget(const struct statvfs& status, PeerUsage& usage, TimePoint now)
-    : usage_(usage), block_bytes_(status.f_frsize) {
-  const Resource bytes(status.f_bavail * block_bytes_, status.f_blocks * block_bytes_, 1U << 30);
-  // A file system that allocates inodes on demand reports none.
-  const Resource inodes(status.f_files == 0 ? UINT64_MAX : status.f_favail, status.f_files, 1U << 16);
-  const DiskUsage used = usage.estimate_usage({bytes.get_usage_limit(), inodes.get_usage_limit()}, now);
-  free_bytes_ = bytes.get_allowance(used.size);
-  free_inode_count_ = inodes.get_allowance(used.inode_count);
+    : status_(status), time_(now), usage_(usage), block_bytes_(status.f_frsize) {
+  const DiskUsage allowance = compute_allowance(status, usage, {}, now);
+  free_bytes_ = allowance.size;
+  free_inode_count_ = allowance.inode_count;
+}
+
+bool SpaceBudget::would_fit(const DiskUsage& needed, const DiskUsage& freed) const {
+  const DiskUsage allowance = compute_allowance(status_, usage_, freed, time_);
+  return needed.size + needed.inode_count * block_bytes_ <= allowance.size &&
+         needed.inode_count <= allowance.inode_count;
 }
 
 void SpaceBudget::check_space(std::uint64_t size, std::uint64_t inode_count) const {

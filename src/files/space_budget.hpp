@@ -25,6 +25,8 @@ class PeerUsage {
   // A count stops when both fields have reached `limit`.
   DiskUsage estimate_usage(const DiskUsage& limit, TimePoint now);
   void add_usage(const DiskUsage& usage);
+  // After a deletion.
+  void invalidate_count() { next_count_time_ = kDistantPast; }
 
  private:
   std::vector<std::filesystem::path> directories_;
@@ -41,9 +43,13 @@ class SpaceBudget {
 
   // Throws FileError unless `size` bytes and `inode_count` inodes fit.
   void check_space(std::uint64_t size, std::uint64_t inode_count) const;
+  // Whether they would fit after the deletion of files of the peer that use `freed`.
+  [[nodiscard]] bool would_fit(const DiskUsage& needed, const DiskUsage& freed) const;
   void consume_space(std::uint64_t size, std::uint64_t inode_count);
 
  private:
+  struct statvfs status_;
+  TimePoint time_;
   PeerUsage& usage_;
   std::uint64_t block_bytes_;
   std::uint64_t free_bytes_ = 0;

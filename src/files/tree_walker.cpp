@@ -8,6 +8,7 @@ namespace kestrel {
 namespace {
 
 std::string get_argument_name(const std::string& path) {
+  if (path.empty()) return "";
   const std::filesystem::path normal = std::filesystem::absolute(path).lexically_normal();
   return (normal.has_filename() ? normal : normal.parent_path()).filename();
 }
@@ -17,7 +18,8 @@ std::string get_argument_name(const std::string& path) {
 Result<> TreeWalker::check_paths() const {
   std::map<std::string, std::string_view> paths_by_name;
   for (const std::string& path : paths_) {
-    if (access(path.c_str(), R_OK) < 0) return make_system_error("cannot read {:?}", path);
+    // read_entry reports it, and the others are still sent.
+    if (access(path.c_str(), F_OK) < 0) continue;
     const auto [entry, is_new] = paths_by_name.emplace(get_argument_name(path), path);
     if (entry->first.empty()) return make_error("{:?} has no name; list the entries to send", path);
     if (!is_new) {

@@ -17,7 +17,7 @@ class TreeWalker {
  public:
   explicit TreeWalker(const std::vector<std::string>& paths) : paths_(paths) {}
 
-  // Fails if a path does not exist, or if two paths have the same name.
+  // Fails if a path has no name, or if two paths have the same name.
   [[nodiscard]] Result<> check_paths() const;
 
   // Returns files and empty directories, and nothing at the end.

@@ -1,6 +1,7 @@
 // Two ordered queues in place of the channel, with a real FileReceiver behind them.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "files/receiver.hpp"
@@ -22,11 +23,15 @@ class FakeTransport final : public FileTransport {
     return TransportState{std::exchange(replies, {}), requests.size(), 0, is_reachable, sent_bytes};
   }
 
-  void deliver_request(FileReceiver& receiver) {
+  void deliver_request(FileReceiver& receiver, TimePoint now = read_clock()) {
     if (requests.empty()) return;
     const Bytes body = unpack_body(requests.front()).value();
     const FileRequest request = decode_request(body).value();
-    const FileReply reply{request.id, peer_window_bytes, receiver.apply_records("drone", request.records)};
+    if (std::ranges::all_of(request.records,
+                            [](const FileRecord& record) { return record.type == RecordType::kQuery; })) {
+      ++query_request_count;
+    }
+    const FileReply reply{request.id, peer_window_bytes, receiver.apply_records("drone", request.records, now)};
     replies.push_back(pack_body(encode_reply(reply)));
     requests.pop_front();
   }
@@ -34,6 +39,7 @@ class FakeTransport final : public FileTransport {
   std::deque<Bytes> requests;
   std::vector<Bytes> replies;
   std::uint64_t post_count = 0;
+  std::uint64_t query_request_count = 0;  // Of the delivered requests that have only queries.
   std::uint64_t peer_window_bytes = std::uint64_t{16} << 20;
   std::uint64_t sent_bytes = 0;
   bool is_reachable = true;

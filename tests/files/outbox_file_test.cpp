@@ -32,6 +32,12 @@ struct stat make_status(mode_t mode, uid_t user, gid_t group) {
   return status;
 }
 
+bool remove_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version) {
+  const std::string staged_name = format_staged_name({}, {});
+  return stage_sent_file(directory, name, version, staged_name) &&
+         finish_removal(directory, staged_name, {name, version});
+}
+
 TEST(OutboxFileTest, SendsOnlyWhatEveryWriterCanRead) {
   constexpr uid_t kLogger = 61001;
   constexpr uid_t kOther = 61002;
@@ -120,7 +126,7 @@ TEST_F(SentFileTest, StaysForAWriterThatOpensItDuringTheDeletion) {
 TEST_F(SentFileTest, RecoversAStagedEntryThatIsAnotherFile) {
   const std::string staged_name = std::string(kStagedFilePrefix) + "0123456789abcdef";
   fs::rename(outbox_.get_path() / "file", outbox_.get_path() / staged_name);
-  EXPECT_FALSE(finish_removal(directory_, staged_name, ""));
+  EXPECT_FALSE(finish_removal(directory_, staged_name, {}));
   const FileContents contents = read_tree(outbox_.get_path());
   ASSERT_EQ(contents.size(), 1U);
   EXPECT_TRUE(contents.begin()->first.starts_with("recovered-"));

@@ -15,11 +15,12 @@ Bytes encode_request(const FileRequest& request) {
 }
 
 const FileRequest kRequest{300,
-                           {{.type = RecordType::kQuery, .id = {1}, .size = 5},
+                           {{.type = RecordType::kQuery, .id = {1}, .version_id = {9}, .name = "q", .size = 5},
                             make_data_record(2, "a/b", "hello", 1, 2),
                             make_data_record(3, "c", "hello", 3),
                             {.type = RecordType::kDirectory, .name = "d"},
-                            {.type = RecordType::kDiscard, .id = {4}}}};
+                            {.type = RecordType::kDiscard, .id = {4}},
+                            {.type = RecordType::kRelease, .id = {5}, .version_id = {6}}}};
 
 TEST(ProtocolTest, EncodesARecordAsDocumented) {
   FileRecord record = make_data_record(0xaa, "n", "xyz", 1, 1);
@@ -42,6 +43,7 @@ TEST(ProtocolTest, DecodesEveryResultStatus) {
                          {RecordStatus::kComplete, 0, {5}, "name"},
                          {RecordStatus::kDuplicate, 0, {6}},
                          {RecordStatus::kHashMismatch},
+                         {RecordStatus::kUseVersionId},
                          {.status = RecordStatus::kDeferred, .text = "full"},
                          {.status = RecordStatus::kRefused, .text = "invalid"}}};
   EXPECT_EQ(decode_reply(encode_reply(reply)).value(), reply);

@@ -282,9 +282,9 @@ TEST(LedgerTest, KeepsTheNewestEntriesOfEachPeer) {
   FileLedger ledger(directory.get_path() / "ledger", {}, 2);
   ledger.record_progress("engine", std::vector<LedgerEntry>{{{1}, {9}}});
   for (std::uint8_t id = 1; id <= 3; ++id) ledger.record_progress("drone", std::vector<LedgerEntry>{{{id}, {id}}});
-  EXPECT_EQ(ledger.find_hash("drone", {1}), std::nullopt);
-  EXPECT_EQ(ledger.find_hash("drone", {2}), FileHash{2});
-  EXPECT_EQ(ledger.find_hash("engine", {1}), FileHash{9});
+  EXPECT_FALSE(ledger.find_entry("drone", {1}));
+  EXPECT_EQ(ledger.find_entry("drone", {2}).value().hash, FileHash{2});
+  EXPECT_EQ(ledger.find_entry("engine", {1}).value().hash, FileHash{9});
 }
 
 TEST(LedgerTest, RewritesACommitWhoseSyncFailed) {
@@ -296,7 +296,7 @@ TEST(LedgerTest, RewritesACommitWhoseSyncFailed) {
   handle_sync = {};
   ledger.emplace(directory.get_path() / "ledger", nullptr);
   EXPECT_EQ(fs::file_size(directory.get_path() / "ledger-wal"), 0U);
-  EXPECT_EQ(ledger->find_hash("drone", {1}), FileHash{1});
+  EXPECT_EQ(ledger->find_entry("drone", {1}).value().hash, FileHash{1});
 }
 
 // This is the only test program that observes syncs.

@@ -83,7 +83,8 @@ TEST_F(SenderTest, BatchesSmallFiles) {
   fs::create_directories(source / "empty/directory");
   start_sender();
   expect_delivery();
-  EXPECT_LE(transport.post_count, 5U);
+  EXPECT_LE(transport.post_count - transport.query_request_count, 5U);
+  EXPECT_LE(transport.query_request_count, 2U);
   EXPECT_TRUE(fs::is_directory(inbox / "drone/source/empty/directory"));
 }
 

@@ -127,6 +127,7 @@ class OutboxTest(unittest.TestCase):
             received = {path.name: path.read_text() for path in fleet.inbox.iterdir()}
             self.assertEqual(received, {"closed": "closed", "open": "first\nsecond\n"})
 
+            wait_until(lambda: not any(outbox.glob(".kestrel-sent-*")), "the sent files were not deleted")
             shutil.rmtree(outbox.parent)
             write_random_file(outbox / "later", 10)
             wait_until((fleet.inbox / "later").exists, "the recreated outbox was not watched")
