@@ -247,7 +247,11 @@ void check_result(int result, std::string_view verb, const std::string& name) {
 
 class MemoryFile final : public VolumeFile {
  public:
-  MemoryFile(Disk& disk, const std::string& name) : handle_{{&kFileMethods}, &disk, &disk.files[name]}, name_(name) {}
+  MemoryFile(Disk& disk, const std::string& name, StoreAccess access)
+      : handle_{{&kFileMethods},
+                &disk,
+                access == StoreAccess::kReadWrite || disk.files.contains(name) ? &disk.files[name] : &empty_file_},
+        name_(name) {}
 
   [[nodiscard]] std::uint64_t get_size() const override { return handle_.file->bytes.size(); }
 
@@ -283,6 +287,7 @@ class MemoryFile final : public VolumeFile {
   }
 
  private:
+  File empty_file_;
   Handle handle_;
   std::string name_;
 };
@@ -346,6 +351,11 @@ void MemoryVolume::restore_snapshot(const Snapshot& snapshot) {
   for (const auto& [name, bytes] : snapshot) file_system_->disk.files[name].bytes = bytes;
 }
 
+void MemoryVolume::restore_unsynced_snapshot(const Snapshot& snapshot) {
+  file_system_->disk.files.clear();
+  for (const auto& [name, bytes] : snapshot) file_system_->disk.files[name].record_change(0, bytes);
+}
+
 void MemoryVolume::reload_log() {
   Disk& disk = file_system_->disk;
   const auto log = disk.files.find(kLogName);
@@ -354,8 +364,8 @@ void MemoryVolume::reload_log() {
   if (log->second.changes.empty()) log->second.load_from_device();
 }
 
-std::unique_ptr<VolumeFile> MemoryVolume::open_file(const std::string& name, StoreAccess /*access*/) {
-  return std::make_unique<MemoryFile>(file_system_->disk, name);
+std::unique_ptr<VolumeFile> MemoryVolume::open_file(const std::string& name, StoreAccess access) {
+  return std::make_unique<MemoryFile>(file_system_->disk, name, access);
 }
 
 std::uint64_t MemoryVolume::find_file_id(const std::string& name) const { return file_system_->disk.files.count(name); }

@@ -39,6 +39,8 @@ class MemoryVolume final : public Volume {
 
   [[nodiscard]] Snapshot take_snapshot() const;
   void restore_snapshot(const Snapshot& snapshot);
+  // As a copy that only the page cache holds: a power loss leaves each file empty until it is synced.
+  void restore_unsynced_snapshot(const Snapshot& snapshot);
 
   void prepare_directory() override {}
   void reload_log() override;

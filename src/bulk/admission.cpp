@@ -6,7 +6,7 @@ namespace kestrel {
 namespace {
 
 // The backlog may take this fraction of the lifetime. A stream with little backlog may go further, since it does not
-// wait behind the others.
+// wait behind the others. Both must be below the share that BulkSender gives to urgent messages.
 constexpr double kMaxBacklogFraction = 0.5;
 constexpr double kShortStreamFraction = 1.0 / 32;
 constexpr double kMaxShortStreamBacklogFraction = 0.75;
@@ -16,16 +16,28 @@ std::uint64_t get_outbox_limit(std::uint64_t max_bytes) {
   return max_bytes - std::min(max_bytes / 4, 2 * kMaxMessageCost);
 }
 
+// For the same reason the outbox leaves disk space: an eighth of its cost, and at least that of its mean message, so
+// that of two full nodes the one with the larger messages can receive. It also leaves what its rows gain by a retry.
+std::uint64_t get_outbox_disk_bytes(const StoreContext& context) {
+  constexpr std::uint64_t kGrowthBytesPerMessage = 48;
+  const std::uint64_t message_count = count_messages(context.usage) - context.usage.inbox.count;
+  const std::uint64_t inbox_bytes =
+      std::min(get_outbox_cost(context.usage) / std::clamp<std::uint64_t>(message_count, 1, 8), kMaxMessageCost);
+  return subtract_saturating(context.get_free_disk_bytes(), inbox_bytes + message_count * kGrowthBytesPerMessage);
+}
+
 }  // namespace
 
 BulkResult<> admit_message(StoreContext& context, std::uint64_t size, const Backlog& backlog) {
   const std::uint64_t cost = get_message_cost(size);
   const std::uint64_t max_bytes = context.settings.max_bytes;
-  if (cost > context.get_free_bytes() || get_outbox_cost(context.usage) + cost > get_outbox_limit(max_bytes)) {
+  const bool is_disk_full = cost > get_outbox_disk_bytes(context);
+  if (is_disk_full || cost > context.get_free_bytes() ||
+      get_outbox_cost(context.usage) + cost > get_outbox_limit(max_bytes)) {
     ++context.counters.storage_refusal_count;
     return tl::unexpected(BulkError{
         BulkErrorCode::kStorageFull,
-        cost > context.disk_budget
+        is_disk_full
             ? fmt::format("the file system has no space for a message of {} bytes", size)
             : fmt::format("no space for a message of {} bytes: the store holds {} bytes, bulk.max_bytes is {}, and "
                           "the outbox may use {}",
@@ -33,14 +45,16 @@ BulkResult<> admit_message(StoreContext& context, std::uint64_t size, const Back
   }
 
   const double capacity = backlog.rate * to_seconds(context.settings.lifetime);
-  const bool is_short_stream = static_cast<double>(backlog.stream_bytes + size) <= capacity * kShortStreamFraction;
+  const bool is_short_stream =
+      get_channel_bytes(backlog.stream_messages) + static_cast<double>(size) <= capacity * kShortStreamFraction;
   const double limit = capacity * (is_short_stream ? kMaxShortStreamBacklogFraction : kMaxBacklogFraction);
-  if (backlog.rate > 0 && static_cast<double>(backlog.peer_bytes + size) > limit) {
+  const double backlog_bytes = get_channel_bytes(backlog.peer_messages) + static_cast<double>(size);
+  if (backlog.rate > 0 && backlog_bytes > limit) {
     ++context.counters.backlog_refusal_count;
-    return tl::unexpected(
-        BulkError{BulkErrorCode::kBacklogFull,
-                  fmt::format("a backlog of {} bytes at {:.0f} bytes/s might not arrive within the lifetime of {} s",
-                              backlog.peer_bytes + size, backlog.rate, to_seconds(context.settings.lifetime))});
+    return tl::unexpected(BulkError{
+        BulkErrorCode::kBacklogFull,
+        fmt::format("a backlog of {:.0f} bytes at {:.0f} bytes/s might not arrive within the lifetime of {} s",
+                    backlog_bytes, backlog.rate, to_seconds(context.settings.lifetime))});
   }
   return {};
 }

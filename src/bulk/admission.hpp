@@ -5,9 +5,16 @@
 
 namespace kestrel {
 
+// An upper bound on what the frames of a small message add to its payload.
+inline constexpr std::uint64_t kFrameBytesPerMessage = 64;
+
+constexpr double get_channel_bytes(const MessageTotals& totals) {
+  return static_cast<double>(totals.bytes + totals.count * kFrameBytesPerMessage);
+}
+
 struct Backlog {
-  std::uint64_t peer_bytes = 0;
-  std::uint64_t stream_bytes = 0;
+  MessageTotals peer_messages;
+  MessageTotals stream_messages;
   double rate = 0;  // Bytes per second, or 0 if the peer is unreachable or the rate is unknown.
 };
 

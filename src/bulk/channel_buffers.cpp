@@ -24,6 +24,8 @@ constexpr double kMinOutputBytes = 2 * kMinFragmentBytes;
 constexpr double kMaxOutputBytes = 2 << 20;
 
 constexpr Duration kRatePeriod = 15s;
+// Fewer samples are dominated by the start of a transfer, so their highest counts instead of their mean.
+constexpr int kMinMeanSampleCount = 10;
 
 Duration get_commit_delay(const BulkFrame& frame) {
   const auto* data = std::get_if<DataFrame>(&frame);
@@ -146,11 +148,19 @@ void ChannelBuffers::handle_channel_state(PeerId peer, const ChannelState& state
   channel.is_reachable = state.is_reachable;
   const Duration period_age = now - channel.rate_period_start;
   if (!state.is_reachable || period_age >= kRatePeriod) {
-    channel.previous_rate = state.is_reachable && period_age < 2 * kRatePeriod ? channel.current_rate : 0;
-    channel.current_rate = 0;
+    channel.previous_rates = state.is_reachable && period_age < 2 * kRatePeriod ? channel.current_rates : RateSamples{};
+    channel.current_rates = {};
     channel.rate_period_start = now;
   }
-  if (state.is_reachable) channel.current_rate = std::max(channel.current_rate, state.backlogged_rate);
+  if (!state.is_reachable || state.backlogged_rate <= 0) return;
+  RateSamples& rates = channel.current_rates;
+  rates = {std::max(rates.max_rate, state.backlogged_rate), rates.rate_sum + state.backlogged_rate, rates.count + 1};
+}
+
+double ChannelBuffers::Channel::get_recent_rate() const {
+  const int count = current_rates.count + previous_rates.count;
+  if (count < kMinMeanSampleCount) return std::max(current_rates.max_rate, previous_rates.max_rate);
+  return (current_rates.rate_sum + previous_rates.rate_sum) / count;
 }
 
 TimePoint ChannelBuffers::get_next_timeout() const {
@@ -174,7 +184,7 @@ ChannelSnapshot ChannelBuffers::get_snapshot(PeerId peer, TimePoint now) const {
   const double recent_bytes = channel.recent_read_bytes.get_sum(now);
   return {.session = channel.session,
           .is_reachable = channel.is_reachable,
-          .best_recent_rate = is_rate_recent ? std::max(channel.current_rate, channel.previous_rate) : 0,
+          .recent_rate = is_rate_recent ? channel.get_recent_rate() : 0,
           .output_bytes = channel.get_output_bytes(),
           .report_bytes = channel.reports.byte_count,
           .target_output_bytes = static_cast<std::size_t>(std::clamp(recent_bytes, kMinOutputBytes, kMaxOutputBytes)),

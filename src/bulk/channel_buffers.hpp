@@ -20,7 +20,7 @@ namespace kestrel {
 struct ChannelSnapshot {
   std::uint64_t session = 0;  // Unique within the process, or 0 if no channel has opened.
   bool is_reachable = false;
-  double best_recent_rate = 0;  // Bytes per second, or 0 without a recent measurement.
+  double recent_rate = 0;  // Bytes per second, or 0 without a recent measurement.
   std::size_t output_bytes = 0;
   std::size_t report_bytes = 0;         // The part of output_bytes that is acknowledgements and credit.
   std::size_t target_output_bytes = 0;  // What keeps the engine supplied until the next refill.
@@ -90,8 +90,15 @@ class ChannelBuffers final : public ChannelHandler {
     std::size_t byte_count = 0;
   };
 
+  struct RateSamples {
+    double max_rate = 0;
+    double rate_sum = 0;
+    int count = 0;
+  };
+
   struct Channel {
     [[nodiscard]] std::size_t get_output_bytes() const { return output.byte_count + reports.byte_count; }
+    [[nodiscard]] double get_recent_rate() const;
 
     std::uint64_t session = 0;
     std::uint64_t generation = 0;
@@ -110,9 +117,9 @@ class ChannelBuffers final : public ChannelHandler {
     DecayingSum recent_read_bytes{kOutputQueueTime};
 
     bool is_reachable = false;
-    // The highest rate in the period that starts at rate_period_start, and in the period before.
-    double current_rate = 0;
-    double previous_rate = 0;
+    // Of the period that starts at rate_period_start, and of the period before.
+    RateSamples current_rates;
+    RateSamples previous_rates;
     TimePoint rate_period_start{};
   };
 

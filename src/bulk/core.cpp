@@ -32,7 +32,7 @@ class BulkCore::Driver {
                     is_writable() ? kNever : schedule_.get_next_timeout());
   }
 
-  void update_settings(const BulkSettings& settings, const std::vector<BulkPeer>& peers) {
+  void update_settings(const BulkSettings& settings, const std::vector<BulkPeer>& peers, TimePoint now) {
     std::set<PeerId> ids;
     for (const BulkPeer& peer : peers) ids.insert(peer.id);
     for (const BulkPeer& peer : peers_) {
@@ -40,9 +40,22 @@ class BulkCore::Driver {
     }
     settings_ = settings;
     peers_ = peers;
-    if (store_) store_->set_peers(peers_);
+    const bool is_renamed = store_ && !store_->set_peers(peers_);
+    if (is_renamed) {
+      close_store(now);
+      schedule_.request_attempt();
+    }
     const std::lock_guard lock(status_mutex_);
     status_.max_bytes = settings.max_bytes;
+    if (is_renamed) peer_statuses_.clear();
+  }
+
+  void flush_log() {
+    try {
+      if (is_writable()) store_->get_context().store.flush_log();
+    } catch (const StoreError& error) {
+      handle_write_error(error, store_->get_context().now);
+    }
   }
 
   [[nodiscard]] BulkStatus get_status() const {
@@ -143,7 +156,8 @@ class BulkCore::Driver {
         is_repair_due_ = true;
       }
     }
-    if (!is_repair_due_ && !has_unreachable_commits(volume_)) return;
+    is_repair_due_ |= salvage_log(volume_, [&] { return lacks_confirmed_commit(); });
+    if (!is_repair_due_) return;
     const std::string result = repair_store(volume_);
     is_repair_due_ = false;
     ++counters_.corrupt_store_count;
@@ -152,11 +166,17 @@ class BulkCore::Driver {
     status_.last_error = result;
   }
 
+  bool lacks_confirmed_commit() {
+    if (!retained_state_.commit_number || is_repair_due_) return false;
+    const std::optional<StoreHeader> header = Store(volume_, StoreAccess::kReadOnly).load_header();
+    return header && header->boot_id == environment_.boot_id &&
+           header->commit_number + 1 == retained_state_.commit_number;
+  }
+
   void open_store(StoreAccess access, TimePoint now) {
     store_ = std::make_unique<OpenStore>(volume_, buffers_, environment_, settings_, random_, counters_,
-                                         retained_state_, access, now);
+                                         retained_state_, access, peers_, now);
     if (std::exchange(has_answered_from_memory_, false)) reset_sessions(now);
-    store_->set_peers(peers_);
   }
 
   void close_store(TimePoint now) {
@@ -247,7 +267,7 @@ BulkCore::~BulkCore() = default;
 ChannelHandler& BulkCore::get_channel_handler() { return driver_->get_buffers(); }
 
 void BulkCore::update_settings(const BulkSettings& settings, const std::vector<BulkPeer>& peers, TimePoint now) {
-  driver_->update_settings(settings, peers);
+  driver_->update_settings(settings, peers, now);
   process_timeouts(now);
 }
 
@@ -257,6 +277,8 @@ BulkStatus BulkCore::get_status() const { return driver_->get_status(); }
 void BulkCore::process_timeouts(TimePoint now) {
   if (get_next_timeout() <= now) std::ignore = driver_->run_batch([] {}, now);
 }
+
+void BulkCore::flush_log() { driver_->flush_log(); }
 
 TimePoint BulkCore::get_next_timeout() const { return driver_->get_next_timeout(); }
 

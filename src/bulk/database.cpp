@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
+#include <algorithm>
+#include <array>
 #include <system_error>
 
 namespace kestrel {
@@ -39,6 +41,14 @@ void check_result(sqlite3* connection, int result) {
   }
   if (number != 0) message += fmt::format(" ({})", std::generic_category().message(number));
   throw StoreError(is_sync_error ? StoreFailure::kOther : classify_error_number(number), message);
+}
+
+// For a call that does not set the connection's error.
+void check_file_result(sqlite3* connection, int result) {
+  if (result == SQLITE_OK) return;
+  throw StoreError(
+      result == SQLITE_FULL ? StoreFailure::kDiskFull : classify_error_number(get_file_error_number(connection)),
+      sqlite3_errstr(result));
 }
 
 }  // namespace
@@ -108,6 +118,28 @@ std::uint64_t Database::query_integer(const char* sql) {
 }
 
 void Database::flush_log() { execute_statement("PRAGMA wal_checkpoint(TRUNCATE)"); }
+
+void Database::extend_file(std::uint64_t size) {
+  constexpr std::array<std::uint8_t, 32768> kZeros{};
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  const auto end = static_cast<sqlite3_int64>(size);
+  sqlite3_int64 offset = 0;
+  int result = file->pMethods->xFileSize(file, &offset);
+  for (; result == SQLITE_OK && offset < end; offset += std::ssize(kZeros)) {
+    const auto write_size = static_cast<int>(std::min<sqlite3_int64>(end - offset, std::ssize(kZeros)));
+    result = file->pMethods->xWrite(file, kZeros.data(), write_size, offset);
+  }
+  check_file_result(connection_.get(), result);
+}
+
+std::uint64_t Database::spill_pages() {
+  check_file_result(connection_.get(), sqlite3_db_cacheflush(connection_.get()));
+  int page_count = 0;
+  int max_page_count = 0;
+  sqlite3_db_status(connection_.get(), SQLITE_DBSTATUS_CACHE_WRITE, &page_count, &max_page_count, 1);
+  return page_count;
+}
 
 bool Database::has_uncommitted_writes() const {
   return sqlite3_txn_state(connection_.get(), nullptr) == SQLITE_TXN_WRITE;

@@ -66,6 +66,11 @@ class Database {
   // whose sync failed. Linux marks such pages clean, so they become durable only if they are written again.
   void flush_log();
 
+  // Before a commit: extends the database file to `size`, so that the checkpoint of that commit needs no free space.
+  void extend_file(std::uint64_t size);
+  // Writes the transaction's modified pages to the log. Returns the number of page writes since the last call.
+  std::uint64_t spill_pages();
+
   [[nodiscard]] bool has_uncommitted_writes() const;
 
  private:

@@ -16,11 +16,17 @@ constexpr int kReadAttemptCount = 24;
 constexpr std::size_t kMaxUnreadableBlockCount = 64;
 
 // The sizes and offsets of SQLite's log format.
+constexpr std::uint64_t kLogMagicAndVersion = 0x377f0682'002de218;
 constexpr std::size_t kLogHeaderBytes = 32;
 constexpr std::size_t kLogSaltOffset = 16;
 constexpr std::size_t kFrameHeaderBytes = 24;
 constexpr std::size_t kFrameCommitOffset = 4;
 constexpr std::size_t kFrameSaltOffset = 8;
+constexpr std::size_t kFrameBytes = kFrameHeaderBytes + kPageBytes;
+constexpr std::size_t kSaltBytes = 8;
+constexpr std::size_t kChecksumBytes = 8;
+// A checkpoint ignores a page past the end of the database.
+constexpr std::uint64_t kUnusedPageNumber = 0x7fff'ffff;
 
 bool can_read(VolumeFile& file, std::uint64_t offset, MutableByteView buffer) {
   try {
@@ -56,18 +62,34 @@ std::vector<std::uint64_t> find_unreadable_blocks(VolumeFile& file, VolumeFile& 
 // The log's running checksum, over 32-bit words in this host's byte order.
 class LogChecksum {
  public:
-  void add_bytes(ByteView bytes) {
+  LogChecksum() = default;
+  // `header` ends with a stored checksum.
+  explicit LogChecksum(ByteView header) {
+    ByteReader reader(header.last(kChecksumBytes));
+    for (std::uint32_t& sum : sums_) sum = static_cast<std::uint32_t>(reader.read_integer(sizeof(sum)));
+  }
+
+  bool operator==(const LogChecksum&) const = default;
+
+  [[nodiscard]] LogChecksum add_bytes(ByteView bytes) const {
+    LogChecksum result = *this;
+    auto& [first_sum, second_sum] = result.sums_;
     for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof(sums_)) {
       std::array<std::uint32_t, 2> words{};
       std::memcpy(words.data(), &bytes[offset], sizeof(words));
-      sums_[0] += words[0] + sums_[1];
-      sums_[1] += words[1] + sums_[0];
+      first_sum += words[0] + second_sum;
+      second_sum += words[1] + first_sum;
     }
+    return result;
   }
 
-  // `header` ends with the stored checksum.
-  [[nodiscard]] bool matches_header(ByteView header) const {
-    return ByteReader(header.last(8)).read_integer(8) == (std::uint64_t{sums_[0]} << 32 | sums_[1]);
+  [[nodiscard]] LogChecksum add_frame(ByteView frame) const {
+    return add_bytes(frame.first(kFrameSaltOffset)).add_bytes(frame.subspan(kFrameHeaderBytes));
+  }
+
+  void write_to_header(MutableByteView header) const {
+    ByteWriter writer(header.last(kChecksumBytes));
+    for (const std::uint32_t sum : sums_) writer.write_integer(sum, sizeof(sum));
   }
 
  private:
@@ -76,6 +98,70 @@ class LogChecksum {
 
 // SQLite writes the checksums in the writer's byte order, and every supported host is little-endian.
 static_assert(std::endian::native == std::endian::little);
+
+struct LogScan {
+  std::array<std::uint8_t, kLogHeaderBytes> header{};  // With a valid checksum.
+  // Where each commit ends, from the first damage on.
+  std::vector<std::uint64_t> commit_ends;
+  bool is_last_commit_intact = false;
+};
+
+LogScan scan_log(VolumeFile& log) {
+  LogScan scan;
+  Bytes frame(kFrameBytes);
+  if (!log.read_bytes(0, scan.header) || !log.read_bytes(kLogHeaderBytes, frame)) return scan;
+  const ByteView frame_header = ByteView(frame).first(kFrameHeaderBytes);
+  const ByteView frame_salt = frame_header.subspan(kFrameSaltOffset, kSaltBytes);
+  const MutableByteView salt = MutableByteView(scan.header).subspan(kLogSaltOffset, kSaltBytes);
+  const auto compute_header_checksum = [&] {
+    return LogChecksum().add_bytes(ByteView(scan.header).first(kLogHeaderBytes - kChecksumBytes));
+  };
+  // A checksum continues that of the previous frame, whose contents or whose stored checksum may be the damaged part.
+  LogChecksum stored(scan.header);
+  LogChecksum computed = compute_header_checksum();
+  bool is_log_intact = stored == computed;
+  if (!is_log_intact) {
+    ByteWriter writer(scan.header);
+    writer.write_integer(kLogMagicAndVersion, sizeof(kLogMagicAndVersion));
+    writer.write_integer(kPageBytes, sizeof(std::uint32_t));
+    // Damage to the first sector also takes the salt of the first frame.
+    if (ByteReader(frame_salt).read_integer(kSaltBytes) == 0) log.read_bytes(kLogHeaderBytes + kFrameBytes, frame);
+    copy_bytes(frame_salt, salt);
+    compute_header_checksum().write_to_header(scan.header);
+  }
+
+  bool is_commit_intact = true;
+  for (std::uint64_t offset = kLogHeaderBytes; log.read_bytes(offset, frame); offset += kFrameBytes) {
+    const bool is_current = std::ranges::equal(frame_salt, salt);
+    const LogChecksum expected(frame_header);
+    const LogChecksum from_stored = stored.add_frame(frame);
+    const bool is_intact = is_current && (from_stored == expected || computed.add_frame(frame) == expected);
+    stored = expected;
+    computed = from_stored;
+    is_log_intact = is_log_intact && is_intact;
+    is_commit_intact = is_commit_intact && is_intact;
+    if (!is_current || ByteReader(frame_header.subspan(kFrameCommitOffset)).read_integer(4) == 0) continue;
+    if (!is_log_intact) scan.commit_ends.push_back(offset + kFrameBytes);
+    scan.is_last_commit_intact = std::exchange(is_commit_intact, true);
+  }
+  return scan;
+}
+
+// Gives the frames before `end` the salt and the checksums that follow from `header`.
+void rewrite_checksums(VolumeFile& log, ByteView header, std::uint64_t end) {
+  log.write_bytes(0, header);
+  LogChecksum checksum(header);
+  Bytes frame(kFrameBytes);
+  const MutableByteView frame_header = MutableByteView(frame).first(kFrameHeaderBytes);
+  for (std::uint64_t offset = kLogHeaderBytes; offset < end && log.read_bytes(offset, frame); offset += kFrameBytes) {
+    if (ByteReader(frame_header).read_integer(4) == 0) ByteWriter(frame_header).write_integer(kUnusedPageNumber, 4);
+    copy_bytes(header.subspan(kLogSaltOffset, kSaltBytes), frame_header.subspan(kFrameSaltOffset));
+    checksum = checksum.add_frame(frame);
+    checksum.write_to_header(frame_header);
+    log.write_bytes(offset, frame_header);
+  }
+  log.sync_data();
+}
 
 }  // namespace
 
@@ -92,29 +178,17 @@ std::size_t erase_unreadable_blocks(Volume& volume) {
   return block_count;
 }
 
-bool has_unreachable_commits(Volume& volume) {
+bool salvage_log(Volume& volume, const std::function<bool()>& is_last_commit_confirmed) {
   if (volume.find_file_id(kLogName) == 0) return false;
-  const std::unique_ptr<VolumeFile> log = volume.open_file(kLogName, StoreAccess::kReadOnly);
-  std::array<std::uint8_t, kLogHeaderBytes> header{};
-  if (!log->read_bytes(0, header)) return false;
-  const ByteView salt = ByteView(header).subspan(kLogSaltOffset, 8);
-  LogChecksum checksum;
-  checksum.add_bytes(ByteView(header).first(kLogHeaderBytes - 8));
-  bool is_intact = checksum.matches_header(header);
-
+  LogScan scan = scan_log(*volume.open_file(kLogName, StoreAccess::kReadOnly));
   // Only the last commit can be incomplete, because each is synced before the next begins.
-  int commit_count = 0;
-  Bytes frame(kFrameHeaderBytes + kPageBytes);
-  for (std::uint64_t offset = header.size(); log->read_bytes(offset, frame); offset += frame.size()) {
-    const ByteView frame_header = ByteView(frame).first(kFrameHeaderBytes);
-    const bool is_current = std::ranges::equal(frame_header.subspan(kFrameSaltOffset, salt.size()), salt);
-    checksum.add_bytes(frame_header.first(kFrameSaltOffset));
-    checksum.add_bytes(ByteView(frame).subspan(kFrameHeaderBytes));
-    is_intact = is_intact && is_current && checksum.matches_header(frame_header);
-    const bool is_commit = ByteReader(frame_header.subspan(kFrameCommitOffset)).read_integer(4) != 0;
-    if (!is_intact && is_current && is_commit) ++commit_count;
+  if (scan.commit_ends.size() == 1 ? !scan.is_last_commit_intact && !is_last_commit_confirmed()
+                                   : !scan.commit_ends.empty() && !scan.is_last_commit_intact) {
+    scan.commit_ends.pop_back();
   }
-  return commit_count > 1;
+  if (scan.commit_ends.empty()) return false;
+  rewrite_checksums(*volume.open_file(kLogName, StoreAccess::kReadWrite), scan.header, scan.commit_ends.back());
+  return true;
 }
 
 }  // namespace kestrel

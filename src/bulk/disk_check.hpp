@@ -2,6 +2,8 @@
 // fail.
 #pragma once
 
+#include <functional>
+
 #include "bulk/volume.hpp"
 
 namespace kestrel {
@@ -11,8 +13,10 @@ namespace kestrel {
 // nothing if the errors are not confined to a few blocks. Returns the number of blocks.
 std::size_t erase_unreadable_blocks(Volume& volume);
 
-// Returns whether the write-ahead log has confirmed commits after a damaged frame. SQLite ignores them silently, as it
-// does the incomplete commit of a power loss.
-bool has_unreachable_commits(Volume& volume);
+// SQLite silently ignores the write-ahead log from a damaged frame on, as it does the incomplete commit of a power
+// loss. If that would lose confirmed commits, this gives their frames valid checksums and returns true. The store then
+// needs a repair, whose own checksums find what the frame held. If only the last commit is damaged, it counts as
+// confirmed if `is_last_commit_confirmed` returns true.
+bool salvage_log(Volume& volume, const std::function<bool()>& is_last_commit_confirmed);
 
 }  // namespace kestrel

@@ -5,8 +5,13 @@
 namespace kestrel {
 namespace {
 
-// Enough to copy a full log into the database and then to commit a batch of deletions.
-constexpr std::uint64_t kReserveBytes = 2 * kCheckpointBytes;
+// Enough for a full log and a batch of deletions.
+constexpr std::uint64_t kMinReserveBytes = 2 * kCheckpointBytes;
+// The expiry of an outbox message adds up to this much to the database, and cannot be refused.
+constexpr std::uint64_t kReserveBytesPerMessage = 32;
+// Idempotency keys and finished epochs each keep one record for this much of max_bytes, and at least kMinRecordCount.
+constexpr std::uint64_t kQuotaBytesPerRecord = 4096;
+constexpr std::uint64_t kMinRecordCount = 100'000;
 // Left free for the log, beyond the reserve.
 constexpr std::uint64_t kMarginBytes = kCheckpointBytes;
 
@@ -23,19 +28,43 @@ constexpr std::uint64_t kSlotReleaseBytes = std::uint64_t{64} << 20;
 }  // namespace
 
 void DiskManager::update_budget() {
-  std::uint64_t available_bytes = volume_.get_available_bytes();
-  if (!has_reserve_) {
-    // If space is short, the reserve of an earlier run is released and then allocated again by a later call.
-    has_reserve_ = available_bytes >= kReserveBytes + kMarginBytes && volume_.allocate_reserve(kReserveBytes);
-    if (!has_reserve_) volume_.release_reserve();
-    available_bytes = volume_.get_available_bytes();
-  } else if (available_bytes < kMarginBytes / 2) {
-    volume_.release_reserve();
-    has_reserve_ = false;
-  }
+  update_reserve();
+  context_.has_reserve = reserve_bytes_ > 0;
   // A small payload is written twice, to the log and to the database, with some overhead.
-  context_.disk_budget = has_reserve_ ? subtract_saturating(available_bytes, kMarginBytes) / 9 * 4 : 0;
+  context_.disk_budget =
+      context_.has_reserve ? subtract_saturating(volume_.get_available_bytes(), kMarginBytes) / 9 * 4 : 0;
   if (is_space_low()) next_timeout_ = std::min(next_timeout_, context_.now + kLowSpaceInterval);
+}
+
+void DiskManager::update_reserve() {
+  const std::uint64_t message_count = count_messages(context_.usage) - context_.usage.inbox.count;
+  const std::uint64_t size =
+      kMinReserveBytes + message_count * kReserveBytesPerMessage / kCheckpointBytes * kCheckpointBytes;
+  const bool is_too_large = reserve_bytes_ > size + (message_count == 0 ? 0 : kCheckpointBytes);
+  if (reserve_bytes_ == 0 || is_too_large || volume_.get_available_bytes() < kMarginBytes / 2) {
+    volume_.release_reserve();
+    reserve_bytes_ = 0;
+  }
+  // The reserve grows in steps, so that a disk with little space has at least the minimum.
+  while (reserve_bytes_ < size) {
+    const std::uint64_t next_size = std::max(kMinReserveBytes, reserve_bytes_ + kCheckpointBytes);
+    if (volume_.get_available_bytes() < next_size - reserve_bytes_ + kMarginBytes) break;
+    if (!volume_.allocate_reserve(next_size)) break;
+    reserve_bytes_ = next_size;
+  }
+}
+
+void DiskManager::prune_records() {
+  const TimePoint now = context_.now;
+  const std::uint64_t kept_count =
+      std::max(kMinRecordCount, is_space_low() ? 0 : context_.settings.max_bytes / kQuotaBytesPerRecord);
+  const std::size_t max_count = context_.is_disk_nearly_full() ? kMessagesPerBatchCheck : kMessageBatchCount;
+  if (context_.store.prune_finished_epochs(kept_count, max_count)) next_timeout_ = now;
+  if (const auto due_time = context_.store.get_identities().prune_keys(
+          context_.get_uptime(), context_.settings.lifetime, kept_count, max_count)) {
+    const TimePoint key_timeout = context_.to_monotonic_time(*due_time + context_.downtime);
+    next_timeout_ = std::min(next_timeout_, key_timeout <= now ? now : key_timeout + kMinKeyPruningInterval);
+  }
 }
 
 void DiskManager::record_write() {
@@ -54,10 +83,7 @@ bool DiskManager::run_maintenance() {
   next_timeout_ = is_idle && context_.usage.stored.count == 0 ? kNever : now + kMaintenanceInterval;
   if (is_space_low()) next_timeout_ = now + kLowSpaceInterval;
 
-  if (const auto due_time = store.get_identities().prune_keys(context_.get_uptime(), context_.settings.lifetime)) {
-    const TimePoint key_timeout = context_.to_monotonic_time(*due_time + context_.downtime);
-    next_timeout_ = std::min(next_timeout_, key_timeout <= now ? now : key_timeout + kMinKeyPruningInterval);
-  }
+  prune_records();
 
   const auto has_excess_space = [&](std::uint64_t free_bytes, std::uint64_t file_bytes, std::uint64_t kept_bytes) {
     return free_bytes > (is_idle || is_space_low() ? 0 : std::max(kept_bytes, file_bytes / 4));

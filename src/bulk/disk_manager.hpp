@@ -13,18 +13,20 @@ class DiskManager {
   void update_budget();
   void record_write();
 
-  // Inside a transaction: prunes idempotency keys and shrinks the database. Returns whether the clock should be saved.
+  // Inside a transaction: prunes old records and shrinks the database. Returns whether the clock should be saved.
   bool run_maintenance();
   // After the commit.
   void finish_maintenance();
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
  private:
+  void update_reserve();
+  void prune_records();
   [[nodiscard]] bool is_space_low() const;
 
   StoreContext& context_;
   Volume& volume_;
-  bool has_reserve_ = false;
+  std::uint64_t reserve_bytes_ = 0;  // 0 if it is not allocated.
   bool is_log_empty_ = false;
   bool should_flush_log_ = false;
   bool is_shrinking_ = false;

@@ -38,7 +38,10 @@ void sync_ancestors(const std::filesystem::path& directory) {
     struct stat status{};
     if (stat(path.c_str(), &status) != 0 || status.st_dev != store_status.st_dev) break;
     const FileDescriptor ancestor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (ancestor.is_open() && fsync(ancestor.get_number()) != 0) report_system_error("sync", path);
+    // A read-only file system has nothing to sync.
+    if (ancestor.is_open() && fsync(ancestor.get_number()) != 0 && errno != EROFS && errno != EINVAL) {
+      report_system_error("sync", path);
+    }
   }
 }
 
@@ -105,7 +108,7 @@ void DiskVolume::prepare_directory() {
   descriptor_ = {};
   has_lock_conflict_ = false;
   create_private_directory(directory_);
-  if (find_file_id(kDatabaseName) == 0) sync_ancestors(directory_);
+  sync_ancestors(directory_);
   FileDescriptor directory(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory.is_open()) report_system_error("open", directory_);
   if (flock(directory.get_number(), LOCK_EX | LOCK_NB) == 0) {

@@ -1,6 +1,14 @@
 #include "bulk/epoch_set.hpp"
 
+#include <fmt/core.h>
+
 namespace kestrel {
+namespace {
+
+// Reading a row takes about a thousandth of this.
+constexpr Duration kVerificationIntervalPerRow = 1ms;
+
+}  // namespace
 
 std::span<Epoch* const> EpochSet::get_stream_epochs(const std::string& stream) const {
   const auto entry = streams_.find(stream);
@@ -24,6 +32,13 @@ std::optional<Epoch> EpochSet::load_epoch(std::uint64_t id) {
   return context_.store.find_finished_epoch(peer_, mailbox_, id);
 }
 
+std::optional<Epoch> EpochSet::load_last_epoch(const std::string& stream) {
+  std::optional<Epoch> finished = context_.store.find_last_finished_epoch(peer_, mailbox_, stream);
+  const auto epochs = get_stream_epochs(stream);
+  if (epochs.empty() || (finished && finished->key > epochs.back()->key)) return finished;
+  return *epochs.back();
+}
+
 Epoch& EpochSet::restore_epoch(Epoch epoch) {
   Epoch& restored = epochs_[epoch.id];
   restored = std::move(epoch);
@@ -43,6 +58,9 @@ Epoch& EpochSet::create_epoch(std::uint64_t id, const std::string& stream) {
 void EpochSet::finish_epoch(Epoch& epoch) {
   const std::uint64_t id = epoch.id;
   context_.store.delete_epoch(epoch.key);
+  if (epoch.inbound.marks != StreamMarks{}) {
+    context_.store.add_pending_marks({peer_, epoch.stream}, std::exchange(epoch.inbound.marks, {}));
+  }
   context_.store.save_finished_epoch(peer_, mailbox_, epoch);
   changed_ids_.insert(id);
   const auto stream = streams_.find(epoch.stream);
@@ -74,6 +92,30 @@ void EpochSet::save_modified_epochs() {
   modified_ids_.clear();
 }
 
+void EpochSet::verify_messages(Epoch& epoch) {
+  const std::uint64_t expected_count = count_messages(epoch.usage);
+  if (expected_count == 0 || context_.now < epoch.next_verification_time) return;
+  std::uint64_t row_count = 0;
+  for (std::uint64_t sequence = 0;;) {
+    const auto rows = context_.store.load_messages(epoch.key, {sequence, kMaxSequence}, kMessageBatchCount);
+    row_count += std::ranges::count_if(rows, [&](const MessageRow& row) {
+      return row.origin.epoch == 0 || context_.store.find_retried_message(epoch.key, row.origin);
+    });
+    if (rows.size() < kMessageBatchCount) break;
+    sequence = rows.back().sequence + 1;
+  }
+  if (row_count != expected_count) {
+    report_corruption(fmt::format("epoch key {} has {} rows, expected {}", epoch.key, row_count, expected_count));
+  }
+  epoch.next_verification_time = context_.now + static_cast<Duration::rep>(row_count) * kVerificationIntervalPerRow;
+}
+
+std::optional<MessageRow> EpochSet::find_message(Epoch& epoch, std::uint64_t sequence) {
+  const std::optional<MessageRow> row = context_.store.find_message(epoch.key, sequence);
+  if (!row) verify_messages(epoch);
+  return row;
+}
+
 std::optional<MessageLocation> EpochSet::find_message(const std::string& stream, MessageId id) {
   for (Epoch* epoch : get_stream_epochs(stream)) {
     if (count_messages(epoch->usage) == 0) continue;
@@ -83,6 +125,7 @@ std::optional<MessageLocation> EpochSet::find_message(const std::string& stream,
     }
     if (const auto row = context_.store.find_retried_message(epoch->key, id)) return MessageLocation{epoch, *row};
   }
+  for (Epoch* epoch : get_stream_epochs(stream)) verify_messages(*epoch);
   return std::nullopt;
 }
 

@@ -30,6 +30,7 @@ class EpochSet {
   Epoch* find_epoch(std::uint64_t id);
   // Returns a copy, also of a finished epoch.
   std::optional<Epoch> load_epoch(std::uint64_t id);
+  std::optional<Epoch> load_last_epoch(const std::string& stream);
 
   Epoch& restore_epoch(Epoch epoch);
   Epoch& create_epoch(std::uint64_t id, const std::string& stream);
@@ -45,6 +46,12 @@ class EpochSet {
   // The ids of the epochs that have been restored, saved or finished since the last call.
   std::set<std::uint64_t> take_changed_epochs() { return std::exchange(changed_ids_, {}); }
 
+  // A lookup misses a row whose key is damaged, so no checksum is compared. This reads all rows of `epoch`, and throws
+  // unless they match its usage. It must precede any conclusion from a missing row. Its result stands for a time in
+  // proportion to the number of rows.
+  void verify_messages(Epoch& epoch);
+  // Both verify the epochs before they return nothing.
+  std::optional<MessageRow> find_message(Epoch& epoch, std::uint64_t sequence);
   std::optional<MessageLocation> find_message(const std::string& stream, MessageId id);
   void insert_message(Epoch& epoch, const MessageRow& row);
   // `new_row` has the same sequence number.

@@ -17,6 +17,7 @@ class FieldEncoder {
   explicit FieldEncoder(ByteWriter& writer) : writer_(writer) {}
 
   void visit_varint(std::uint64_t value, std::uint64_t /*max_value*/ = 0) { writer_.write_varint(value); }
+  [[nodiscard]] static bool has_ranges(const std::vector<SequenceRange>& ranges) { return !ranges.empty(); }
   void visit_flag(bool value) { writer_.write_byte(value ? 1 : 0); }
   void visit_identifier(std::uint64_t value) { writer_.write_integer(value, sizeof(value)); }
   void visit_tail(ByteView bytes) { writer_.write_bytes(bytes); }
@@ -52,6 +53,9 @@ class FieldDecoder {
 
   void visit_varint(std::uint64_t& value, std::uint64_t max_value = UINT64_MAX) {
     value = reader_.read_varint(max_value);
+  }
+  [[nodiscard]] bool has_ranges(const std::vector<SequenceRange>& /*ranges*/) const {
+    return reader_.get_remaining_size() > 0;
   }
   void visit_flag(bool& value) { value = reader_.read_varint(1) == 1; }
   void visit_tail(ByteView& bytes) { bytes = reader_.read_remaining_bytes(); }
@@ -106,6 +110,9 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
     codec.visit_varint(frame.resolved_sequence, frame.last_sequence);
     codec.visit_varint(frame.consumed_sequence, frame.resolved_sequence);
     codec.visit_optional_id(frame.predecessor);
+    if (frame.consumed_sequence > 0 || frame.predecessor.sequence > 0) {
+      codec.visit_varint(frame.missing_count, kMaxSequence);
+    }
     codec.visit_stream(frame.stream);
   } else if constexpr (std::is_same_v<Type, ForgetFrame> || std::is_same_v<Type, SelectFrame>) {
     codec.visit_identifier(frame.epoch);
@@ -128,6 +135,8 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
     codec.visit_varint(frame.consumed_sequence, frame.resolved_sequence);
     codec.visit_varint(frame.partial_offset, kMaxMessageBytes);
     codec.visit_varint(frame.forgotten_sequence, frame.resolved_sequence);
+    if (frame.forgotten_sequence > 0) codec.visit_flag(frame.has_lost_messages);
+    if (codec.has_ranges(frame.skipped_ranges)) codec.visit_varint(frame.uncertain_number);
     codec.visit_ranges(frame.skipped_ranges, frame.resolved_sequence);
   } else if constexpr (std::is_same_v<Type, CreditFrame>) {
     codec.visit_varint(frame.window_limit);

@@ -40,6 +40,9 @@ struct EpochFrame {
   std::uint64_t consumed_sequence = 0;
   MessageId predecessor;
   std::string stream;
+  // The stream's messages after its last acknowledged one, up to consumed_sequence. The reader did not get them.
+  std::uint64_t missing_count = 0;
+
   bool operator==(const EpochFrame&) const = default;
 };
 
@@ -88,6 +91,10 @@ struct AckFrame {
   std::uint64_t partial_offset = 0;
   std::vector<SequenceRange> skipped_ranges;  // Ascending. Only those not yet reported in this session.
   std::uint64_t forgotten_sequence = 0;       // Up to here the ranges may be incomplete.
+  bool has_lost_messages = false;  // A message that it once committed may be among those that it has forgotten.
+  // With skipped ranges: a message up to this posting number that was sent in an earlier session may have gone to a
+  // disk that is lost.
+  std::uint64_t uncertain_number = 0;
   bool operator==(const AckFrame&) const = default;
 };
 

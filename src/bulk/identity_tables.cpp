@@ -3,10 +3,8 @@
 namespace kestrel {
 namespace {
 
-// A key is kept for kKeyRetention, or for the shorter time while more than kMaxRetainedKeyCount are newer.
-constexpr Duration kKeyRetention = 24h;
+// A key outlives its message by this much, however many keys are newer.
 constexpr Duration kMinKeyRetention = 1h;
-constexpr std::uint64_t kMaxRetainedKeyCount = 100'000;
 // A message can be retried at any later time, so ids are limited only in number.
 constexpr std::uint64_t kMaxRetainedIdCount = 1'000'000;
 
@@ -23,7 +21,7 @@ constexpr std::array<KeyTableStatements, 2> kKeyTables = {
       "DELETE FROM acknowledged_keys WHERE key <= ?"}}};
 
 std::optional<Duration> prune_table(Database& database, const KeyTableStatements& table, Duration uptime,
-                                    Duration lifetime) {
+                                    Duration lifetime, std::uint64_t kept_count, std::size_t max_count) {
   const std::uint64_t newest_key = database.query_integer(table.select_newest);
   std::uint64_t last_due_key = 0;
   std::optional<Duration> next_due_time;
@@ -31,10 +29,10 @@ std::optional<Duration> prune_table(Database& database, const KeyTableStatements
     Query query = database.start_query(table.select_all);
     for (std::size_t count = 0; !next_due_time && query.fetch_row(); ++count) {
       const std::uint64_t key = query.get_integer(0);
-      const Duration retention = newest_key - key > kMaxRetainedKeyCount ? kMinKeyRetention : kKeyRetention;
+      if (newest_key - key < kept_count) break;
       // The column has no checksum, so it is limited to the times that can have been written.
-      const Duration due_time = std::clamp(decode_time(query.get_integer(1)), {}, uptime) + lifetime + retention;
-      if (due_time > uptime || count == kMessageBatchCount) {
+      const Duration due_time = std::clamp(decode_time(query.get_integer(1)), {}, uptime) + lifetime + kMinKeyRetention;
+      if (due_time > uptime || count == max_count) {
         next_due_time = due_time;
       } else {
         last_due_key = key;
@@ -48,17 +46,17 @@ std::optional<Duration> prune_table(Database& database, const KeyTableStatements
 }  // namespace
 
 std::optional<PostedKey> IdentityTables::find_posted_key(const StreamAddress& address, std::string_view name) {
-  Query query = database_.start_query(
-      "SELECT id_epoch, id_sequence, body_hash FROM idempotency_keys WHERE peer = ? AND stream = ? AND name = ?",
-      address.peer, address.stream, name);
+  Query query = database_.start_query("SELECT * FROM idempotency_keys WHERE peer = ? AND stream = ? AND name = ?",
+                                      address.peer, address.stream, name);
   if (!query.fetch_row()) return std::nullopt;
-  return PostedKey{{query.get_integer(0), query.get_integer(1)}, query.get_integer(2)};
+  return PostedKey{
+      {query.get_integer(4), query.get_integer(5)}, query.get_integer(7), decode_time(query.get_integer(6))};
 }
 
-void IdentityTables::save_posted_key(const StreamAddress& address, std::string_view name, const PostedKey& key,
-                                     Duration uptime) {
-  database_.execute_statement("INSERT INTO idempotency_keys VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)", address.peer,
-                              address.stream, name, key.id.epoch, key.id.sequence, encode_time(uptime), key.body_hash);
+void IdentityTables::save_posted_key(const StreamAddress& address, std::string_view name, const PostedKey& key) {
+  database_.execute_statement("REPLACE INTO idempotency_keys VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)", address.peer,
+                              address.stream, name, key.id.epoch, key.id.sequence, encode_time(key.uptime),
+                              key.body_hash);
 }
 
 bool IdentityTables::has_acknowledged_key(const StreamAddress& address, const MessageKey& key) {
@@ -87,10 +85,11 @@ void IdentityTables::save_acknowledged_id(const StreamAddress& address, MessageI
                               kMaxRetainedIdCount);
 }
 
-std::optional<Duration> IdentityTables::prune_keys(Duration uptime, Duration lifetime) {
+std::optional<Duration> IdentityTables::prune_keys(Duration uptime, Duration lifetime, std::uint64_t kept_count,
+                                                   std::size_t max_count) {
   std::optional<Duration> next_due_time;
   for (const KeyTableStatements& table : kKeyTables) {
-    if (const auto due_time = prune_table(database_, table, uptime, lifetime)) {
+    if (const auto due_time = prune_table(database_, table, uptime, lifetime, kept_count, max_count)) {
       next_due_time = std::min(*due_time, next_due_time.value_or(*due_time));
     }
   }

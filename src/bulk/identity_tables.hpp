@@ -9,9 +9,13 @@
 
 namespace kestrel {
 
+// For the lifetime plus this long, a key is refused with another body.
+inline constexpr Duration kKeyRetention = std::chrono::hours(24);
+
 struct PostedKey {
   MessageId id;
   std::uint64_t body_hash = 0;  // 0 for a key of format 1.
+  Duration uptime{};            // Of the post.
 };
 
 class IdentityTables {
@@ -19,7 +23,7 @@ class IdentityTables {
   explicit IdentityTables(Database& database) : database_(database) {}
 
   std::optional<PostedKey> find_posted_key(const StreamAddress& address, std::string_view name);
-  void save_posted_key(const StreamAddress& address, std::string_view name, const PostedKey& key, Duration uptime);
+  void save_posted_key(const StreamAddress& address, std::string_view name, const PostedKey& key);
 
   // False if the sender may have deleted its own record of the key in between, because `key` is then a new message's.
   bool has_acknowledged_key(const StreamAddress& address, const MessageKey& key);
@@ -28,8 +32,10 @@ class IdentityTables {
   bool has_acknowledged_id(const StreamAddress& address, MessageId id);
   void save_acknowledged_id(const StreamAddress& address, MessageId id);
 
-  // Deletes one batch of the keys that are due. Returns the uptime at which the oldest remaining one is due.
-  std::optional<Duration> prune_keys(Duration uptime, Duration lifetime);
+  // Deletes up to `max_count` keys of each table that are due. The newest `kept_count` never are. Returns the uptime at
+  // which the next one is due.
+  std::optional<Duration> prune_keys(Duration uptime, Duration lifetime, std::uint64_t kept_count,
+                                     std::size_t max_count);
 
  private:
   Database& database_;

@@ -3,8 +3,12 @@
 namespace kestrel {
 namespace {
 
-// Above the sender's limit, which leaves room for the epochs of a store that the sender has lost.
-constexpr std::size_t kMaxInboundEpochCount = 2048;
+// Above the sender's limit. Epochs with messages can outlast the sender's record of them, so they have a wider one.
+constexpr std::size_t kMaxEmptyEpochCount = 2048;
+constexpr std::size_t kMaxInboundEpochCount = 65'536;
+// A sender that is reachable skips an expired message itself within this time.
+constexpr Duration kPartialGracePeriod = 3s;
+constexpr Duration kMaxPartialLifetime = 24h;
 // Skipped ranges outlive the sender's record of them, in case the sender returns with an old disk.
 constexpr std::size_t kKeptSkippedRangeCount = 64;
 
@@ -15,8 +19,11 @@ std::uint64_t get_partial_cost(const PartialMessage& partial) {
 }  // namespace
 
 void Inbox::restore_epoch(Epoch epoch) {
-  partial_cost_ += get_partial_cost(epoch.inbound.partial);
-  context_.partial_cost += get_partial_cost(epoch.inbound.partial);
+  const PartialMessage& partial = epoch.inbound.partial;
+  partial_cost_ += get_partial_cost(partial);
+  context_.partial_cost += get_partial_cost(partial);
+  context_.unwritten_bytes += partial.size - partial.offset;
+  if (partial.payload_key != 0 && !context_.is_read_only) set_partial_timeout(epoch, context_.settings.lifetime);
   if (epoch.usage.inbox.count > 0) readable_streams_.insert(epoch.stream);
   epochs_.restore_epoch(std::move(epoch));
 }
@@ -33,20 +40,10 @@ void Inbox::finish_catch_up(const SyncReplyFrame& frame) {
 // A second copy is kept until the first is acknowledged, so that the sender keeps its payload for as long.
 bool Inbox::discard_duplicates(const std::string& stream) {
   bool has_discarded = false;
-  for (auto first = find_first_message(stream); first && is_duplicate(*first->epoch, first->row);) {
-    const MessageLocation duplicate = *first;
-    delete_message(*duplicate.epoch, duplicate.row);
+  for (auto first = find_first_message(stream); first && is_duplicate(*first->epoch, first->row);
+       first = find_first_message(stream)) {
+    discard_message(*first->epoch, first->row, {});
     has_discarded = true;
-    first = find_first_message(stream);
-    if (first) {
-      MessageRow row = first->row;
-      row.expired_count += duplicate.row.expired_count;
-      row.follows_gap |= duplicate.row.follows_gap;
-      epochs_.replace_message(*first->epoch, std::exchange(first->row, row), row);
-    } else {
-      duplicate.epoch->inbound.expired_count += duplicate.row.expired_count;
-      duplicate.epoch->inbound.has_gap |= duplicate.row.follows_gap;
-    }
   }
   return has_discarded;
 }
@@ -84,30 +81,83 @@ void Inbox::acknowledge_absent_message(const std::string& stream, MessageId id) 
   }
 }
 
-std::uint64_t Inbox::get_consumed_sequence(const Epoch& epoch) {
+bool Inbox::purge_message(Epoch& epoch, std::uint64_t sequence) {
+  std::vector<SequenceRange> ranges = epoch.inbound.skipped_ranges;
+  merge_ranges(ranges, {{sequence, sequence}});
+  // A purge from the start of the epoch adds only one range.
+  const std::size_t max_range_count = kMaxSkippedRangeCount / (sequence == get_consumed_sequence(epoch) + 1 ? 1 : 2);
+  if (ranges.size() > std::max(max_range_count, epoch.inbound.skipped_ranges.size())) return false;
+  const std::optional<MessageRow> row = epochs_.find_message(epoch, sequence);
+  if (!row) report_corruption(fmt::format("message {} of epoch key {} is missing", sequence, epoch.key));
+  epoch.inbound.skipped_ranges = std::move(ranges);
+  epoch.inbound.has_lost_messages = true;
+  discard_message(epoch, *row, {.expired_count = 1});
+  ++context_.counters.inbox_expired_count;
+  std::uint64_t& purged_sequence = purged_sequences_.try_emplace(epoch.id, sequence).first->second;
+  purged_sequence = std::min(purged_sequence, sequence);
+  return true;
+}
+
+std::uint64_t Inbox::get_consumed_sequence(Epoch& epoch) {
   return epoch.usage.inbox.count == 0 ? epoch.resolved_sequence : load_first_message(epoch).sequence - 1;
 }
 
-Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
-  Epoch* epoch = epochs_.find_epoch(frame.epoch);
-  if (epoch == nullptr) {
-    if (epochs_.get_epoch_count() >= kMaxInboundEpochCount) return make_error("too many epochs");
-    if (std::optional<Epoch> finished = epochs_.load_epoch(frame.epoch)) {
-      epoch = &epochs_.restore_epoch(std::move(*finished));
+Result<Epoch*> Inbox::open_epoch(const EpochFrame& frame) {
+  if (Epoch* epoch = epochs_.find_epoch(frame.epoch)) return epoch;
+  if (epochs_.get_epoch_count() >= kMaxEmptyEpochCount) {
+    std::size_t empty_count = 0;
+    for (const auto& [stream, epochs] : epochs_.get_streams()) {
+      empty_count += std::ranges::count_if(epochs, [](const Epoch* epoch) { return epoch->usage.inbox.count == 0; });
+    }
+    if (empty_count >= kMaxEmptyEpochCount || epochs_.get_epoch_count() >= kMaxInboundEpochCount) {
+      return make_error("too many epochs");
     }
   }
-  if (epoch == nullptr) {
-    const auto earlier = epochs_.get_stream_epochs(frame.stream);
-    const bool has_gap = !earlier.empty() && (frame.predecessor.epoch != earlier.back()->id ||
-                                              frame.predecessor.sequence < earlier.back()->last_sequence);
-    epoch = &epochs_.create_epoch(frame.epoch, frame.stream);
-    epoch->inbound.has_gap = has_gap;
+  if (std::optional<Epoch> finished = epochs_.load_epoch(frame.epoch)) {
+    return &epochs_.restore_epoch(std::move(*finished));
   }
+
+  const std::optional<Epoch> previous = epochs_.load_last_epoch(frame.stream);
+  Epoch& epoch = epochs_.create_epoch(frame.epoch, frame.stream);
+  epoch.inbound.marks.has_gap =
+      previous && (frame.predecessor.epoch != previous->id || frame.predecessor.sequence < previous->last_sequence);
+  if (frame.predecessor.epoch != 0 && frame.missing_count > 0) {
+    const std::optional<Epoch> predecessor = epochs_.load_epoch(frame.predecessor.epoch);
+    if (!predecessor || predecessor->resolved_sequence < frame.predecessor.sequence) {
+      restore_marks(epoch, frame.missing_count,
+                    !predecessor || frame.predecessor.sequence - predecessor->resolved_sequence > frame.missing_count);
+    }
+  }
+  return &epoch;
+}
+
+// This node has not seen, or no longer has a record of, some of the messages that the sender counts as missing.
+void Inbox::restore_marks(Epoch& epoch, std::uint64_t missing_count, bool are_marks_outdated) {
+  const StreamMarks marks = take_marks(epoch);
+  epoch.inbound.marks = {std::max(missing_count, are_marks_outdated ? 0 : marks.expired_count), marks.has_gap};
+}
+
+StreamMarks Inbox::take_marks(const Epoch& epoch) {
+  StreamMarks marks = context_.store.take_pending_marks({epochs_.get_peer(), epoch.stream});
+  for (Epoch* earlier : epochs_.get_stream_epochs(epoch.stream)) {
+    if (earlier->key > epoch.key) break;
+    if (earlier->inbound.marks == StreamMarks{}) continue;
+    marks += std::exchange(earlier->inbound.marks, {});
+    epochs_.mark_modified(*earlier);
+  }
+  return marks;
+}
+
+Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
+  Result<Epoch*> opened = open_epoch(frame);
+  if (!opened) return opened;
+  Epoch* epoch = *opened;
   if (epoch->stream != frame.stream) return make_error("an epoch changed its stream");
   epoch->last_sequence = std::max(epoch->last_sequence, frame.last_sequence);
   epochs_.mark_modified(*epoch);
 
   InboundProgress& progress = epoch->inbound;
+  progress.has_lost_messages |= epoch->resolved_sequence < frame.resolved_sequence;
   const auto forget_up_to = [&](std::uint64_t sequence) {
     progress.forgotten_sequence = std::max(progress.forgotten_sequence, sequence);
   };
@@ -119,7 +169,12 @@ Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
   }
   const bool is_behind = epoch->resolved_sequence < frame.consumed_sequence;
   if (is_behind || frame.last_sequence <= epoch->resolved_sequence) discard_partial_message(*epoch);
-  if (is_behind) epoch->resolved_sequence = frame.consumed_sequence;
+  if (is_behind) {
+    // A message that was acknowledged in between has reported the earlier marks.
+    restore_marks(*epoch, frame.missing_count,
+                  frame.consumed_sequence - epoch->resolved_sequence > frame.missing_count);
+    epoch->resolved_sequence = frame.consumed_sequence;
+  }
 
   if (std::exchange(progress.is_format_1, false)) forget_up_to(frame.consumed_sequence);
   std::vector<SequenceRange>& ranges = progress.skipped_ranges;
@@ -138,32 +193,48 @@ Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
 void Inbox::begin_message(Epoch& epoch, std::uint64_t size) {
   discard_partial_message(epoch);
   set_partial_message(epoch, {.payload_key = context_.next_key++, .size = size});
+  context_.charge_disk(kMessageOverheadBytes);
   epoch.last_sequence = std::max(epoch.last_sequence, epoch.resolved_sequence + 1);
+}
+
+void Inbox::set_partial_timeout(Epoch& epoch, Duration remaining_lifetime) {
+  const TimePoint timeout =
+      context_.now + std::clamp(remaining_lifetime, {}, kMaxPartialLifetime) + kPartialGracePeriod;
+  epoch.inbound.partial.timeout = timeout;
+  partial_timeout_ = std::min(partial_timeout_, timeout);
+}
+
+void Inbox::discard_partial_messages(const std::string& stream, TimePoint time) {
+  partial_timeout_ = kNever;
+  for (const auto& [name, epochs] : epochs_.get_streams()) {
+    for (Epoch* epoch : epochs) {
+      const PartialMessage& partial = epoch->inbound.partial;
+      if (partial.timeout <= time && (stream.empty() || name == stream)) discard_partial_message(*epoch);
+      if (partial.payload_key != 0) partial_timeout_ = std::min(partial_timeout_, partial.timeout);
+    }
+  }
 }
 
 void Inbox::append_fragment(Epoch& epoch, ByteView bytes) {
   PartialMessage& partial = epoch.inbound.partial;
   context_.write_payload(partial.payload_key, partial.offset, bytes);
   partial.offset += bytes.size();
+  context_.unwritten_bytes -= bytes.size();
   epochs_.mark_modified(epoch);
 }
 
 void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame) {
-  MessageRow row{.sequence = ++epoch.resolved_sequence,
-                 .origin = frame.origin,
-                 .key = frame.key,
-                 .payload_key = epoch.inbound.partial.payload_key,
-                 .size = epoch.inbound.partial.size,
-                 .state = RowState::kReceived,
-                 .posting_number = frame.posting_number};
-  for (Epoch* earlier : epochs_.get_stream_epochs(epoch.stream)) {
-    if (earlier->key > epoch.key) break;
-    InboundProgress& progress = earlier->inbound;
-    if (progress.expired_count == 0 && !progress.has_gap) continue;
-    row.expired_count += std::exchange(progress.expired_count, 0);
-    row.follows_gap |= std::exchange(progress.has_gap, false);
-    epochs_.mark_modified(*earlier);
-  }
+  const StreamMarks marks = take_marks(epoch);
+  const MessageRow row{.sequence = ++epoch.resolved_sequence,
+                       .origin = frame.origin,
+                       .key = frame.key,
+                       .payload_key = epoch.inbound.partial.payload_key,
+                       .size = epoch.inbound.partial.size,
+                       .state = RowState::kReceived,
+                       .posting_number = frame.posting_number,
+                       .expired_count = marks.expired_count,
+                       .follows_gap = marks.has_gap};
+  if (epoch.usage.inbox.count == 0) epoch.inbound.deleted_sequence = row.sequence - 1;
   set_partial_message(epoch, {});
   epochs_.insert_message(epoch, row);
   if (row.origin.epoch != 0 || row.key.name_hash != 0) discard_duplicates(epoch.stream);
@@ -188,7 +259,7 @@ Result<> Inbox::skip_messages(Epoch& epoch, std::uint64_t last_sequence) {
   } else {
     return make_error("too many skipped ranges");
   }
-  epoch.inbound.expired_count += last_sequence - epoch.resolved_sequence;
+  epoch.inbound.marks.expired_count += last_sequence - epoch.resolved_sequence;
   context_.counters.inbox_expired_count += last_sequence - epoch.resolved_sequence;
   epoch.resolved_sequence = last_sequence;
   epoch.last_sequence = std::max(epoch.last_sequence, last_sequence);
@@ -228,11 +299,32 @@ std::optional<MessageLocation> Inbox::find_first_message(const std::string& stre
 void Inbox::delete_message(Epoch& epoch, const MessageRow& row) {
   epochs_.delete_message(epoch, row);
   consumed_ids_.insert(epoch.id);
+  if (row.sequence == epoch.inbound.deleted_sequence + 1) epoch.inbound.deleted_sequence = row.sequence;
 }
 
-MessageRow Inbox::load_first_message(const Epoch& epoch) {
+void Inbox::discard_message(Epoch& epoch, const MessageRow& row, StreamMarks marks) {
+  delete_message(epoch, row);
+  marks += {row.expired_count, row.follows_gap};
+  for (Epoch* later : epochs_.get_stream_epochs(epoch.stream)) {
+    if (later->key < epoch.key || later->usage.inbox.count == 0) continue;
+    const auto rows = context_.store.load_messages(later->key, {later == &epoch ? row.sequence : 0, kMaxSequence}, 1);
+    if (rows.empty()) continue;
+    MessageRow new_row = rows.front();
+    new_row.expired_count += marks.expired_count;
+    new_row.follows_gap |= marks.has_gap;
+    return epochs_.replace_message(*later, rows.front(), new_row);
+  }
+  epoch.inbound.marks += marks;
+}
+
+MessageRow Inbox::load_first_message(Epoch& epoch) {
   const std::vector<MessageRow> rows = context_.store.load_messages(epoch.key, {0, kMaxSequence}, 1);
   if (rows.empty()) report_corruption(fmt::format("epoch key {} has lost its rows", epoch.key));
+  // The consumed watermark passes every sequence number before this row.
+  const std::uint64_t previous_sequence = rows.front().sequence - 1;
+  if (std::exchange(epoch.inbound.deleted_sequence, previous_sequence) != previous_sequence) {
+    epochs_.verify_messages(epoch);
+  }
   return rows.front();
 }
 
@@ -240,6 +332,8 @@ void Inbox::set_partial_message(Epoch& epoch, PartialMessage partial) {
   for (std::uint64_t* total : {&partial_cost_, &context_.partial_cost}) {
     *total = *total - get_partial_cost(epoch.inbound.partial) + get_partial_cost(partial);
   }
+  context_.unwritten_bytes -= epoch.inbound.partial.size - epoch.inbound.partial.offset;
+  context_.unwritten_bytes += partial.size - partial.offset;
   epoch.inbound.partial = partial;
   epochs_.mark_modified(epoch);
 }

@@ -22,6 +22,10 @@ class Inbox {
   // copy of the disk can hold messages that the application has already acknowledged.
   [[nodiscard]] bool is_caught_up() const { return record_.recovery_key == context_.recovery_key; }
   void finish_catch_up(const SyncReplyFrame& frame);
+  // Returns AckFrame::uncertain_number.
+  [[nodiscard]] std::uint64_t get_uncertain_number() const {
+    return is_caught_up() ? record_.uncertain_number : kMaxSequence;
+  }
 
   // Deletes the second copies that precede the stream's first message. Returns whether there were any.
   bool discard_duplicates(const std::string& stream);
@@ -29,22 +33,31 @@ class Inbox {
   void acknowledge_message(Epoch& epoch, const MessageRow& row);
   // For a message that the inbox does not hold. It may have been read from a disk that is lost, and arrive again.
   void acknowledge_absent_message(const std::string& stream, MessageId id);
+  // Turns a received message into a skipped one. Returns false if that needs a range and the epoch has too many.
+  bool purge_message(Epoch& epoch, std::uint64_t sequence);
   // Up to the result, every message has been acknowledged or skipped.
-  std::uint64_t get_consumed_sequence(const Epoch& epoch);
+  std::uint64_t get_consumed_sequence(Epoch& epoch);
 
   // Creates the epoch if it is new, and discards what the sender knows to have been consumed.
   Result<Epoch*> apply_watermarks(const EpochFrame& frame);
 
   // These act on the message after `epoch.resolved_sequence`.
   void begin_message(Epoch& epoch, std::uint64_t size);
+  void set_partial_timeout(Epoch& epoch, Duration remaining_lifetime);
   void append_fragment(Epoch& epoch, ByteView bytes);
   void commit_message(Epoch& epoch, const BeginFrame& frame);
   void discard_partial_message(Epoch& epoch);
   Result<> skip_messages(Epoch& epoch, std::uint64_t last_sequence);
 
+  // Discards the partial messages of `stream`, or of all if it is empty, whose timeout is at or before `time`.
+  void discard_partial_messages(const std::string& stream, TimePoint time);
+  [[nodiscard]] TimePoint get_next_timeout() const { return partial_cost_ == 0 ? kNever : partial_timeout_; }
+
   // The streams that have gained a message, and the ids of the epochs that have lost one, since the last call.
   std::set<std::string> take_readable_streams() { return std::exchange(readable_streams_, {}); }
   std::set<std::uint64_t> take_consumed_epochs() { return std::exchange(consumed_ids_, {}); }
+  // The lowest sequence number that has been purged since the last call, by epoch id.
+  std::map<std::uint64_t, std::uint64_t> take_purged_sequences() { return std::exchange(purged_sequences_, {}); }
 
  private:
   // What the epoch of an id records about the first copy of its message.
@@ -55,13 +68,21 @@ class Inbox {
   [[nodiscard]] bool may_be_in_lost_disk(const MessageRow& row) const;
   std::optional<MessageLocation> find_first_message(const std::string& stream);
   void delete_message(Epoch& epoch, const MessageRow& row);
-  MessageRow load_first_message(const Epoch& epoch);
+  MessageRow load_first_message(Epoch& epoch);
+  Result<Epoch*> open_epoch(const EpochFrame& frame);
+  void restore_marks(Epoch& epoch, std::uint64_t missing_count, bool are_marks_outdated);
+  // Takes the unreported marks of `epoch` and of the stream's earlier epochs.
+  StreamMarks take_marks(const Epoch& epoch);
+  // Deletes a message that the reader does not get, and passes its marks and `marks` to the stream's next message.
+  void discard_message(Epoch& epoch, const MessageRow& row, StreamMarks marks);
   void set_partial_message(Epoch& epoch, PartialMessage partial);
 
   StoreContext& context_;
   EpochSet epochs_;
   PeerRecord record_;
   std::uint64_t partial_cost_ = 0;
+  TimePoint partial_timeout_ = kNever;  // No partial message has an earlier one.
+  std::map<std::uint64_t, std::uint64_t> purged_sequences_;
   std::set<std::string> readable_streams_;
   std::set<std::uint64_t> consumed_ids_;
 };

@@ -67,6 +67,11 @@ class OpenSchedule {
     return true;
   }
 
+  void request_attempt() {
+    check_time_ = {};
+    max_timeout_ = kDistantPast;
+  }
+
   // Without a read-only store, a failed attempt ends no session.
   void record_closed_store() { max_timeout_ = kDistantPast; }
   void record_commit() { error_backoff_ = {}; }

@@ -12,13 +12,15 @@ constexpr Duration kCreditDelay = 250ms;
 
 OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironment& environment,
                      const BulkSettings& settings, RandomSource& random, BulkCounters& counters,
-                     RetainedState& retained_state, StoreAccess access, TimePoint now)
+                     RetainedState& retained_state, StoreAccess access, const std::vector<BulkPeer>& peers,
+                     TimePoint now)
     : buffers_(buffers),
       environment_(environment),
       retained_state_(retained_state),
       store_(volume, access),
       context_{store_, settings, random, counters, access == StoreAccess::kReadOnly, now},
-      disk_manager_(context_, volume) {
+      disk_manager_(context_, volume),
+      peer_names_(store_.get_database()) {
   const std::optional<StoreHeader> header = store_.load_header();
   restore_clock(header);
   if (header) {
@@ -27,14 +29,16 @@ OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironm
     context_.lost_count = header->lost_count;
     commit_number_ = header->commit_number;
   }
-  restore_epochs();
+  restore_epochs(peers);
   // The header is ahead of the counter if the daemon stopped between the two, before it confirmed that commit.
   const bool is_current = header && header->boot_id == environment.boot_id && retained_state.commit_number &&
                           header->commit_number >= *retained_state.commit_number;
   if (!is_current) begin_recovery();
+  set_peers(peers);
 }
 
-void OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
+bool OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
+  if (peer_names_.bind_peers(peers)) return false;
   std::unordered_map<PeerId, PeerEndpoint*> peers_by_id;
   for (const BulkPeer& peer : peers) peers_by_id[peer.id] = &open_peer(peer.name);
   for (const auto& [id, peer] : peers_by_id_) {
@@ -46,10 +50,12 @@ void OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
   }
   peers_by_id_ = std::move(peers_by_id);
   context_.peer_count = peers.size();
+  return true;
 }
 
 void OpenStore::begin_step(TimePoint now) {
   context_.now = now;
+  context_.batch_message_count = context_.batch_page_count = 0;
   if (!context_.is_read_only) disk_manager_.update_budget();
   store_.begin_transaction();
 }
@@ -75,6 +81,7 @@ void OpenStore::retain_committed_state() {
 }
 
 bool OpenStore::maintain_disk() {
+  peer_names_.save_changes();
   const bool should_save_clock = disk_manager_.run_maintenance();
   if (!store_.has_uncommitted_writes() && !should_save_clock && !is_first_step_ &&
       context_.lost_count == retained_state_.lost_count) {
@@ -109,6 +116,13 @@ std::vector<BulkPeerStatus> OpenStore::publish_step() {
   if ((free_bytes > free_bytes_ || max_window > max_window_) && !low_credit_peers_.empty()) {
     credit_timeout_ = std::min(credit_timeout_, context_.now + kCreditDelay);
   }
+  // An idle peer must not keep credit for space that others have taken.
+  max_free_bytes_ = std::max(max_free_bytes_, free_bytes);
+  if (free_bytes < max_free_bytes_ / 4 * 3) {
+    max_free_bytes_ = free_bytes;
+    for (auto& [name, peer] : peers_) low_credit_peers_.emplace(peer.get_name(), &peer);
+    credit_timeout_ = std::min(credit_timeout_, context_.now + kCreditDelay);
+  }
   free_bytes_ = free_bytes;
   max_window_ = max_window;
   return statuses;
@@ -122,7 +136,9 @@ TimePoint OpenStore::get_next_timeout() const {
 }
 
 PeerEndpoint& OpenStore::open_peer(const std::string& name) {
-  PeerEndpoint& peer = peers_.try_emplace(name, context_, buffers_, environment_, name).first->second;
+  PeerEndpoint& peer =
+      peers_.try_emplace(name, context_, buffers_, environment_, name, peer_names_.get_storage_name(name))
+          .first->second;
   mark_active(peer);
   return peer;
 }
@@ -148,9 +164,14 @@ void OpenStore::restore_clock(const std::optional<StoreHeader>& header) {
   context_.clock_offset += header->store_time + elapsed;
 }
 
-void OpenStore::restore_epochs() {
+void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers) {
+  std::vector<StoredEpoch> epochs;
   for (auto stored = store_.find_next_epoch(0); stored; stored = store_.find_next_epoch(stored->position + 1)) {
-    open_peer(stored->peer).restore_epoch(stored->mailbox, std::move(stored->epoch));
+    peer_names_.add_stored_peer(epochs.emplace_back(*stored).peer);
+  }
+  peer_names_.bind_peers(peers);
+  for (StoredEpoch& stored : epochs) {
+    open_peer(peer_names_.get_name(stored.peer)).restore_epoch(stored.mailbox, std::move(stored.epoch));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "bulk/disk_manager.hpp"
 #include "bulk/peer_endpoint.hpp"
+#include "bulk/peer_names.hpp"
 
 namespace kestrel {
 
@@ -29,9 +30,10 @@ class OpenStore {
 
   OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironment& environment, const BulkSettings& settings,
             RandomSource& random, BulkCounters& counters, RetainedState& retained_state, StoreAccess access,
-            TimePoint now);
+            const std::vector<BulkPeer>& peers, TimePoint now);
 
-  void set_peers(const std::vector<BulkPeer>& peers);
+  // Returns false if a peer's name has changed. The store must then be opened again.
+  bool set_peers(const std::vector<BulkPeer>& peers);
   StoreContext& get_context() { return context_; }
   // The peers that are configured or have epochs.
   PeerMap& get_peers() { return peers_; }
@@ -50,7 +52,7 @@ class OpenStore {
  private:
   PeerEndpoint& open_peer(const std::string& name);
   void restore_clock(const std::optional<StoreHeader>& header);
-  void restore_epochs();
+  void restore_epochs(const std::vector<BulkPeer>& peers);
   void begin_recovery();
   void retain_committed_state();
   void activate_due_peers();
@@ -63,6 +65,7 @@ class OpenStore {
   Store store_;
   StoreContext context_;
   DiskManager disk_manager_;
+  PeerNames peer_names_;
   PeerMap peers_;
   std::unordered_map<PeerId, PeerEndpoint*> peers_by_id_;
 
@@ -77,6 +80,7 @@ class OpenStore {
   // What limited credit at the end of the last step.
   std::uint64_t free_bytes_ = 0;
   std::uint64_t max_window_ = 0;
+  std::uint64_t max_free_bytes_ = 0;  // Since all peers last had their credit revised.
   TimePoint credit_timeout_ = kNever;
 };
 

@@ -50,25 +50,31 @@ BulkResult<std::vector<PeerEndpoint*>> select_peers(OpenStore& store, const std:
   return peers;
 }
 
-MessageInfo describe_message(const StoreContext& context, const PeerEndpoint& peer, const Epoch& epoch,
+// Records an expiry before it is reported, because after a power loss the store's clock can be earlier.
+MessageRow refresh_message(OpenStore& store, PeerEndpoint& peer, Epoch& epoch, const MessageRow& row) {
+  const MessageRow new_row = peer.get_outbox().expire_message(epoch, row);
+  if (new_row.state != row.state) store.mark_active(peer);
+  return new_row;
+}
+
+// `row` must be refreshed.
+MessageInfo describe_message(const StoreContext& context, PeerEndpoint& peer, const Epoch& epoch,
                              const MessageRow& row) {
   MessageInfo info{.address = {peer.get_name(), epoch.stream},
                    .id = epoch.get_message_id(row),
                    .is_damaged = row.is_damaged,
                    .size = row.size};
-  const Duration remaining_lifetime = row.expiry_time - context.get_store_time();
   if (row.state == RowState::kReceived) {
     info.state = MessageState::kReceived;
   } else if (row.state == RowState::kDelivered) {
     info.state = MessageState::kDelivered;
   } else if (row.state == RowState::kRetryPending) {
     info.remaining_lifetime = context.settings.lifetime;
-  } else if (row.state == RowState::kStored && remaining_lifetime > Duration{}) {
-    info.remaining_lifetime = remaining_lifetime;
+  } else if (row.state == RowState::kStored) {
+    info.remaining_lifetime = row.expiry_time - context.get_store_time();
   } else {
     info.state = MessageState::kExpired;
-    info.may_have_arrived =
-        row.may_have_arrived || (row.state != RowState::kExpired && row.sequence <= epoch.outbound.sent_sequence);
+    info.may_have_arrived = peer.get_outbox().may_have_arrived(epoch, row);
   }
   return info;
 }
@@ -91,7 +97,8 @@ BulkResult<MatchPage> scan_messages(OpenStore& store, const MessageFilter& filte
   if (!peers) return tl::unexpected(peers.error());
   StoreContext& context = store.get_context();
   MatchPage page;
-  const auto add_match = [&](PeerEndpoint* peer, Epoch* epoch, const MessageRow& row) {
+  const auto add_match = [&](PeerEndpoint* peer, Epoch* epoch, const MessageRow& stored_row) {
+    const MessageRow row = refresh_message(store, *peer, *epoch, stored_row);
     MessageInfo info = describe_message(context, *peer, *epoch, row);
     if (!filter.state || info.state == filter.state) page.matches.push_back({peer, epoch, row, std::move(info)});
   };
@@ -178,17 +185,20 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
 
   StoreContext& context = store.get_context();
   const EpochSet& epochs = peer.get_epochs(Mailbox::kOutbox);
-  const Backlog backlog{epochs.get_usage().stored.bytes, epochs.get_stream_usage(address.stream).stored.bytes,
-                        peer.get_channel().best_recent_rate};
+  const Backlog backlog{epochs.get_usage().stored, epochs.get_stream_usage(address.stream).stored,
+                        peer.get_channel().recent_rate};
+  const StreamAddress storage_address{epochs.get_peer(), address.stream};
   IdentityTables& identities = context.store.get_identities();
   MessageKey key;
   if (!idempotency_key.empty()) {
     key = {compute_content_hash(to_bytes(idempotency_key)), compute_content_hash(payload),
            static_cast<std::uint64_t>(context.get_uptime() / 1s)};
-    if (const std::optional<PostedKey> posted = identities.find_posted_key(address, idempotency_key)) {
-      if (posted->body_hash == 0 || posted->body_hash == key.body_hash) {
-        return PostReceipt{posted->id, true, backlog.stream_bytes};
-      }
+    const std::optional<PostedKey> posted = identities.find_posted_key(storage_address, idempotency_key);
+    const bool is_recent = posted && context.get_uptime() - context.settings.lifetime - kKeyRetention < posted->uptime;
+    if (posted && (posted->body_hash == key.body_hash || (posted->body_hash == 0 && is_recent))) {
+      return PostReceipt{posted->id, true, backlog.stream_messages.bytes};
+    }
+    if (is_recent) {
       return make_bulk_error(BulkErrorCode::kKeyConflict,
                              "the idempotency key belongs to message {}, which has another body; use a new key",
                              format_message_id(posted->id));
@@ -202,15 +212,16 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
   const std::optional<MessageId> id = peer.get_outbox().append_message(address.stream, payload, key);
   if (!id) return make_epoch_limit_error(address.peer);
   if (!idempotency_key.empty()) {
-    identities.save_posted_key(address, idempotency_key, {*id, key.body_hash}, context.get_uptime());
+    identities.save_posted_key(storage_address, idempotency_key, {*id, key.body_hash, context.get_uptime()});
   }
-  return PostReceipt{*id, false, backlog.stream_bytes + payload.size()};
+  return PostReceipt{*id, false, backlog.stream_messages.bytes + payload.size()};
 }
 
 BulkResult<MessageInfo> get_message_info(OpenStore& store, const StreamAddress& address, MessageId id) {
   return find_stream_peer(store, address).and_then([&](PeerEndpoint* peer) -> BulkResult<MessageInfo> {
     if (const auto found = peer->get_epochs(Mailbox::kOutbox).find_message(address.stream, id)) {
-      return describe_message(store.get_context(), *peer, *found->epoch, found->row);
+      return describe_message(store.get_context(), *peer, *found->epoch,
+                              refresh_message(store, *peer, *found->epoch, found->row));
     }
     if (peer->get_outbox().is_acknowledged(address.stream, id)) {
       return MessageInfo{.address = address, .id = id, .state = MessageState::kDelivered, .is_acknowledged = true};
@@ -276,35 +287,57 @@ BulkResult<ScanProgress> retry_messages(OpenStore& store, const MessageFilter& f
     ScanProgress progress{.next = page.next};
     for (const Match& match : page.matches) {
       if (match.info.state != MessageState::kExpired || match.row.is_damaged) continue;
+      // A retried row is larger, and must not take the space that deletions need.
+      if (!store.get_context().has_reserve) {
+        return make_bulk_error(BulkErrorCode::kStorageFull,
+                               "the file system has no space to retry message {}; purge messages or free space",
+                               format_message_id(match.info.id));
+      }
       store.mark_active(*match.peer);
       if (!match.peer->get_outbox().retry_message(*match.epoch, match.row)) {
         return make_epoch_limit_error(match.peer->get_name());
       }
       ++progress.message_count;
+      if (store.get_context().count_batch_message() && &match != &page.matches.back()) {
+        progress.next = {.sequence = match.row.payload_key + 1};
+        break;
+      }
     }
     return progress;
   });
 }
 
 BulkResult<ScanProgress> purge_messages(OpenStore& store, const MessageFilter& filter, ScanCursor cursor) {
-  return scan_messages(store, filter, cursor).map([&](const MatchPage& page) {
+  return scan_messages(store, filter, cursor).and_then([&](const MatchPage& page) -> BulkResult<ScanProgress> {
     ScanProgress progress{.next = page.next};
     if (filter.mailbox == Mailbox::kOutbox && filter.peer.empty() && filter.stream.empty() && !filter.id) {
       store.get_context().lost_count = 0;
     }
+    if (filter.mailbox == Mailbox::kInbox && !filter.id && cursor.epoch_key == 0 &&
+        filter.state.value_or(MessageState::kReceived) == MessageState::kReceived) {
+      for (PeerEndpoint* peer : select_peers(store, filter.peer).value_or(std::vector<PeerEndpoint*>{})) {
+        store.mark_active(*peer);
+        peer->get_inbox().discard_partial_messages(filter.stream, kNever);
+      }
+    }
     std::uint64_t purged_bytes = 0;
+    bool is_batch_full = false;
     for (const Match& match : page.matches) {
-      if (purged_bytes >= kMaxPurgeBytes) {
+      if (is_batch_full) {
         progress.next = {match.epoch->key, match.row.sequence};
         break;
       }
       store.mark_active(*match.peer);
       if (filter.mailbox == Mailbox::kOutbox) {
         match.peer->get_outbox().purge_message(*match.epoch, match.row);
-      } else {
-        match.peer->get_inbox().acknowledge_message(*match.epoch, match.row);
+      } else if (!match.peer->get_inbox().purge_message(*match.epoch, match.row.sequence)) {
+        return make_bulk_error(BulkErrorCode::kUnavailable,
+                               "stream {} has too many separate purged messages to record message {}; read or purge "
+                               "the earlier ones while {} is reachable",
+                               match.epoch->stream, format_message_id(match.info.id), match.peer->get_name());
       }
       purged_bytes += match.row.size;
+      is_batch_full = (store.get_context().count_batch_message() || purged_bytes >= kMaxPurgeBytes) && !filter.id;
       ++progress.message_count;
     }
     return progress;

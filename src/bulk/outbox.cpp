@@ -3,7 +3,7 @@
 namespace kestrel {
 namespace {
 
-// This many epochs without messages stay in memory, where they name the predecessor of a stream's next epoch.
+// This many epochs without messages stay in memory, so that their streams continue without a new epoch.
 constexpr std::size_t kKeptEpochCount = 256;
 // A retry opens an epoch before it has emptied the old one, so it must be able to pass the limit.
 constexpr std::size_t kMaxRetryEpochCount = kMaxOutboundEpochCount + 256;
@@ -32,7 +32,8 @@ std::optional<MessageId> Outbox::append_message(const std::string& stream, ByteV
   if (epoch == nullptr) return std::nullopt;
   const MessageRow row{.key = key, .payload_key = context_.next_key++, .size = payload.size()};
   context_.write_payload(row.payload_key, 0, payload);
-  append_row(*epoch, row, RowState::kStored);
+  context_.charge_disk(kMessageOverheadBytes);
+  append_row(*epoch, row);
   ++context_.counters.posted.count;
   context_.counters.posted.bytes += payload.size();
   return MessageId{epoch->id, epoch->last_sequence};
@@ -44,7 +45,10 @@ bool Outbox::retry_message(Epoch& epoch, const MessageRow& row) {
   epochs_.detach_message(epoch, row);
   MessageRow moved_row = row;
   moved_row.origin = epoch.get_message_id(row);
-  append_row(*current, moved_row, row.state == RowState::kExpired ? RowState::kStored : RowState::kRetryPending);
+  // The id leads only from the first copy to the row, so the fate of a later copy stays unknown.
+  moved_row.may_have_arrived |=
+      row.origin.epoch != 0 && row.state != RowState::kExpired && row.sequence <= epoch.outbound.sent_sequence;
+  append_row(*current, moved_row);
   return true;
 }
 
@@ -75,6 +79,30 @@ bool Outbox::is_acknowledged(const std::string& stream, MessageId id) {
          id.sequence <= epoch->last_sequence;
 }
 
+bool Outbox::may_have_arrived(const Epoch& epoch, const MessageRow& row) {
+  if (row.may_have_arrived || (row.state != RowState::kExpired && row.sequence <= epoch.outbound.sent_sequence)) {
+    return true;
+  }
+  const std::optional<Epoch> origin = row.origin.epoch == 0 ? std::nullopt : epochs_.load_epoch(row.origin.epoch);
+  return origin && row.origin.sequence > origin->resolved_sequence &&
+         (row.origin.sequence <= origin->outbound.sent_sequence || epochs_.find_epoch(origin->id) == nullptr);
+}
+
+std::uint64_t Outbox::count_missing_messages(const Epoch& epoch) {
+  OutboundProgress progress = epoch.outbound;
+  std::uint64_t missing_count = progress.consumed_sequence - progress.acknowledged_sequence;
+  for (std::size_t depth = 0; depth < kMaxOutboundEpochCount; ++depth) {
+    if (progress.acknowledged_sequence != 0 || progress.predecessor.epoch == 0) break;
+    const std::optional<Epoch> previous = epochs_.load_epoch(progress.predecessor.epoch);
+    if (!previous) break;
+    progress = previous->outbound;
+    // An unfinished epoch is announced with its own count.
+    if (progress.consumed_sequence < previous->last_sequence && epochs_.find_epoch(previous->id) != nullptr) break;
+    missing_count += previous->last_sequence - progress.acknowledged_sequence;
+  }
+  return missing_count;
+}
+
 void Outbox::mark_delivered(Epoch& epoch, const MessageRow& row) {
   MessageRow new_row = row;
   new_row.state = RowState::kDelivered;
@@ -86,15 +114,32 @@ void Outbox::mark_delivered(Epoch& epoch, const MessageRow& row) {
   context_.counters.delivered.bytes += row.size;
 }
 
-void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row) {
+void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arrived) {
   if (row.state == RowState::kExpired) return;
   MessageRow new_row = row;
   new_row.state = RowState::kExpired;
-  new_row.may_have_arrived |= row.state == RowState::kDelivered;
+  new_row.may_have_arrived |= may_have_arrived || row.state == RowState::kDelivered;
   epochs_.replace_message(epoch, row, new_row);
   if (row.state == RowState::kStored || row.state == RowState::kDelivered) ++context_.counters.outbox_expired_count;
   // Format 1 left a pending retry at its first position, which the receiver may have skipped.
   if (row.state == RowState::kRetryPending) retry_message(epoch, new_row);
+}
+
+// A second copy that is still stored is sent, and the receiver discards it. An expired one returns to its first
+// position.
+void Outbox::mark_first_copy_delivered(Epoch& epoch, const MessageLocation& location) {
+  if (get_row_usage(location.row).expired.count == 0) return mark_first_copy_uncertain(location);
+  epochs_.detach_message(*location.epoch, location.row);
+  MessageRow row = location.row;
+  row.sequence = std::exchange(row.origin, {}).sequence;
+  epochs_.insert_message(epoch, row);
+  mark_delivered(epoch, row);
+}
+
+void Outbox::mark_first_copy_uncertain(const MessageLocation& location) {
+  MessageRow new_row = location.row;
+  new_row.may_have_arrived = true;
+  epochs_.replace_message(*location.epoch, location.row, new_row);
 }
 
 void Outbox::mark_forgotten(Epoch& epoch, const MessageRow& row) {
@@ -108,7 +153,7 @@ void Outbox::mark_forgotten(Epoch& epoch, const MessageRow& row) {
 void Outbox::revoke_deliveries(Epoch& epoch, std::uint64_t sequence) {
   if (sequence >= epoch.resolved_sequence) return;
   for (; epoch.resolved_sequence > sequence; --epoch.resolved_sequence) {
-    const auto row = context_.store.find_message(epoch.key, epoch.resolved_sequence);
+    const auto row = epochs_.find_message(epoch, epoch.resolved_sequence);
     if (!row || row->state != RowState::kDelivered) continue;
     MessageRow new_row = *row;
     new_row.state = row->is_damaged ? RowState::kOverdue : RowState::kStored;
@@ -120,6 +165,15 @@ void Outbox::revoke_deliveries(Epoch& epoch, std::uint64_t sequence) {
   epochs_.mark_modified(epoch);
 }
 
+MessageRow Outbox::expire_message(Epoch& epoch, const MessageRow& row) {
+  if (row.state != RowState::kStored || row.expiry_time > context_.get_store_time()) return row;
+  MessageRow new_row = row;
+  new_row.state = RowState::kOverdue;
+  epochs_.replace_message(epoch, row, new_row);
+  ++context_.counters.outbox_expired_count;
+  return new_row;
+}
+
 bool Outbox::expire_messages() {
   TimePoint next_expiry = kNever;
   std::size_t budget = kMessageBatchCount;
@@ -129,16 +183,14 @@ bool Outbox::expire_messages() {
       sequence = std::max(sequence, epoch->resolved_sequence);
       for (; sequence < epoch->last_sequence && epoch->usage.stored.count > 0; ++sequence) {
         if (budget == 0) return false;
-        const auto row = context_.store.find_message(epoch->key, sequence + 1);
+        const auto row = epochs_.find_message(*epoch, sequence + 1);
         if (row && row->state == RowState::kStored) {
           if (row->expiry_time > context_.get_store_time()) {
             next_expiry = std::min(next_expiry, context_.to_monotonic_time(row->expiry_time));
             break;
           }
-          MessageRow new_row = *row;
-          new_row.state = RowState::kOverdue;
-          epochs_.replace_message(*epoch, *row, new_row);
-          ++context_.counters.outbox_expired_count;
+          expire_message(*epoch, *row);
+          if (context_.count_batch_message()) budget = 1;
         }
         --budget;
       }
@@ -149,10 +201,14 @@ bool Outbox::expire_messages() {
 }
 
 Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_count) {
-  const auto previous = epochs_.get_stream_epochs(stream);
-  if (!previous.empty() && previous.back()->outbound.is_current) return previous.back();
-  const MessageId predecessor =
-      previous.empty() ? MessageId{} : MessageId{previous.back()->id, previous.back()->last_sequence};
+  // Expiry times must ascend within an epoch, so a shorter lifetime starts a new one.
+  if (const auto epochs = epochs_.get_stream_epochs(stream); !epochs.empty() && epochs.back()->outbound.is_current) {
+    OutboundProgress& progress = epochs.back()->outbound;
+    progress.is_current = progress.last_expiry_time <= context_.get_store_time() + context_.settings.lifetime;
+    if (progress.is_current) return epochs.back();
+  }
+  const std::optional<Epoch> previous = epochs_.load_last_epoch(stream);
+  const MessageId predecessor = previous ? MessageId{previous->id, previous->last_sequence} : MessageId{};
 
   // At the limit, an epoch whose messages have all been purged is evicted although the receiver has not been told.
   const bool is_at_limit = epochs_.get_epoch_count() >= kMaxOutboundEpochCount;
@@ -169,13 +225,14 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
   Epoch& epoch = epochs_.create_epoch(id, stream);
   epoch.outbound.is_current = true;
   epoch.outbound.predecessor = predecessor;
+  context_.store.save_epoch_copy(epochs_.get_peer(), epoch);
   return &epoch;
 }
 
-void Outbox::append_row(Epoch& epoch, MessageRow row, RowState state) {
+void Outbox::append_row(Epoch& epoch, MessageRow row) {
   row.sequence = ++epoch.last_sequence;
-  row.state = state;
-  row.expiry_time = context_.get_store_time() + context_.settings.lifetime;
+  row.state = RowState::kStored;
+  row.expiry_time = epoch.outbound.last_expiry_time = context_.get_store_time() + context_.settings.lifetime;
   epochs_.insert_message(epoch, row);
   expiry_timeout_ = std::min(expiry_timeout_, context_.now + context_.settings.lifetime);
   appended_ids_.insert(epoch.id);

@@ -30,10 +30,18 @@ class Outbox {
 
   // Whether the message `id`, which the outbox does not hold, is known to have been acknowledged.
   bool is_acknowledged(const std::string& stream, MessageId id);
+  // Whether any copy of a message that is not known to be delivered may have reached the receiver.
+  bool may_have_arrived(const Epoch& epoch, const MessageRow& row);
+  // Returns EpochFrame::missing_count.
+  std::uint64_t count_missing_messages(const Epoch& epoch);
 
   // Records that the receiver has committed or skipped a message.
   void mark_delivered(Epoch& epoch, const MessageRow& row);
-  void mark_skipped(Epoch& epoch, const MessageRow& row);
+  void mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arrived);
+  // For the first copy of a message that a retry has moved from `epoch` to `location`: the receiver has committed it,
+  // or does not know.
+  void mark_first_copy_delivered(Epoch& epoch, const MessageLocation& location);
+  void mark_first_copy_uncertain(const MessageLocation& location);
   // The receiver is past the message, and no longer knows whether it committed it.
   void mark_forgotten(Epoch& epoch, const MessageRow& row);
   // The receiver has lost the messages after `sequence`. They are stored again, and expire at their original time.
@@ -43,6 +51,8 @@ class Outbox {
   [[nodiscard]] std::uint64_t get_sent_number() const { return sent_number_; }
   void record_sent_message(const MessageRow& row) { sent_number_ = std::max(sent_number_, row.payload_key); }
 
+  // Marks `row` if it is stored and its lifetime has ended. Returns the row as it is now.
+  MessageRow expire_message(Epoch& epoch, const MessageRow& row);
   // Marks one batch of messages whose lifetime has ended. Returns whether that was all of them.
   bool expire_messages();
   [[nodiscard]] TimePoint get_next_timeout() const { return expiry_timeout_; }
@@ -53,7 +63,7 @@ class Outbox {
 
  private:
   Epoch* open_current_epoch(const std::string& stream, std::size_t max_count);
-  void append_row(Epoch& epoch, MessageRow row, RowState state);
+  void append_row(Epoch& epoch, MessageRow row);
 
   StoreContext& context_;
   EpochSet epochs_;

@@ -68,6 +68,10 @@ std::vector<PayloadTable::Chunk> PayloadTable::export_payload(std::uint64_t payl
   std::vector<Chunk> chunks;
   std::array<std::uint8_t, kMaxChunkBytes> buffer;
   for (std::uint64_t offset = 0; offset < size; offset += chunks.back().size) {
+    if (const auto hidden = hidden_chunks_.find(make_chunk_key(payload_key, offset)); hidden != hidden_chunks_.end()) {
+      chunks.push_back(hidden->second);
+      continue;
+    }
     Chunk& chunk = chunks.emplace_back(read_chunk(payload_key, offset, buffer));
     if (!chunk.slot) chunk.bytes.assign(buffer.begin(), buffer.begin() + chunk.size);
   }
@@ -84,18 +88,39 @@ void PayloadTable::import_payload(const std::vector<Chunk>& chunks) {
 PayloadTable::Chunk PayloadTable::read_chunk(std::uint64_t payload_key, std::uint64_t offset, MutableByteView buffer) {
   const std::uint64_t position = make_chunk_key(payload_key, offset);
   Query query = database_.start_query("SELECT * FROM chunks WHERE key <= ? ORDER BY key DESC", position);
-  if (query.fetch_row()) {
-    Chunk chunk{.key = query.get_integer(0), .checksum = query.get_integer(1), .slot = decode_slot(query, 3)};
-    const ByteView row_bytes = query.get_blob(2);
-    chunk.size = chunk.slot ? query.get_integer(4) : row_bytes.size();
-    if (position - chunk.key < chunk.size && chunk.size <= buffer.size()) {
-      const MutableByteView bytes = buffer.first(chunk.size);
-      if (!chunk.slot) copy_bytes(row_bytes, bytes);
-      const bool is_complete = !chunk.slot || slots_.read_slot(*chunk.slot, bytes);
-      if (is_complete && chunk.checksum == compute_checksum(chunk.key, bytes)) return chunk;
-    }
-  }
+  const std::optional<Chunk> chunk = query.fetch_row() ? decode_chunk(query, buffer) : std::nullopt;
+  if (chunk && position - chunk->key < chunk->size) return *chunk;
   report_corruption(fmt::format("payload {} is missing a chunk or has a wrong checksum", payload_key));
+}
+
+std::optional<PayloadTable::Chunk> PayloadTable::decode_chunk(const Query& query, MutableByteView buffer) {
+  Chunk chunk{.key = query.get_integer(0), .checksum = query.get_integer(1), .slot = decode_slot(query, 3)};
+  const ByteView row_bytes = query.get_blob(2);
+  chunk.size = chunk.slot ? query.get_integer(4) : row_bytes.size();
+  if (chunk.size == 0 || chunk.size > buffer.size()) return std::nullopt;
+  const MutableByteView bytes = buffer.first(chunk.size);
+  if (!chunk.slot) copy_bytes(row_bytes, bytes);
+  const bool is_complete = !chunk.slot || slots_.read_slot(*chunk.slot, bytes);
+  if (!is_complete || chunk.checksum != compute_checksum(chunk.key, bytes)) return std::nullopt;
+  return chunk;
+}
+
+void PayloadTable::find_hidden_chunks() {
+  std::array<std::uint8_t, kMaxChunkBytes> buffer;
+  const auto examine_row = [&](const Query& row) {
+    const std::uint64_t key = row.get_integer(0);
+    Query lookup = database_.start_query("SELECT key, checksum FROM chunks WHERE key <= ? ORDER BY key DESC", key);
+    if (lookup.fetch_row() && lookup.get_integer(0) == key && lookup.get_integer(1) == row.get_integer(1)) return;
+    std::optional<Chunk> chunk = decode_chunk(row, buffer);
+    if (!chunk) return;
+    if (!chunk->slot) chunk->bytes.assign(buffer.begin(), buffer.begin() + chunk->size);
+    hidden_chunks_[key] = std::move(*chunk);
+  };
+  try_reading([&] {
+    for (Query query = database_.start_query("SELECT * FROM chunks"); query.fetch_row();) {
+      try_reading([&] { examine_row(query); });
+    }
+  });
 }
 
 void PayloadTable::insert_chunk(const Chunk& chunk, ByteView bytes) {

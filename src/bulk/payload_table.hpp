@@ -4,6 +4,8 @@
 
 #include <optional>
 
+#include <map>
+
 #include "bulk/slot_file.hpp"
 
 namespace kestrel {
@@ -34,15 +36,20 @@ class PayloadTable {
   // These move a verified payload of `size` bytes to another database with the same payload file.
   std::vector<Chunk> export_payload(std::uint64_t payload_key, std::uint64_t size);
   void import_payload(const std::vector<Chunk>& chunks);
+  // A damaged key misleads the lookups of its neighbors. This finds those in page order, for export_payload.
+  void find_hidden_chunks();
 
  private:
   // Returns the chunk that holds `offset`, without Chunk::bytes. Its verified bytes are at the start of `buffer`, which
   // must have kMaxChunkBytes.
   Chunk read_chunk(std::uint64_t payload_key, std::uint64_t offset, MutableByteView buffer);
+  // As read_chunk, for the current row of `query`. Returns nothing if it is damaged.
+  std::optional<Chunk> decode_chunk(const Query& query, MutableByteView buffer);
   void insert_chunk(const Chunk& chunk, ByteView bytes);
 
   Database& database_;
   SlotFile slots_;
+  std::map<std::uint64_t, Chunk> hidden_chunks_;  // By key.
 };
 
 }  // namespace kestrel

@@ -8,17 +8,22 @@ constexpr Duration kMinSessionInterval = 1s;
 constexpr Duration kMinLogInterval = 60s;
 // With more peers, the greetings of pairs without messages would crowd a shared medium when the fleet starts.
 constexpr std::size_t kMaxGreetedPeerCount = 24;
+// An output queue that was filled at a higher rate is discarded if another stream waits behind it: once it has had no
+// room for this time, and holds this much more than its target times kStalledOutputFactor.
+constexpr Duration kOutputStallTime = 2s;
+constexpr std::size_t kMinStalledOutputBytes = 16'384;
+constexpr std::size_t kStalledOutputFactor = 8;
 
 }  // namespace
 
 PeerEndpoint::PeerEndpoint(StoreContext& context, ChannelBuffers& buffers, const BulkEnvironment& environment,
-                           std::string name)
+                           std::string name, const std::string& storage_name)
     : context_(context),
       buffers_(buffers),
       environment_(environment),
       name_(std::move(name)),
-      outbox_(context, name_),
-      inbox_(context, name_) {}
+      outbox_(context, storage_name),
+      inbox_(context, storage_name) {}
 
 void PeerEndpoint::set_id(std::optional<PeerId> id) {
   id_ = id;
@@ -47,6 +52,11 @@ void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {
   }
 }
 
+void PeerEndpoint::reset_session() {
+  buffers_.reset_session(*id_, session_->number, context_.now);
+  session_.reset();
+}
+
 void PeerEndpoint::update_store(std::size_t max_input_bytes) {
   const ChannelSnapshot channel = get_channel();
   update_session(channel);
@@ -54,17 +64,19 @@ void PeerEndpoint::update_store(std::size_t max_input_bytes) {
     if (channel.is_input_congested) session_->receiver.reduce_window();
     const Result<> result = handle_input(max_input_bytes);
     session_->sender.update_outbox();
-    if (!result) {
+    if (session_->receiver.is_resume_refused()) {
+      reset_session();
+    } else if (!result) {
       if (context_.now >= next_log_time_) {
         environment_.log_event(fmt::format("restarting the bulk session with {}: {}", name_, result.error().message));
         next_log_time_ = context_.now + kMinLogInterval;
       }
       ++context_.counters.session_reset_count;
-      buffers_.reset_session(*id_, session_->number, context_.now);
-      session_.reset();
+      reset_session();
     }
   }
   if (context_.now >= outbox_.get_next_timeout()) outbox_.expire_messages();
+  if (context_.now >= inbox_.get_next_timeout()) inbox_.discard_partial_messages({}, context_.now);
   outbox_.get_epochs().save_modified_epochs();
   inbox_.get_epochs().save_modified_epochs();
 }
@@ -82,6 +94,7 @@ void PeerEndpoint::copy_watermarks(OutboxWatermarks& watermarks) {
 }
 
 void PeerEndpoint::publish_changes() {
+  stall_timeout_ = kNever;
   if (session_) write_output();
   if (context_.is_read_only || !inbox_.is_caught_up()) return;
   for (const std::string& stream : inbox_.take_readable_streams()) environment_.notify_inbox_readable({name_, stream});
@@ -89,7 +102,8 @@ void PeerEndpoint::publish_changes() {
 
 TimePoint PeerEndpoint::get_next_timeout() const {
   if (session_ && session_->sender.has_unapplied_acks()) return context_.now;
-  return std::min(outbox_.get_next_timeout(), is_session_delayed_ ? next_session_time_ : kNever);
+  return std::min({outbox_.get_next_timeout(), inbox_.get_next_timeout(), stall_timeout_,
+                   is_session_delayed_ ? next_session_time_ : kNever});
 }
 
 void PeerEndpoint::update_session(const ChannelSnapshot& channel) {
@@ -127,7 +141,7 @@ Result<> PeerEndpoint::handle_frame(const BulkFrame& frame, TimePoint peer_time)
           return {};
         } else if constexpr (std::is_same_v<Frame, SyncReplyFrame>) {
           inbox_.finish_catch_up(fields);
-        } else if constexpr (std::is_same_v<Frame, DataFrame>) {
+        } else if constexpr (std::is_same_v<Frame, BeginFrame> || std::is_same_v<Frame, DataFrame>) {
           return session.receiver.handle_frame(fields, peer_time);
         } else if constexpr (!std::is_same_v<Frame, HelloFrame>) {
           return session.receiver.handle_frame(fields);
@@ -149,6 +163,15 @@ void PeerEndpoint::write_output() {
   // there is room, so a slow channel carries only the latest.
   const std::size_t max_control_size = subtract_saturating(2 * target, channel.output_bytes);
   const std::size_t max_size = subtract_saturating(target, channel.output_bytes);
+  if (max_size > 0) {
+    session.refill_time = context_.now;
+  } else if (session.sender.has_waiting_stream() && channel.output_bytes > kMinStalledOutputBytes) {
+    if (context_.now - session.refill_time >= kOutputStallTime &&
+        channel.output_bytes > kMinStalledOutputBytes + kStalledOutputFactor * target) {
+      return reset_session();
+    }
+    stall_timeout_ = context_.now + kOutputStallTime / 2;
+  }
 
   Bytes output;
   const bool has_announcements = session.sender.write_control_frames(output, max_control_size);
@@ -162,7 +185,7 @@ void PeerEndpoint::write_output() {
       append_bulk_frame(output, session.sender.get_sync_reply());
     }
     const std::size_t fragment_size = std::clamp(target / 2, kMinFragmentBytes, kMaxChunkBytes);
-    has_more |= session.sender.write_message_frames(output, max_size, fragment_size);
+    has_more |= session.sender.write_message_frames(output, max_size, fragment_size, channel.recent_rate);
   }
   if (buffers_.append_output(*id_, session.number, std::move(output), has_more, context_.now, std::move(reports))) {
     environment_.notify_channel_readable(*id_);

@@ -11,7 +11,8 @@ namespace kestrel {
 
 class PeerEndpoint {
  public:
-  PeerEndpoint(StoreContext& context, ChannelBuffers& buffers, const BulkEnvironment& environment, std::string name);
+  PeerEndpoint(StoreContext& context, ChannelBuffers& buffers, const BulkEnvironment& environment, std::string name,
+               const std::string& storage_name);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   // Nothing if the peer is not configured.
@@ -46,9 +47,11 @@ class PeerEndpoint {
     bool has_sent_sync_end = false;
     bool has_received_sync_end = false;
     bool has_sent_sync_reply = false;
+    TimePoint refill_time{};  // When the output queue last had room.
   };
 
   void update_session(const ChannelSnapshot& channel);
+  void reset_session();
   Result<> handle_input(std::size_t max_bytes);
   Result<> handle_frame(const BulkFrame& frame, TimePoint peer_time);
   void write_output();
@@ -63,6 +66,7 @@ class PeerEndpoint {
 
   std::unique_ptr<Session> session_;
   bool is_session_delayed_ = false;
+  TimePoint stall_timeout_ = kNever;
   TimePoint next_session_time_ = kDistantPast;
   TimePoint next_log_time_ = kDistantPast;
 };

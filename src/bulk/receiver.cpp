@@ -6,7 +6,7 @@ namespace {
 constexpr std::uint64_t kMinCreditWindowBytes = std::uint64_t{2} << 20;
 // Above this much space credit, the updates of the window renew it in time.
 constexpr std::uint64_t kAmpleSpaceCredit = kMaxCreditWindowBytes + 2 * kMaxMessageCost;
-// This many epochs without messages stay in memory, where they detect a gap before a stream's next epoch.
+// This many epochs without messages stay in memory, because their streams are likely to continue.
 constexpr std::size_t kKeptEpochCount = 512;
 // Fragments are joined into whole chunks, which are written only once. A restart repeats what is buffered, so a slow
 // channel's fragments are written after this time.
@@ -24,10 +24,16 @@ BulkReceiver::BulkReceiver(StoreContext& context, Inbox& inbox) : context_(conte
 }
 
 Result<> BulkReceiver::handle_frame(const EpochFrame& frame) {
+  // Epochs of earlier sessions must not keep out the ones that this session announces.
+  if (inbox_.get_epochs().get_epoch_count() > kKeptEpochCount && !std::exchange(has_evicted_epochs_, true)) {
+    inbox_.get_epochs().evict_epochs(kKeptEpochCount, [&](const Epoch& epoch) {
+      return is_unannounced(epoch) && epoch.inbound.partial.payload_key == 0;
+    });
+  }
   return inbox_.apply_watermarks(frame).map([&](const Epoch* epoch) {
     Reception& reception = receptions_[epoch->id];
     reception.is_announced = true;
-    if (epoch->inbound.partial.payload_key == 0) end_message(reception);
+    if (reception.message && reception.message->sequence <= epoch->resolved_sequence) end_message(reception);
     unacknowledged_ids_.insert(epoch->id);
   });
 }
@@ -39,7 +45,7 @@ Result<> BulkReceiver::handle_frame(const ForgetFrame& frame) {
   receptions_.erase(frame.epoch);
   unacknowledged_ids_.erase(frame.epoch);
   inbox_.discard_partial_message(*epoch);
-  if (epoch->usage.inbox.count == 0 && epoch->inbound.expired_count == 0) inbox_.get_epochs().finish_epoch(*epoch);
+  if (epoch->usage.inbox.count == 0) inbox_.get_epochs().finish_epoch(*epoch);
   return {};
 }
 
@@ -48,7 +54,7 @@ Result<> BulkReceiver::handle_frame(const SelectFrame& frame) {
   return {};
 }
 
-Result<> BulkReceiver::handle_frame(const BeginFrame& frame) {
+Result<> BulkReceiver::handle_frame(const BeginFrame& frame, TimePoint peer_time) {
   return get_selected_epoch().and_then([&](Epoch* epoch) -> Result<> {
     if (frame.sequence != epoch->resolved_sequence + 1) {
       return make_error("received sequence {}, expected {}", frame.sequence, epoch->resolved_sequence + 1);
@@ -62,12 +68,18 @@ Result<> BulkReceiver::handle_frame(const BeginFrame& frame) {
       if (cost > context_.get_free_bytes()) return make_error("no space for a message of {} bytes", frame.size);
       inbox_.begin_message(*epoch, frame.size);
     } else if (frame.size != epoch->inbound.partial.size || frame.offset != epoch->inbound.partial.offset) {
+      is_resume_refused_ =
+          epoch->inbound.partial.payload_key == 0 && frame.offset <= receptions_.at(epoch->id).offered_offset;
       inbox_.discard_partial_message(*epoch);
       return make_error("a message cannot resume at offset {}", frame.offset);
     }
+    const Duration expiry_time = std::chrono::milliseconds(frame.expiry_ms);
+    inbox_.set_partial_timeout(*epoch, frame.expiry_ms == 0 ? context_.settings.lifetime
+                                                            : expiry_time - std::max(peer_time.time_since_epoch(), {}));
     used_window_ += kBeginWindowBytes;
     end_message(receptions_.at(epoch->id));
     receptions_.at(epoch->id).message = frame;
+    receptions_.at(epoch->id).remaining_size = frame.size - frame.offset;
     return {};
   });
 }
@@ -78,19 +90,23 @@ Result<> BulkReceiver::handle_frame(const DataFrame& frame, TimePoint peer_time)
     const std::optional<BeginFrame>& message = reception.message;
     if (!message) return make_error("a fragment precedes its message");
     const std::uint64_t size = frame.bytes.size();
-    const std::uint64_t remaining_size = message->size - epoch->inbound.partial.offset - reception.buffer.size();
+    const std::uint64_t remaining_size = reception.remaining_size;
     if (frame.is_last ? size != remaining_size : size >= remaining_size || size < kMinFragmentBytes) {
       return make_error("a fragment has {} bytes where {} remain", size, remaining_size);
     }
     used_window_ += size;
     window_ = std::min(window_ + size / 8, kMaxCreditWindowBytes);
-    buffer_fragment(*epoch, reception, frame);
+    reception.remaining_size -= size;
+    // Its timeout or a purge can discard a message that is still arriving.
+    const bool is_discarded = epoch->inbound.partial.payload_key == 0;
+    if (!is_discarded) buffer_fragment(*epoch, reception, frame);
     if (!frame.is_last) return {};
 
     const BeginFrame complete = *message;
     end_message(reception);
     unacknowledged_ids_.insert(epoch->id);
-    if (complete.expiry_ms != 0 && peer_time.time_since_epoch() >= std::chrono::milliseconds(complete.expiry_ms)) {
+    if (is_discarded ||
+        (complete.expiry_ms != 0 && peer_time.time_since_epoch() >= std::chrono::milliseconds(complete.expiry_ms))) {
       return inbox_.skip_messages(*epoch, complete.sequence);
     }
     inbox_.commit_message(*epoch, complete);
@@ -109,23 +125,28 @@ Result<> BulkReceiver::handle_frame(const SkipFrame& frame) {
   });
 }
 
+bool BulkReceiver::is_unannounced(const Epoch& epoch) const {
+  const auto reception = receptions_.find(epoch.id);
+  return reception == receptions_.end() || !reception->second.is_announced;
+}
+
 void BulkReceiver::clean_unannounced_epochs() {
-  const auto is_unannounced = [&](const Epoch& epoch) {
-    const auto reception = receptions_.find(epoch.id);
-    return reception == receptions_.end() || !reception->second.is_announced;
-  };
   for (const auto& [stream, epochs] : inbox_.get_epochs().get_streams()) {
     for (Epoch* epoch : epochs) {
       if (is_unannounced(*epoch)) inbox_.discard_partial_message(*epoch);
     }
   }
-  inbox_.get_epochs().evict_epochs(kKeptEpochCount, is_unannounced);
+  inbox_.get_epochs().evict_epochs(kKeptEpochCount, std::bind_front(&BulkReceiver::is_unannounced, this));
 }
 
 void BulkReceiver::reduce_window() { window_ = kMinCreditWindowBytes; }
 
 bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
   unacknowledged_ids_.merge(inbox_.take_consumed_epochs());
+  for (const auto& [id, sequence] : inbox_.take_purged_sequences()) {
+    std::uint64_t& reported_sequence = receptions_[id].reported_sequence;
+    reported_sequence = std::min(reported_sequence, sequence - 1);
+  }
   if (const std::optional<CreditFrame> credit = get_credit_update()) {
     if (output.size() >= max_size) return true;
     credit_ = *credit;
@@ -138,24 +159,32 @@ bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
     auto next = unacknowledged_ids_.upper_bound(last_acknowledged_id_);
     if (next == unacknowledged_ids_.end()) next = unacknowledged_ids_.begin();
     last_acknowledged_id_ = unacknowledged_ids_.extract(next).value();
-    const Epoch* epoch = inbox_.get_epochs().find_epoch(last_acknowledged_id_);
+    Epoch* epoch = inbox_.get_epochs().find_epoch(last_acknowledged_id_);
     if (epoch == nullptr) continue;
 
     AckFrame ack{epoch->id, epoch->resolved_sequence, inbox_.get_consumed_sequence(*epoch),
                  epoch->inbound.partial.offset};
     ack.forgotten_sequence = epoch->inbound.forgotten_sequence;
-    const std::uint64_t reported_sequence =
-        std::exchange(receptions_[epoch->id].reported_sequence, epoch->resolved_sequence);
-    std::ranges::copy_if(epoch->inbound.skipped_ranges, std::back_inserter(ack.skipped_ranges),
-                         [&](SequenceRange range) { return range.last > reported_sequence; });
+    ack.has_lost_messages = epoch->inbound.has_lost_messages;
+    ack.uncertain_number = inbox_.get_uncertain_number();
+    Reception& reception = receptions_[epoch->id];
+    reception.offered_offset = std::max(reception.offered_offset, ack.partial_offset);
+    const std::uint64_t reported_sequence = std::exchange(reception.reported_sequence, epoch->resolved_sequence);
+    for (const auto [first, last] : epoch->inbound.skipped_ranges) {
+      if (last > reported_sequence) ack.skipped_ranges.push_back({std::max(first, reported_sequence + 1), last});
+    }
     append_bulk_frame(output, ack);
   }
   return false;
 }
 
 bool BulkReceiver::is_credit_low() const {
-  return subtract_saturating(credit_.space_limit, used_space_) < kAmpleSpaceCredit ||
-         context_.disk_budget < kMaxCreditWindowBytes;
+  return is_space_credit_low() || context_.disk_budget < kMaxCreditWindowBytes;
+}
+
+// The sender stops a stream whose unread messages cost twice the credit.
+bool BulkReceiver::is_space_credit_low() const {
+  return subtract_saturating(credit_.space_limit, used_space_) < kAmpleSpaceCredit + inbox_.get_used_bytes() / 2;
 }
 
 Result<Epoch*> BulkReceiver::get_selected_epoch() {
@@ -190,12 +219,15 @@ void BulkReceiver::end_message(Reception& reception) {
 }
 
 // A peer may hold as much as remains free, so one peer fills at most half of the space and the next always finds some.
-// A peer that holds nothing may send one message of any size that fits.
+// If other peers have taken that space since, it keeps a small allowance for the streams that are being read. A peer
+// that holds nothing may send one message of any size that fits.
 std::uint64_t BulkReceiver::get_space_allowance() const {
   const std::uint64_t free_bytes = context_.get_free_bytes();
   const std::uint64_t used_bytes = inbox_.get_used_bytes();
-  return std::max(subtract_saturating(free_bytes, used_bytes) / 2,
-                  used_bytes == 0 ? std::min(free_bytes, kMaxMessageCost) : 0);
+  const std::uint64_t capacity = free_bytes + get_total_cost(context_.usage.inbox) + context_.partial_cost;
+  const std::uint64_t min_allowance =
+      used_bytes == 0 ? free_bytes : std::min(free_bytes / 2, subtract_saturating(capacity / 2, used_bytes));
+  return std::max(subtract_saturating(free_bytes, used_bytes) / 2, std::min(min_allowance, kMaxMessageCost));
 }
 
 std::optional<CreditFrame> BulkReceiver::get_credit_update() const {
@@ -203,8 +235,7 @@ std::optional<CreditFrame> BulkReceiver::get_credit_update() const {
   const std::uint64_t allowance = get_space_allowance();
   const std::uint64_t space_credit = subtract_saturating(credit_.space_limit, used_space_);
   const bool is_window_due = used_window_ + window > credit_.window_limit + window / 8;
-  const bool is_space_due =
-      (allowance > space_credit && space_credit < kAmpleSpaceCredit) || allowance < space_credit / 2;
+  const bool is_space_due = (allowance > space_credit && is_space_credit_low()) || allowance < space_credit / 4 * 3;
   if (!is_window_due && !is_space_due) return std::nullopt;
   return CreditFrame{std::max(credit_.window_limit, used_window_ + window), used_space_ + allowance};
 }

@@ -13,7 +13,7 @@ class BulkReceiver {
   Result<> handle_frame(const EpochFrame& frame);
   Result<> handle_frame(const ForgetFrame& frame);
   Result<> handle_frame(const SelectFrame& frame);
-  Result<> handle_frame(const BeginFrame& frame);
+  Result<> handle_frame(const BeginFrame& frame, TimePoint peer_time);
   Result<> handle_frame(const DataFrame& frame, TimePoint peer_time);
   Result<> handle_frame(const SkipFrame& frame);
 
@@ -25,6 +25,8 @@ class BulkReceiver {
   // Appends frames until `output` reaches `max_size`, and returns whether it stopped for that reason. It must run
   // after the commit, so that the peer learns only of durable state.
   bool write_control_frames(Bytes& output, std::size_t max_size);
+  // The session must end through no fault of the sender: it has resumed a message whose start has been discarded.
+  [[nodiscard]] bool is_resume_refused() const { return is_resume_refused_; }
   // Whether the sender may be waiting for space to be freed.
   [[nodiscard]] bool is_credit_low() const;
 
@@ -35,11 +37,15 @@ class BulkReceiver {
     Bytes buffer;                         // Its fragments that have not been written.
     TimePoint buffer_time{};              // When the first of them arrived.
     std::uint64_t reported_sequence = 0;  // The resolved_sequence of the last AckFrame.
+    std::uint64_t offered_offset = 0;     // The highest partial_offset of an AckFrame.
+    std::uint64_t remaining_size = 0;     // Of `message`.
   };
 
   Result<Epoch*> get_selected_epoch();
   void buffer_fragment(Epoch& epoch, Reception& reception, const DataFrame& frame);
+  [[nodiscard]] bool is_unannounced(const Epoch& epoch) const;
   void end_message(Reception& reception);
+  [[nodiscard]] bool is_space_credit_low() const;
   [[nodiscard]] std::uint64_t get_space_allowance() const;
   [[nodiscard]] std::optional<CreditFrame> get_credit_update() const;
 
@@ -50,6 +56,8 @@ class BulkReceiver {
   std::uint64_t last_acknowledged_id_ = 0;
   std::uint64_t selected_id_ = 0;
   std::size_t buffered_bytes_ = 0;
+  bool has_evicted_epochs_ = false;
+  bool is_resume_refused_ = false;
 
   std::uint64_t window_ = kMaxCreditWindowBytes;
   CreditFrame credit_;  // The last one sent.

@@ -7,9 +7,12 @@ namespace {
 
 constexpr std::array kUsageFields = {&BulkUsage::stored, &BulkUsage::delivered, &BulkUsage::expired, &BulkUsage::inbox};
 
-// The bits of the integer that follows the fields. The second is set if forgotten_sequence follows it.
+// The bits of the integer that follows the fields. The second is set if forgotten_sequence follows it, and the third if
+// acknowledged_sequence is next.
 constexpr std::uint64_t kGapFlag = 1;
 constexpr std::uint64_t kForgottenSequenceFlag = 2;
+constexpr std::uint64_t kAcknowledgedSequenceFlag = 4;
+constexpr std::uint64_t kLostMessagesFlag = 8;
 // Format 1 kept at least this many skipped ranges.
 constexpr std::size_t kFormat1RangeCount = 16;
 
@@ -34,7 +37,7 @@ auto list_integer_fields(EpochType& epoch) {
                     &outbound.purged_sequence,
                     &outbound.predecessor.epoch,
                     &outbound.predecessor.sequence,
-                    &epoch.inbound.expired_count,
+                    &epoch.inbound.marks.expired_count,
                     &partial.payload_key,
                     &partial.size,
                     &partial.offset};
@@ -48,6 +51,12 @@ void append_range(std::vector<SequenceRange>& ranges, SequenceRange range) {
   } else {
     ranges.push_back(range);
   }
+}
+
+void merge_ranges(std::vector<SequenceRange>& ranges, std::vector<SequenceRange> added_ranges) {
+  std::ranges::copy(std::exchange(ranges, {}), std::back_inserter(added_ranges));
+  std::ranges::sort(added_ranges, {}, &SequenceRange::first);
+  for (const SequenceRange& range : added_ranges) append_range(ranges, range);
 }
 
 bool contains_sequence(const std::vector<SequenceRange>& ranges, std::uint64_t sequence) {
@@ -82,12 +91,14 @@ std::uint64_t count_messages(const BulkUsage& usage) {
 
 Bytes encode_epoch(const Epoch& epoch) {
   const auto fields = list_integer_fields(epoch);
-  Bytes bytes((fields.size() + 2 + 2 * epoch.inbound.skipped_ranges.size()) * get_varint_size(UINT64_MAX));
+  Bytes bytes((fields.size() + 3 + 2 * epoch.inbound.skipped_ranges.size()) * get_varint_size(UINT64_MAX));
   ByteWriter writer(bytes);
   for (const std::uint64_t* field : fields) writer.write_varint(*field);
-  writer.write_varint((epoch.inbound.has_gap ? kGapFlag : 0) |
+  writer.write_varint((epoch.inbound.marks.has_gap ? kGapFlag : 0) | kAcknowledgedSequenceFlag |
+                      (epoch.inbound.has_lost_messages ? kLostMessagesFlag : 0) |
                       (epoch.inbound.is_format_1 ? 0 : kForgottenSequenceFlag));
   if (!epoch.inbound.is_format_1) writer.write_varint(epoch.inbound.forgotten_sequence);
+  writer.write_varint(epoch.outbound.acknowledged_sequence);
   for (const SequenceRange& range : epoch.inbound.skipped_ranges) {
     writer.write_varint(range.first);
     writer.write_varint(range.last);
@@ -101,10 +112,14 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
   ByteReader reader(bytes);
   for (std::uint64_t* field : list_integer_fields(epoch)) *field = reader.read_varint();
   InboundProgress& inbound = epoch.inbound;
-  const std::uint64_t flags = reader.read_varint(kGapFlag | kForgottenSequenceFlag);
-  inbound.has_gap = (flags & kGapFlag) != 0;
+  const std::uint64_t flags =
+      reader.read_varint(kGapFlag | kForgottenSequenceFlag | kAcknowledgedSequenceFlag | kLostMessagesFlag);
+  inbound.has_lost_messages = (flags & kLostMessagesFlag) != 0;
+  inbound.marks.has_gap = (flags & kGapFlag) != 0;
   inbound.is_format_1 = (flags & kForgottenSequenceFlag) == 0;
   if (!inbound.is_format_1) inbound.forgotten_sequence = reader.read_varint();
+  epoch.outbound.acknowledged_sequence =
+      (flags & kAcknowledgedSequenceFlag) != 0 ? reader.read_varint() : epoch.outbound.consumed_sequence;
   while (reader.get_remaining_size() > 0) {
     inbound.skipped_ranges.push_back({reader.read_varint(), reader.read_varint()});
   }

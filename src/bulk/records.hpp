@@ -32,7 +32,7 @@ enum class RowState : std::uint8_t {
   kStored,
   kDelivered,
   kOverdue,       // The lifetime has ended, and the receiver has not said whether the message arrived.
-  kRetryPending,  // Retried while overdue. It has no lifetime, so it waits for the peer.
+  kRetryPending,  // Only from format 1: retried while overdue. It has no lifetime, so it waits for the peer.
   kExpired,       // The receiver has skipped it, or no longer knows whether it did.
   kReceived,
 };
@@ -74,32 +74,48 @@ struct SequenceRange {
 };
 
 struct OutboundProgress {
-  std::uint64_t consumed_sequence = 0;  // Up to here every message is expired, or acknowledged and deleted.
-  std::uint64_t purged_sequence = 0;    // Up to here a missing message may have been purged.
-  MessageId predecessor;                // The stream's last message before this epoch, or zero.
+  std::uint64_t consumed_sequence = 0;      // Up to here every message is expired, or acknowledged and deleted.
+  std::uint64_t purged_sequence = 0;        // Up to here a missing message may have been purged.
+  std::uint64_t acknowledged_sequence = 0;  // Of the last message that the application is known to have acknowledged.
+  MessageId predecessor;                    // The stream's last message before this epoch, or zero.
 
   // Not stored.
   bool is_current = false;             // Created since the store was opened, so it can take more messages.
   std::uint64_t sent_sequence = 0;     // The receiver cannot have seen a later one.
   std::uint64_t overdue_sequence = 0;  // Up to here no message is in kStored.
+  Duration last_expiry_time{};         // Of the last message appended.
 };
 
 struct PartialMessage {
   std::uint64_t payload_key = 0;  // 0 if there is no partial message.
   std::uint64_t size = 0;
   std::uint64_t offset = 0;
+  TimePoint timeout{};  // When it is discarded. Not stored.
+};
+
+// What the next message of a stream reports about the messages before it.
+struct StreamMarks {
+  std::uint64_t expired_count = 0;
+  bool has_gap = false;
+
+  bool operator==(const StreamMarks&) const = default;
+  StreamMarks& operator+=(const StreamMarks& other) {
+    expired_count += other.expired_count;
+    has_gap |= other.has_gap;
+    return *this;
+  }
 };
 
 struct InboundProgress {
-  // Both are reported with the stream's next message.
-  std::uint64_t expired_count = 0;
-  bool has_gap = false;
+  StreamMarks marks;
 
   PartialMessage partial;  // Of resolved_sequence + 1.
   std::vector<SequenceRange> skipped_ranges;
   // Up to here a message may have been skipped although no range says so.
   std::uint64_t forgotten_sequence = 0;
-  bool is_format_1 = false;  // forgotten_sequence is unknown until the sender announces the epoch.
+  bool has_lost_messages = false;      // To a lost disk, damage or a purge, after it had committed them.
+  bool is_format_1 = false;            // forgotten_sequence is unknown until the sender announces the epoch.
+  std::uint64_t deleted_sequence = 0;  // Up to here the epoch is known to hold no message. Not stored.
 };
 
 // The messages of one stream that one run of the sender posted, numbered from 1.
@@ -112,6 +128,7 @@ struct Epoch {
   BulkUsage usage;
   OutboundProgress outbound;
   InboundProgress inbound;
+  TimePoint next_verification_time = kDistantPast;  // See EpochSet::verify_messages. Not stored.
 
   [[nodiscard]] MessageId get_message_id(const MessageRow& row) const {
     return row.origin.epoch != 0 ? row.origin : MessageId{id, row.sequence};
@@ -142,6 +159,8 @@ struct PeerRecord {
 
 // Appends `range`, which must not start before the last of `ranges`, or extends that one if they touch.
 void append_range(std::vector<SequenceRange>& ranges, SequenceRange range);
+// Adds `added_ranges` to the ascending `ranges`, and joins those that touch.
+void merge_ranges(std::vector<SequenceRange>& ranges, std::vector<SequenceRange> added_ranges);
 bool contains_sequence(const std::vector<SequenceRange>& ranges, std::uint64_t sequence);
 
 BulkUsage get_row_usage(const MessageRow& row);

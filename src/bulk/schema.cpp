@@ -21,7 +21,7 @@ CREATE TABLE idempotency_keys (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, 
   id_sequence INTEGER, store_time INTEGER, UNIQUE (peer, stream, name));
 )";
 
-// No existing row is rewritten, so the migration needs little space.
+// No existing row is rewritten or indexed, so the migration needs little space.
 constexpr std::string_view kFormat2Columns = R"(
 ALTER TABLE header ADD downtime INTEGER;
 ALTER TABLE header ADD commit_number INTEGER;
@@ -33,7 +33,6 @@ ALTER TABLE messages ADD posting_number INTEGER;
 ALTER TABLE messages ADD name_hash INTEGER;
 ALTER TABLE messages ADD body_hash INTEGER;
 ALTER TABLE messages ADD post_time_s INTEGER;
-CREATE INDEX expired_messages ON messages (payload_key) WHERE state IN (2, 4);
 ALTER TABLE chunks ADD slot INTEGER;
 ALTER TABLE chunks ADD size INTEGER;
 ALTER TABLE chunks ADD slot_checksum INTEGER;
@@ -46,11 +45,30 @@ CREATE TABLE {0}.slot_map (key INTEGER PRIMARY KEY, checksum INTEGER, bits BLOB)
 CREATE TABLE {0}.peers (name TEXT PRIMARY KEY, recovery_key INTEGER, uncertain_number INTEGER) WITHOUT ROWID;
 CREATE TABLE {0}.finished_epochs (epoch_key INTEGER, peer TEXT, mailbox INTEGER, stream TEXT, checksum INTEGER,
   state BLOB, id INTEGER, UNIQUE (peer, mailbox, id));
+CREATE INDEX {0}.finished_streams ON finished_epochs (peer, mailbox, stream, epoch_key);
+CREATE TABLE {0}.epoch_copies (key INTEGER PRIMARY KEY, peer TEXT, mailbox INTEGER, stream TEXT, checksum INTEGER,
+  state BLOB);
+INSERT INTO {0}.epoch_copies SELECT * FROM epochs WHERE mailbox = 0;
+CREATE TABLE {0}.pending_marks (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, expired_count INTEGER,
+  has_gap INTEGER, UNIQUE (peer, stream));
+CREATE TABLE {0}.peer_names (key INTEGER PRIMARY KEY, storage_name TEXT, name TEXT, public_key BLOB, checksum INTEGER);
 CREATE TABLE {0}.acknowledged_keys (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, name_hash INTEGER,
   body_hash INTEGER, post_time_s INTEGER, uptime INTEGER, UNIQUE (peer, stream, name_hash, body_hash));
 CREATE TABLE {0}.acknowledged_ids (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, id_epoch INTEGER,
   id_sequence INTEGER, UNIQUE (peer, stream, id_epoch, id_sequence));
 )";
+
+// A restored database may exist only in the page cache, and SQLite syncs it only in a checkpoint. SQLite deletes the
+// log of an empty database, which would hide the loss. The payload file shows that the database was once complete.
+void prepare_database_file(Volume& volume, const std::string& name, StoreAccess access) {
+  const std::unique_ptr<VolumeFile> file = volume.open_file(name, access);
+  const std::string log_name = name + "-wal";
+  if (file->get_size() == 0 && volume.find_file_id(kPayloadFileName) != 0 && volume.find_file_id(log_name) != 0 &&
+      volume.open_file(log_name, StoreAccess::kReadOnly)->get_size() > 0) {
+    report_corruption("the database is empty, but its log is not");
+  }
+  if (access == StoreAccess::kReadWrite) file->sync_data();
+}
 
 // Returns 0 for a database without tables.
 std::uint64_t read_format_version(Database& database) {
@@ -67,7 +85,8 @@ std::uint64_t read_format_version(Database& database) {
 
 }  // namespace
 
-Database open_database(const Volume& volume, const std::string& name, StoreAccess access) {
+Database open_database(Volume& volume, const std::string& name, StoreAccess access) {
+  prepare_database_file(volume, name, access);
   Database database(volume.get_path(name), volume.get_vfs_name(access));
   // Exclusive locking keeps the log's index on the heap, so there is no shared-memory file. With writable_schema,
   // SQLite reads the remaining pages of a truncated file.

@@ -13,6 +13,6 @@ inline constexpr std::uint64_t kCheckpointBytes = std::uint64_t{1} << 20;
 
 // Throws StoreError if it fails. A read-only database of format 1 is not migrated: the later tables are empty, and
 // `SELECT *` reads the later columns as 0.
-Database open_database(const Volume& volume, const std::string& name, StoreAccess access);
+Database open_database(Volume& volume, const std::string& name, StoreAccess access);
 
 }  // namespace kestrel

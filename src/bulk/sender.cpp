@@ -1,11 +1,27 @@
 #include "bulk/sender.hpp"
 
+#include "bulk/admission.hpp"
+
 namespace kestrel {
 namespace {
 
 // One step applies acknowledgements for kMessageBatchCount messages or this many bytes.
 constexpr std::uint64_t kAckBatchBytes = std::uint64_t{16} << 20;
 constexpr std::uint64_t kAckBytesPerMessage = kAckBatchBytes / kMessageBatchCount;
+// A message is urgent once its lifetime is below this many times what the peer's whole backlog needs. Urgent messages
+// go in order of expiry, and leave one turn in kTurnsPerFairTurn to the round robin.
+constexpr double kUrgentBacklogFactor = 1.5;
+constexpr std::uint64_t kTurnsPerFairTurn = 8;
+// A message is late if its lifetime is below this delay, for the queues and the path, plus its time at this fraction of
+// the rate.
+constexpr double kDeliveryDelaySeconds = 2;
+constexpr double kUsableRateFraction = 0.8;
+// Late messages are skipped up to one that has the first multiple of the time that it needs, once it has less than the
+// second.
+constexpr double kMinSuccessorMargin = 1.25;
+constexpr double kMaxSuccessorMargin = 2.5;
+constexpr Duration kOverloadCheckInterval = 250ms;
+constexpr std::size_t kMaxLateBatchCount = 32;
 
 }  // namespace
 
@@ -39,14 +55,19 @@ Result<> BulkSender::handle_frame(const AckFrame& frame) {
     return {};
   }
 
-  if (is_first_ack) reconcile_deliveries(*epoch, frame);
+  if (is_first_ack) {
+    reconcile_deliveries(*epoch, frame);
+  } else {
+    apply_late_skips(*epoch, frame);
+  }
 
   AckFrame& ack = transfer.ack;
   // After this node's rollback the receiver can be past last_sequence.
   ack.resolved_sequence = std::min(frame.resolved_sequence, epoch->outbound.sent_sequence);
   ack.consumed_sequence = frame.consumed_sequence;
   ack.forgotten_sequence = frame.forgotten_sequence;
-  for (const SequenceRange& range : frame.skipped_ranges) append_range(ack.skipped_ranges, range);
+  if (!frame.skipped_ranges.empty()) ack.uncertain_number = frame.uncertain_number;
+  merge_ranges(ack.skipped_ranges, frame.skipped_ranges);
   if (ack.skipped_ranges.size() > 2 * kMaxSkippedRangeCount) return make_error("too many skipped ranges");
   acknowledged_ids_.insert(epoch->id);
   return {};
@@ -55,24 +76,36 @@ Result<> BulkSender::handle_frame(const AckFrame& frame) {
 // The epoch is unknown if this node has lost its store since.
 void BulkSender::announce_finished_epoch(std::uint64_t id) {
   const std::optional<Epoch> epoch = outbox_.get_epochs().load_epoch(id);
-  if (epoch && queried_ids_.insert(id).second) finished_announcements_.push_back(make_epoch_frame(*epoch));
+  if (epoch && queried_ids_.insert(id).second) finished_announcements_.push_back(make_announcement(*epoch));
+}
+
+EpochFrame BulkSender::make_announcement(const Epoch& epoch) {
+  EpochFrame frame = make_epoch_frame(epoch);
+  frame.missing_count = outbox_.count_missing_messages(epoch);
+  return frame;
+}
+
+// The receiver has skipped messages that it once committed, because of damage or a purge.
+void BulkSender::apply_late_skips(Epoch& epoch, const AckFrame& frame) {
+  for (const SequenceRange& range : frame.skipped_ranges) {
+    for (std::uint64_t sequence = std::max(range.first, epoch.outbound.consumed_sequence + 1);
+         sequence <= std::min(range.last, epoch.resolved_sequence); ++sequence) {
+      if (const auto row = outbox_.get_epochs().find_message(epoch, sequence)) outbox_.mark_skipped(epoch, *row, true);
+    }
+  }
 }
 
 // A receiver with an old, empty or damaged disk can lack, or have skipped, a message that it once committed.
 void BulkSender::reconcile_deliveries(Epoch& epoch, const AckFrame& frame) {
   const std::uint64_t consumed_sequence = epoch.outbound.consumed_sequence;
   outbox_.revoke_deliveries(epoch, std::max(frame.resolved_sequence, consumed_sequence));
-  for (const SequenceRange& range : frame.skipped_ranges) {
-    for (std::uint64_t sequence = std::max(range.first, consumed_sequence + 1);
-         sequence <= std::min(range.last, epoch.resolved_sequence); ++sequence) {
-      if (const auto row = context_.store.find_message(epoch.key, sequence)) outbox_.mark_skipped(epoch, *row);
-    }
-  }
+  apply_late_skips(epoch, frame);
+  if (!frame.has_lost_messages) return;
   // If this node's disk is old too, the receiver may have skipped such a message and forgotten that.
   const std::uint64_t last_sequence =
       std::min({frame.forgotten_sequence, frame.consumed_sequence, epoch.resolved_sequence});
   for (std::uint64_t sequence = consumed_sequence + 1; sequence <= last_sequence; ++sequence) {
-    const auto row = context_.store.find_message(epoch.key, sequence);
+    const auto row = outbox_.get_epochs().find_message(epoch, sequence);
     if (row && row->state == RowState::kDelivered) outbox_.mark_forgotten(epoch, *row);
   }
 }
@@ -86,10 +119,7 @@ void BulkSender::update_outbox() {
   std::uint64_t budget = kAckBatchBytes;
   while (budget > 0 && !acknowledged_ids_.empty()) {
     const std::uint64_t id = *acknowledged_ids_.begin();
-    if (Epoch* epoch = outbox_.get_epochs().find_epoch(id)) {
-      resolve_messages(*epoch, transfers_.at(id), budget);
-      release_messages(*epoch, transfers_.at(id), budget);
-    }
+    if (Epoch* epoch = outbox_.get_epochs().find_epoch(id)) apply_ack(*epoch, transfers_.at(id), budget);
     if (budget > 0) acknowledged_ids_.erase(id);
   }
   collect_outbox_changes();
@@ -123,41 +153,54 @@ void BulkSender::update_read_only_costs(const Epoch& epoch, Transfer& transfer, 
   transfer.unread_cost = subtract_saturating(transfer.unread_cost + resolved_cost, consumed_cost);
 }
 
-void BulkSender::resolve_messages(Epoch& epoch, Transfer& transfer, std::uint64_t& budget) {
-  std::vector<SequenceRange>& ranges = transfer.ack.skipped_ranges;
-  for (; budget > 0 && epoch.resolved_sequence < transfer.ack.resolved_sequence;
-       budget = subtract_saturating(budget, kAckBytesPerMessage)) {
-    const std::uint64_t sequence = epoch.resolved_sequence + 1;
-    if (const auto row = context_.store.find_message(epoch.key, sequence)) {
-      transfer.in_flight_cost = subtract_saturating(transfer.in_flight_cost, get_message_cost(row->size));
-      if (contains_sequence(ranges, sequence)) {
-        outbox_.mark_skipped(epoch, *row);
-      } else if (sequence <= transfer.ack.forgotten_sequence) {
-        outbox_.mark_forgotten(epoch, *row);
-      } else {
-        outbox_.mark_delivered(epoch, *row);
-      }
-    }
-    epoch.resolved_sequence = sequence;
+void BulkSender::apply_ack(Epoch& epoch, Transfer& transfer, std::uint64_t& budget) {
+  const auto charge_message = [&](std::uint64_t size) {
     outbox_.get_epochs().mark_modified(epoch);
+    budget = context_.count_batch_message() ? 0 : subtract_saturating(budget, std::max(kAckBytesPerMessage, size));
+  };
+  while (budget > 0 && epoch.resolved_sequence < transfer.ack.resolved_sequence) {
+    resolve_message(epoch, transfer, ++epoch.resolved_sequence);
+    charge_message(0);
   }
   if (epoch.resolved_sequence + 1 >= transfer.sequence && !transfer.has_begun) transfer.in_flight_cost = 0;
+  std::uint64_t& consumed_sequence = epoch.outbound.consumed_sequence;
+  while (budget > 0 && consumed_sequence < std::min(transfer.ack.consumed_sequence, epoch.resolved_sequence)) {
+    charge_message(release_message(epoch, ++consumed_sequence));
+  }
+
   // The announcement lets the receiver discard these ranges.
-  if (std::erase_if(ranges, [&](SequenceRange skipped) { return skipped.last <= epoch.resolved_sequence; }) > 0 &&
-      transfer.announced_sequence < epoch.resolved_sequence) {
+  const auto is_applied = [&](SequenceRange range) { return range.last <= epoch.resolved_sequence; };
+  if (std::erase_if(transfer.ack.skipped_ranges, is_applied) > 0 &&
+      transfer.announced_sequences != std::pair(epoch.resolved_sequence, consumed_sequence)) {
     announcements_[epoch.key] = epoch.id;
   }
 }
 
-void BulkSender::release_messages(Epoch& epoch, const Transfer& transfer, std::uint64_t& budget) {
-  std::uint64_t& sequence = epoch.outbound.consumed_sequence;
-  while (budget > 0 && sequence < std::min(transfer.ack.consumed_sequence, epoch.resolved_sequence)) {
-    const auto row = context_.store.find_message(epoch.key, ++sequence);
-    const bool is_deleted = row && row->state == RowState::kDelivered;
-    if (is_deleted) outbox_.get_epochs().delete_message(epoch, *row);
-    budget = subtract_saturating(budget, std::max(kAckBytesPerMessage, is_deleted ? row->size : 0));
-    outbox_.get_epochs().mark_modified(epoch);
+void BulkSender::resolve_message(Epoch& epoch, Transfer& transfer, std::uint64_t sequence) {
+  const bool is_skipped = contains_sequence(transfer.ack.skipped_ranges, sequence);
+  const bool is_delivered = !is_skipped && sequence > transfer.ack.forgotten_sequence;
+  // A skip does not prove that an earlier disk of the receiver never had the message.
+  const std::uint64_t uncertain_number =
+      sequence <= transfer.earlier_sent_sequence ? std::min(transfer.ack.uncertain_number, sync_reply_.sent_number) : 0;
+  EpochSet& epochs = outbox_.get_epochs();
+  if (const auto row = epochs.find_message(epoch, sequence)) {
+    transfer.in_flight_cost = subtract_saturating(transfer.in_flight_cost, get_message_cost(row->size));
+    if (is_skipped) return outbox_.mark_skipped(epoch, *row, row->payload_key <= uncertain_number);
+    return is_delivered ? outbox_.mark_delivered(epoch, *row) : outbox_.mark_forgotten(epoch, *row);
   }
+  if (is_skipped && uncertain_number == 0) return;
+  const std::optional<MessageLocation> retried = epochs.find_message(epoch.stream, {epoch.id, sequence});
+  if (!retried) return;
+  if (is_delivered) return outbox_.mark_first_copy_delivered(epoch, *retried);
+  if (!is_skipped || retried->row.payload_key <= uncertain_number) outbox_.mark_first_copy_uncertain(*retried);
+}
+
+std::uint64_t BulkSender::release_message(Epoch& epoch, std::uint64_t sequence) {
+  const auto row = outbox_.get_epochs().find_message(epoch, sequence);
+  if (!row || row->state != RowState::kDelivered) return 0;
+  outbox_.get_epochs().delete_message(epoch, *row);
+  epoch.outbound.acknowledged_sequence = sequence;
+  return row->size;
 }
 
 bool BulkSender::write_control_frames(Bytes& output, std::size_t max_size) {
@@ -173,24 +216,33 @@ bool BulkSender::write_control_frames(Bytes& output, std::size_t max_size) {
   for (; !announcements_.empty(); announcements_.erase(announcements_.begin())) {
     if (output.size() >= max_size) return true;
     if (const Epoch* epoch = outbox_.get_epochs().find_epoch(announcements_.begin()->second)) {
-      append_bulk_frame(output, make_epoch_frame(*epoch));
-      transfers_.at(epoch->id).announced_sequence = epoch->resolved_sequence;
+      append_bulk_frame(output, make_announcement(*epoch));
+      transfers_.at(epoch->id).announced_sequences = {epoch->resolved_sequence, epoch->outbound.consumed_sequence};
     }
   }
   return false;
 }
 
-bool BulkSender::write_message_frames(Bytes& output, std::size_t max_size, std::size_t fragment_size) {
+bool BulkSender::write_message_frames(Bytes& output, std::size_t max_size, std::size_t fragment_size, double rate) {
+  if (output.size() >= max_size) return !stream_queue_.empty();
+  rate_ = rate;
+  has_waiting_stream_ = false;
+  std::set<std::pair<Duration, std::string>> urgent_streams;
+  const auto add_urgent_stream = [&](const std::string& stream) {
+    if (const auto expiry_time = find_urgent_expiry(stream)) urgent_streams.emplace(*expiry_time, stream);
+  };
+  if (rate > 0 && stream_queue_.size() > 1) std::ranges::for_each(stream_queue_, add_urgent_stream);
+
   std::vector<std::string> blocked_streams;
   while (output.size() < max_size && !stream_queue_.empty()) {
+    if (!urgent_streams.empty() && ++turn_count_ % kTurnsPerFairTurn != 0) {
+      const std::string stream = urgent_streams.extract(urgent_streams.begin()).value().second;
+      if (write_turn(stream, output, fragment_size) == SendResult::kSent) add_urgent_stream(stream);
+      continue;
+    }
     std::string stream = std::move(stream_queue_.front());
     stream_queue_.pop_front();
-    // Each turn is worth one fragment, whatever the size of the stream's messages.
-    const std::size_t turn_end = output.size() + fragment_size;
-    SendResult result = SendResult::kSent;
-    while (result == SendResult::kSent && output.size() < turn_end) {
-      result = write_stream_frame(stream, output, fragment_size);
-    }
+    const SendResult result = write_turn(stream, output, fragment_size);
     if (result == SendResult::kSent) {
       stream_queue_.push_back(std::move(stream));
     } else if (result == SendResult::kBlocked) {
@@ -204,37 +256,112 @@ bool BulkSender::write_message_frames(Bytes& output, std::size_t max_size, std::
   return has_more;
 }
 
+// Each turn is worth one fragment, whatever the size of the stream's messages.
+BulkSender::SendResult BulkSender::write_turn(const std::string& stream, Bytes& output, std::size_t fragment_size) {
+  const std::size_t turn_end = output.size() + fragment_size;
+  SendResult result = SendResult::kSent;
+  while (result == SendResult::kSent && output.size() < turn_end) {
+    result = write_stream_frame(stream, output, fragment_size);
+  }
+  return result;
+}
+
+// Returns the expiry time of the stream's next message if that is urgent and not late.
+std::optional<Duration> BulkSender::find_urgent_expiry(const std::string& stream) {
+  const Epoch* epoch = find_sending_epoch(stream);
+  if (epoch == nullptr) return std::nullopt;
+  const Transfer& transfer = transfers_.at(epoch->id);
+  const auto row = context_.store.find_message(epoch->key, transfer.sequence);
+  if (!row) return std::nullopt;
+  const double backlog_seconds = get_channel_bytes(outbox_.get_epochs().get_usage().stored) / rate_;
+  const double remaining_seconds = get_remaining_seconds(*row);
+  if (remaining_seconds > 2 * kDeliveryDelaySeconds + kUrgentBacklogFactor * backlog_seconds ||
+      remaining_seconds < estimate_transfer_seconds(subtract_saturating(row->size, transfer.offset))) {
+    return std::nullopt;
+  }
+  return row->expiry_time;
+}
+
+// If messages expire faster than the channel carries them, each starts too late to finish. Returns the end of the run
+// of late messages from `row` on that must make way for one that can still arrive, or 0. They are kept for as long as
+// that one can wait, because the rate may rise.
+std::uint64_t BulkSender::find_last_late_sequence(const Epoch& epoch, Transfer& transfer, const MessageRow& row) {
+  if (rate_ <= 0 || row.state == RowState::kRetryPending || context_.now < transfer.next_overload_check ||
+      get_remaining_seconds(row) >= estimate_transfer_seconds(subtract_saturating(row.size, transfer.offset))) {
+    return 0;
+  }
+  transfer.next_overload_check = context_.now + kOverloadCheckInterval;
+  const EpochSet& epochs = outbox_.get_epochs();
+  const double share = get_channel_bytes(epochs.get_stream_usage(epoch.stream).stored) /
+                       std::max(get_channel_bytes(epochs.get_usage().stored), 1.0);
+  MessageTotals late_messages{1, row.size};
+  std::uint64_t sequence = row.sequence;
+  for (std::size_t batch = 0; batch < kMaxLateBatchCount && sequence < epoch.last_sequence; ++batch) {
+    for (const MessageRow& next :
+         context_.store.load_messages(epoch.key, {sequence + 1, kMaxSequence}, kMessageBatchCount)) {
+      const double margin = get_remaining_seconds(next) / estimate_transfer_seconds(next.size);
+      if (margin >= kMinSuccessorMargin && is_sendable(next)) {
+        const bool is_overloaded =
+            get_channel_bytes(late_messages) > share * rate_ * to_seconds(next.expiry_time - row.expiry_time);
+        return is_overloaded && margin < kMaxSuccessorMargin ? sequence : 0;
+      }
+      late_messages = {late_messages.count + 1, late_messages.bytes + next.size};
+      sequence = next.sequence;
+    }
+  }
+  return 0;
+}
+
+double BulkSender::get_remaining_seconds(const MessageRow& row) const {
+  return to_seconds(row.expiry_time - context_.get_store_time());
+}
+
+double BulkSender::estimate_transfer_seconds(std::uint64_t size) const {
+  return kDeliveryDelaySeconds + get_channel_bytes({1, size}) / (kUsableRateFraction * rate_);
+}
+
 BulkSender::Transfer& BulkSender::open_transfer(const Epoch& epoch) {
   const auto [entry, is_new] = transfers_.try_emplace(epoch.id);
   if (is_new) {
     // If the receiver cannot have anything past the consumed watermark, its answer need not be awaited.
     entry->second.is_synchronized = epoch.outbound.sent_sequence <= epoch.outbound.consumed_sequence;
     entry->second.sequence = epoch.outbound.consumed_sequence + 1;
+    entry->second.earlier_sent_sequence = epoch.outbound.sent_sequence;
     announcements_[epoch.key] = epoch.id;
   }
   return entry->second;
 }
 
 void BulkSender::activate_stream(const std::string& stream) {
-  if (queued_streams_.insert(stream).second) stream_queue_.push_back(stream);
+  if (!queued_streams_.insert(stream).second) return;
+  stream_queue_.push_back(stream);
+  has_waiting_stream_ = true;
+}
+
+Epoch* BulkSender::find_sending_epoch(const std::string& stream) {
+  for (Epoch* epoch : outbox_.get_epochs().get_stream_epochs(stream)) {
+    if (epoch->outbound.consumed_sequence == epoch->last_sequence) continue;
+    const Transfer& transfer = transfers_.at(epoch->id);
+    if (!transfer.is_synchronized || transfer.sequence <= epoch->last_sequence) return epoch;
+  }
+  return nullptr;
 }
 
 BulkSender::SendResult BulkSender::write_stream_frame(const std::string& stream, Bytes& output,
                                                       std::size_t fragment_size) {
-  for (Epoch* epoch : outbox_.get_epochs().get_stream_epochs(stream)) {
-    if (epoch->outbound.consumed_sequence == epoch->last_sequence) continue;
-    Transfer& transfer = transfers_.at(epoch->id);
-    if (!transfer.is_synchronized) return SendResult::kBlocked;
-    if (transfer.sequence <= epoch->last_sequence) return write_epoch_frame(*epoch, transfer, output, fragment_size);
-  }
-  return SendResult::kIdle;
+  Epoch* epoch = find_sending_epoch(stream);
+  if (epoch == nullptr) return SendResult::kIdle;
+  Transfer& transfer = transfers_.at(epoch->id);
+  return transfer.is_synchronized ? write_epoch_frame(*epoch, transfer, output, fragment_size) : SendResult::kBlocked;
 }
 
 BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& transfer, Bytes& output,
                                                      std::size_t fragment_size) {
-  const auto row = context_.store.find_message(epoch.key, transfer.sequence);
-  if (!row || !is_sendable(*row)) {
-    write_skip_frame(epoch, transfer, output);
+  const auto row = outbox_.get_epochs().find_message(epoch, transfer.sequence);
+  if (const std::uint64_t skipped_sequence =
+          row && is_sendable(*row) ? find_last_late_sequence(epoch, transfer, *row) : transfer.sequence;
+      skipped_sequence != 0) {
+    write_skip_frame(epoch, transfer, skipped_sequence, output);
     return SendResult::kSent;
   }
   if (used_window_ >= credit_.window_limit) return SendResult::kBlocked;
@@ -276,11 +403,10 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
   return SendResult::kSent;
 }
 
-void BulkSender::write_skip_frame(Epoch& epoch, Transfer& transfer, Bytes& output) {
-  const std::uint64_t max_sequence = std::min(epoch.last_sequence, transfer.sequence + kMessageBatchCount);
-  std::uint64_t sequence = transfer.sequence;
+void BulkSender::write_skip_frame(Epoch& epoch, Transfer& transfer, std::uint64_t sequence, Bytes& output) {
+  const std::uint64_t max_sequence = std::min(epoch.last_sequence, sequence + kMessageBatchCount);
   for (; sequence < max_sequence; ++sequence) {
-    const auto row = context_.store.find_message(epoch.key, sequence + 1);
+    const auto row = outbox_.get_epochs().find_message(epoch, sequence + 1);
     if (row && is_sendable(*row)) break;
   }
   select_epoch(epoch, output);

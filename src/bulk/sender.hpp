@@ -24,7 +24,10 @@ class BulkSender {
   // Each appends frames until `output` reaches `max_size`, and returns whether it stopped for that reason. They must
   // run after the commit, so that the peer learns only of durable state.
   bool write_control_frames(Bytes& output, std::size_t max_size);
-  bool write_message_frames(Bytes& output, std::size_t max_size, std::size_t fragment_size);
+  // `rate` is the channel's, in bytes per second, or 0 if it is unknown.
+  bool write_message_frames(Bytes& output, std::size_t max_size, std::size_t fragment_size, double rate);
+  // Whether a stream has become active since write_message_frames last had room.
+  [[nodiscard]] bool has_waiting_stream() const { return has_waiting_stream_; }
 
  private:
   struct Transfer {
@@ -32,10 +35,12 @@ class BulkSender {
     std::uint64_t sequence = 0;    // The message to send, from `offset`.
     std::uint64_t offset = 0;
     bool has_begun = false;
-    std::uint64_t in_flight_cost = 0;      // Begun and not yet resolved.
-    std::uint64_t unread_cost = 0;         // In a read-only store: resolved and not yet consumed, according to `ack`.
-    AckFrame ack;                          // The latest, with all skipped ranges that have not been applied.
-    std::uint64_t announced_sequence = 0;  // The resolved_sequence of the last EpochFrame.
+    std::uint64_t in_flight_cost = 0;  // Begun and not yet resolved.
+    std::uint64_t unread_cost = 0;     // In a read-only store: resolved and not yet consumed, according to `ack`.
+    AckFrame ack;                      // The latest, with all skipped ranges that have not been applied.
+    std::pair<std::uint64_t, std::uint64_t> announced_sequences;  // Resolved and consumed, in the last EpochFrame.
+    std::uint64_t earlier_sent_sequence = 0;  // The epoch's sent_sequence at the start of the session.
+    TimePoint next_overload_check = kDistantPast;
 
     void advance_to(std::uint64_t next_sequence) {
       sequence = next_sequence;
@@ -48,15 +53,27 @@ class BulkSender {
   Transfer& open_transfer(const Epoch& epoch);
   void announce_finished_epoch(std::uint64_t id);
   void reconcile_deliveries(Epoch& epoch, const AckFrame& frame);
+  void apply_late_skips(Epoch& epoch, const AckFrame& frame);
+  void resolve_message(Epoch& epoch, Transfer& transfer, std::uint64_t sequence);
+  void apply_ack(Epoch& epoch, Transfer& transfer, std::uint64_t& budget);
+  EpochFrame make_announcement(const Epoch& epoch);
   void activate_stream(const std::string& stream);
   void collect_outbox_changes();
   void update_read_only_costs(const Epoch& epoch, Transfer& transfer, const AckFrame& frame);
-  void resolve_messages(Epoch& epoch, Transfer& transfer, std::uint64_t& budget);
-  void release_messages(Epoch& epoch, const Transfer& transfer, std::uint64_t& budget);
+  // Returns the bytes that it deleted.
+  std::uint64_t release_message(Epoch& epoch, std::uint64_t sequence);
+  // Returns the stream's first epoch that has something to send or is not synchronized, or null.
+  Epoch* find_sending_epoch(const std::string& stream);
+  std::optional<Duration> find_urgent_expiry(const std::string& stream);
+  std::uint64_t find_last_late_sequence(const Epoch& epoch, Transfer& transfer, const MessageRow& row);
+  [[nodiscard]] double get_remaining_seconds(const MessageRow& row) const;
+  [[nodiscard]] double estimate_transfer_seconds(std::uint64_t size) const;
+  SendResult write_turn(const std::string& stream, Bytes& output, std::size_t fragment_size);
 
   SendResult write_stream_frame(const std::string& stream, Bytes& output, std::size_t fragment_size);
   SendResult write_epoch_frame(Epoch& epoch, Transfer& transfer, Bytes& output, std::size_t fragment_size);
-  void write_skip_frame(Epoch& epoch, Transfer& transfer, Bytes& output);
+  // Skips to `sequence`, and past the messages after it that cannot be sent.
+  void write_skip_frame(Epoch& epoch, Transfer& transfer, std::uint64_t sequence, Bytes& output);
   void select_epoch(const Epoch& epoch, Bytes& output);
   [[nodiscard]] bool is_sendable(const MessageRow& row) const;
   [[nodiscard]] bool has_space_credit(const Epoch& epoch, const MessageRow& row) const;
@@ -73,6 +90,9 @@ class BulkSender {
   std::set<std::uint64_t> acknowledged_ids_;
   std::deque<std::string> stream_queue_;  // Round robin.
   std::set<std::string> queued_streams_;
+  bool has_waiting_stream_ = false;
+  std::uint64_t turn_count_ = 0;
+  double rate_ = 0;
 
   std::uint64_t selected_id_ = 0;
   CreditFrame credit_;

@@ -209,6 +209,7 @@ class BulkService::Worker {
         call->condition.notify_one();
       }
     }
+    core_.flush_log();
   }
 
   BulkResult<> run_calls(const std::vector<Call*>& calls) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/bytes.hpp"
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
 
@@ -20,10 +21,11 @@ struct BulkSettings {
   bool operator==(const BulkSettings&) const = default;
 };
 
-// The store knows a peer by its name.
+// A peer's messages follow its public key to a new name, and otherwise stay with its name when the key changes.
 struct BulkPeer {
   PeerId id{};
   std::string name;
+  Key public_key{};  // Zero if it is unknown.
 };
 
 }  // namespace kestrel

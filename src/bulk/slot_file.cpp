@@ -14,7 +14,10 @@ constexpr std::size_t kSlotsPerMapRow = 2048;
 
 SlotFile::SlotFile(Database& database, Volume& volume, StoreAccess access)
     : database_(database), file_(volume.open_file(kPayloadFileName, access)) {
-  if (access == StoreAccess::kReadWrite) load_slot_map();
+  if (access == StoreAccess::kReadOnly) return;
+  // A restored file may exist only in the page cache.
+  file_->sync_data();
+  load_slot_map();
 }
 
 // Which free slots are holes is not stored, so each is released once more after a start.

@@ -11,8 +11,8 @@
 namespace kestrel {
 namespace {
 
-constexpr std::uint64_t kMaxFinishedEpochCount = 100'000;
-
+// One pass over the table finds this many expired rows.
+constexpr std::uint64_t kExpiredRowsPerPass = 65'536;
 // The bits of messages.flags.
 constexpr std::uint64_t kMayHaveArrivedFlag = 1;
 constexpr std::uint64_t kDamagedFlag = 2;
@@ -69,13 +69,15 @@ std::uint64_t compute_message_checksum(const MessageColumns& columns, const Exte
   return extension == ExtensionColumns{} ? checksum : compute_checksum(checksum, extension);
 }
 
+bool has_message_checksum(const Query& query) {
+  return query.get_integer(10) == compute_message_checksum(get_integers<10>(query, 0), get_integers<5>(query, 11));
+}
+
 MessageRow decode_message(const Query& query) {
-  const MessageColumns columns = get_integers<10>(query, 0);
-  const ExtensionColumns extension = get_integers<5>(query, 11);
   const auto [epoch_key, sequence, origin_epoch, origin_sequence, payload_key, size, state, expiry_time, expired_count,
-              follows_gap] = columns;
-  const auto [flags, posting_number, name_hash, body_hash, post_time_s] = extension;
-  if (query.get_integer(10) != compute_message_checksum(columns, extension)) {
+              follows_gap] = get_integers<10>(query, 0);
+  const auto [flags, posting_number, name_hash, body_hash, post_time_s] = get_integers<5>(query, 11);
+  if (!has_message_checksum(query)) {
     report_corruption(fmt::format("message {} of epoch key {} has a wrong checksum", sequence, epoch_key));
   }
   return {.sequence = sequence,
@@ -111,6 +113,7 @@ void Store::begin_transaction() { database_.execute_statement("BEGIN"); }
 
 void Store::commit_transaction() {
   payloads_.get_slots().prepare_commit();
+  if (has_uncommitted_writes()) database_.extend_file(get_database_bytes());
   database_.execute_statement("COMMIT");
   const std::array file_ids = find_file_ids();
   if (file_ids == file_ids_) return;
@@ -181,6 +184,20 @@ void Store::save_epoch(const std::string& peer, Mailbox mailbox, const Epoch& ep
 
 void Store::delete_epoch(std::uint64_t epoch_key) {
   database_.execute_statement("DELETE FROM epochs WHERE key = ?", epoch_key);
+  database_.execute_statement("DELETE FROM epoch_copies WHERE key = ?", epoch_key);
+}
+
+void Store::save_epoch_copy(const std::string& peer, const Epoch& epoch) {
+  const Bytes state = encode_epoch(epoch);
+  const std::uint64_t mailbox = to_index(Mailbox::kOutbox);
+  database_.execute_statement("REPLACE INTO epoch_copies VALUES (?, ?, ?, ?, ?, ?)", epoch.key, peer, mailbox,
+                              epoch.stream, compute_epoch_checksum(epoch.key, peer, mailbox, epoch.stream, state),
+                              state);
+}
+
+std::optional<StoredEpoch> Store::find_next_epoch_copy(std::uint64_t position) {
+  return fetch_next_epoch(
+      database_.start_query("SELECT key, * FROM epoch_copies WHERE key >= ? ORDER BY key", position), position);
 }
 
 std::optional<Epoch> Store::find_finished_epoch(const std::string& peer, Mailbox mailbox, std::uint64_t id) {
@@ -195,8 +212,48 @@ void Store::save_finished_epoch(const std::string& peer, Mailbox mailbox, const 
   database_.execute_statement(
       "REPLACE INTO finished_epochs VALUES (?, ?, ?, ?, ?, ?, ?)", epoch.key, peer, to_index(mailbox), epoch.stream,
       compute_epoch_checksum(epoch.key, peer, to_index(mailbox), epoch.stream, state), state, epoch.id);
-  database_.execute_statement("DELETE FROM finished_epochs WHERE rowid <= (SELECT max(rowid) FROM finished_epochs) - ?",
-                              kMaxFinishedEpochCount);
+}
+
+std::optional<Epoch> Store::find_last_finished_epoch(const std::string& peer, Mailbox mailbox,
+                                                     const std::string& stream) {
+  std::optional<StoredEpoch> stored = fetch_epoch(database_.start_query(
+      "SELECT rowid, * FROM finished_epochs WHERE peer = ? AND mailbox = ? AND stream = ? ORDER BY epoch_key DESC",
+      peer, to_index(mailbox), stream));
+  if (!stored) return std::nullopt;
+  return std::move(stored->epoch);
+}
+
+void Store::add_pending_marks(const StreamAddress& address, const StreamMarks& marks) {
+  StreamMarks total = take_pending_marks(address);
+  total += marks;
+  database_.execute_statement("INSERT INTO pending_marks VALUES (NULL, ?, ?, ?, ?)", address.peer, address.stream,
+                              total.expired_count, static_cast<std::uint64_t>(total.has_gap));
+}
+
+StreamMarks Store::take_pending_marks(const StreamAddress& address) {
+  StreamMarks marks;
+  {
+    Query query = database_.start_query(
+        "SELECT expired_count, has_gap FROM pending_marks WHERE peer = ? AND stream = ?", address.peer, address.stream);
+    if (!query.fetch_row()) return marks;
+    marks = {query.get_integer(0), query.get_integer(1) != 0};
+  }
+  database_.execute_statement("DELETE FROM pending_marks WHERE peer = ? AND stream = ?", address.peer, address.stream);
+  return marks;
+}
+
+bool Store::prune_finished_epochs(std::uint64_t kept_count, std::uint64_t max_count) {
+  const auto prune_table = [&](const char* select_oldest, const char* select_newest, const char* delete_oldest) {
+    const std::uint64_t oldest_key = database_.query_integer(select_oldest);
+    const std::uint64_t last_due_key = subtract_saturating(database_.query_integer(select_newest), kept_count);
+    if (oldest_key == 0 || oldest_key > last_due_key) return false;
+    database_.execute_statement(delete_oldest, std::min(last_due_key, oldest_key + max_count - 1));
+    return true;
+  };
+  return prune_table("SELECT min(rowid) FROM finished_epochs", "SELECT max(rowid) FROM finished_epochs",
+                     "DELETE FROM finished_epochs WHERE rowid <= ?") ||
+         prune_table("SELECT min(key) FROM pending_marks", "SELECT max(key) FROM pending_marks",
+                     "DELETE FROM pending_marks WHERE key <= ?");
 }
 
 std::vector<MessageRow> Store::load_messages(std::uint64_t epoch_key, SequenceRange range, std::size_t max_count) {
@@ -215,15 +272,37 @@ std::vector<MessageRow> Store::load_messages(std::uint64_t epoch_key, SequenceRa
 }
 
 std::vector<StoredMessage> Store::load_expired_messages(std::uint64_t first_payload_key, std::size_t max_count) {
-  Query query = database_.start_query(
-      "SELECT * FROM messages INDEXED BY expired_messages WHERE state IN (2, 4) AND payload_key >= ? "
-      "ORDER BY payload_key",
-      first_payload_key);
+  if (first_payload_key == 0 || first_payload_key < expired_rows_start_) expired_rows_.clear();
   std::vector<StoredMessage> messages;
-  while (messages.size() < max_count && query.fetch_row()) {
-    messages.push_back({query.get_integer(0), decode_message(query)});
+  while (messages.size() < max_count) {
+    const auto next = std::ranges::lower_bound(expired_rows_, std::array<std::uint64_t, 3>{first_payload_key});
+    if (next == expired_rows_.end()) {
+      expired_rows_ = {};
+      expired_rows_start_ = first_payload_key;
+      Query query = database_.start_query(
+          "SELECT payload_key, epoch_key, sequence FROM messages WHERE state IN (2, 4) AND payload_key >= ? "
+          "ORDER BY payload_key LIMIT ?",
+          first_payload_key, kExpiredRowsPerPass);
+      while (query.fetch_row()) expired_rows_.push_back(get_integers<3>(query, 0));
+      if (expired_rows_.empty()) break;
+      if (!std::ranges::is_sorted(expired_rows_) || expired_rows_.back()[0] > kMaxSequence) {
+        report_corruption("an expired message has an invalid payload key");
+      }
+      continue;
+    }
+    const auto [payload_key, epoch_key, sequence] = *next;
+    first_payload_key = payload_key + 1;
+    const std::optional<MessageRow> row = find_message(epoch_key, sequence);
+    if (row && get_row_usage(*row).expired.count > 0) messages.push_back({epoch_key, *row});
   }
   return messages;
+}
+
+void Store::scan_messages(const std::function<void(const std::optional<StoredMessage>&)>& visit) {
+  for (Query query = database_.start_query("SELECT * FROM messages"); query.fetch_row();) {
+    visit(has_message_checksum(query) ? std::optional(StoredMessage{query.get_integer(0), decode_message(query)})
+                                      : std::nullopt);
+  }
 }
 
 std::optional<MessageRow> Store::find_message(std::uint64_t epoch_key, std::uint64_t sequence) {

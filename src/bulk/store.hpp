@@ -1,6 +1,8 @@
 // The tables of the store. Every method throws StoreError if it fails.
 #pragma once
 
+#include <functional>
+
 #include "bulk/identity_tables.hpp"
 #include "bulk/payload_table.hpp"
 #include "bulk/schema.hpp"
@@ -47,14 +49,27 @@ class Store {
   std::optional<StoredEpoch> find_next_finished_epoch(std::uint64_t position);
   void save_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch);
   void delete_epoch(std::uint64_t epoch_key);
-  // Finished epochs are not kept in memory. The oldest are deleted past a fixed number.
+  // A repair rebuilds a damaged outbox epoch from its copy, which is not updated.
+  void save_epoch_copy(const std::string& peer, const Epoch& epoch);
+  std::optional<StoredEpoch> find_next_epoch_copy(std::uint64_t position);
+  // Finished epochs are not kept in memory.
   std::optional<Epoch> find_finished_epoch(const std::string& peer, Mailbox mailbox, std::uint64_t id);
   void save_finished_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch);
+  std::optional<Epoch> find_last_finished_epoch(const std::string& peer, Mailbox mailbox, const std::string& stream);
+  // The marks that an inbox stream's finished epochs have not reported.
+  void add_pending_marks(const StreamAddress& address, const StreamMarks& marks);
+  StreamMarks take_pending_marks(const StreamAddress& address);
+  // Deletes up to `max_count` finished epochs and pending marks that are not among the newest `kept_count`. Returns
+  // whether it deleted any.
+  bool prune_finished_epochs(std::uint64_t kept_count, std::uint64_t max_count);
 
   // Returns the first `max_count` rows of `range`.
   std::vector<MessageRow> load_messages(std::uint64_t epoch_key, SequenceRange range, std::size_t max_count);
-  // Returns the first `max_count` rows in kOverdue or kExpired from `first_payload_key` on, in posting order.
+  // Returns the first `max_count` rows in kOverdue or kExpired from `first_payload_key` on, in posting order. A
+  // scan starts at 0, and may miss the rows that expire after that.
   std::vector<StoredMessage> load_expired_messages(std::uint64_t first_payload_key, std::size_t max_count);
+  // Visits the rows in the order of their pages, which a damaged key does not affect. A damaged row is std::nullopt.
+  void scan_messages(const std::function<void(const std::optional<StoredMessage>&)>& visit);
   std::optional<MessageRow> find_message(std::uint64_t epoch_key, std::uint64_t sequence);
   std::optional<MessageRow> find_retried_message(std::uint64_t epoch_key, MessageId origin);
   // What the rows of `range` count toward max_bytes.
@@ -76,6 +91,10 @@ class Store {
   PayloadTable payloads_;
   IdentityTables identities_;
   std::array<std::uint64_t, 3> file_ids_;
+  // The payload key, epoch key and sequence number of the next expired rows of a scan, which starts at
+  // expired_rows_start_. An index would not fit a disk that expired messages have filled.
+  std::vector<std::array<std::uint64_t, 3>> expired_rows_;
+  std::uint64_t expired_rows_start_ = 0;
 };
 
 }  // namespace kestrel

@@ -10,6 +10,9 @@
 namespace kestrel {
 
 inline constexpr std::uint64_t kMaxMessageCost = get_message_cost(kMaxMessageBytes);
+// While the disk is nearly full, a batch ends after this many page writes, so that its commit fits the reserve.
+inline constexpr std::uint64_t kLowSpaceBatchPageCount = 128;
+inline constexpr std::size_t kMessagesPerBatchCheck = 16;
 
 struct StoreContext {
   Store& store;
@@ -30,6 +33,12 @@ struct StoreContext {
   BulkUsage usage;
   std::uint64_t partial_cost = 0;  // Of messages that are being received, at their full size.
   std::uint64_t disk_budget = 0;   // The payload bytes that the file system can take in this transaction.
+  std::uint64_t unwritten_bytes =
+      0;  // The rest of the messages that are being received, to which disk_budget is promised.
+  bool has_reserve = false;
+  // In this transaction.
+  std::size_t batch_message_count = 0;
+  std::uint64_t batch_page_count = 0;
 
   [[nodiscard]] Duration get_store_time() const { return now.time_since_epoch() + clock_offset; }
   // Store time without the time between boots, which a wrong wall clock can overstate.
@@ -40,12 +49,27 @@ struct StoreContext {
     return get_outbox_cost(usage) + get_total_cost(usage.inbox) + partial_cost;
   }
   [[nodiscard]] std::uint64_t get_free_bytes() const {
-    return std::min(subtract_saturating(settings.max_bytes, get_used_bytes()), disk_budget);
+    return std::min(subtract_saturating(settings.max_bytes, get_used_bytes()), get_free_disk_bytes());
   }
+
+  [[nodiscard]] std::uint64_t get_free_disk_bytes() const { return subtract_saturating(disk_budget, unwritten_bytes); }
+  [[nodiscard]] bool is_disk_nearly_full() const { return disk_budget < 2 * kMaxMessageCost; }
+
+  // Counts a message that a batch has changed. Returns whether the rest of the batch must wait for the next commit.
+  bool count_batch_message() {
+    if (is_disk_nearly_full() && ++batch_message_count % kMessagesPerBatchCheck == 0) {
+      const std::uint64_t page_count = store.get_database().spill_pages();
+      // The first reading includes earlier transactions.
+      if (batch_message_count > kMessagesPerBatchCheck) batch_page_count += page_count;
+    }
+    return batch_page_count >= kLowSpaceBatchPageCount;
+  }
+
+  void charge_disk(std::uint64_t size) { disk_budget = subtract_saturating(disk_budget, size); }
 
   void write_payload(std::uint64_t payload_key, std::uint64_t offset, ByteView bytes) {
     store.get_payloads().write_payload(payload_key, offset, bytes);
-    disk_budget = subtract_saturating(disk_budget, bytes.size());
+    charge_disk(bytes.size());
   }
 };
 

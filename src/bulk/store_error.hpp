@@ -25,6 +25,18 @@ class StoreError : public std::runtime_error {
   throw StoreError(StoreFailure::kCorrupt, message);
 }
 
+// Returns false if `action` met corruption.
+template <typename Action>
+bool try_reading(const Action& action) {
+  try {
+    action();
+    return true;
+  } catch (const StoreError& error) {
+    if (error.get_failure() != StoreFailure::kCorrupt) throw;
+    return false;
+  }
+}
+
 constexpr StoreFailure classify_error_number(int number) {
   return number == ENOSPC || number == EDQUOT ? StoreFailure::kDiskFull : StoreFailure::kOther;
 }

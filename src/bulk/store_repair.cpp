@@ -4,8 +4,8 @@
 
 #include <functional>
 
-#include "bulk/disk_check.hpp"
 #include "bulk/frames.hpp"
+#include "bulk/peer_names.hpp"
 #include "bulk/store.hpp"
 
 namespace kestrel {
@@ -21,17 +21,6 @@ constexpr Duration kUnknownWallTime = Duration::max();
 // Past a damaged row, this many positions are tried one by one, and then at doubling distances.
 constexpr std::uint64_t kLinearProbeCount = 4096;
 constexpr std::uint64_t kMaxPosition = std::uint64_t{1} << 62;
-
-// Returns false if `action` met corruption.
-bool try_reading(const std::function<void()>& action) {
-  try {
-    action();
-    return true;
-  } catch (const StoreError& error) {
-    if (error.get_failure() != StoreFailure::kCorrupt) throw;
-    return false;
-  }
-}
 
 // Calls `visit` with each row that `find_next` can read, and returns whether no row was damaged. `find_next` returns
 // the first row at or after a position. `visit` returns the row's position.
@@ -61,27 +50,29 @@ bool scan_readable_rows(Finder find_next, Visitor visit) {
   return is_whole;
 }
 
-// Adds `added_ranges` to the ascending `ranges`, and joins those that touch.
-void merge_ranges(std::vector<SequenceRange>& ranges, std::vector<SequenceRange> added_ranges) {
-  std::ranges::copy(std::exchange(ranges, {}), std::back_inserter(added_ranges));
-  std::ranges::sort(added_ranges, {}, &SequenceRange::first);
-  for (const SequenceRange& range : added_ranges) append_range(ranges, range);
-}
-
 class StoreCopier {
  public:
-  // `lost_count` is the least number of messages that `source` already lacks.
-  StoreCopier(Store& source, Store& target, std::uint64_t lost_count)
-      : source_(source), target_(target), lost_count_(lost_count) {}
+  StoreCopier(Store& source, Store& target) : source_(source), target_(target) {}
 
   void copy_store() {
     const bool has_header = try_reading([&] { header_ = source_.load_header().value_or(StoreHeader{}); });
-    std::vector<StoredEpoch> epochs;
-    const auto add_epoch = [&](StoredEpoch stored) { return epochs.emplace_back(std::move(stored)).position; };
-    // How many messages a damaged epoch held is unknown.
-    if (!scan_readable_rows(std::bind_front(&Store::find_next_epoch, &source_), add_epoch)) ++lost_count_;
-    std::erase_if(epochs, [&](StoredEpoch& stored) { return !copy_messages(stored.mailbox, stored.epoch); });
-    for (StoredEpoch& stored : epochs) target_.save_epoch(stored.peer, stored.mailbox, prepare_epoch(stored));
+    std::map<std::uint64_t, StoredEpoch> epochs = load_epochs();
+    find_hidden_messages(epochs);
+    source_.get_payloads().find_hidden_chunks();
+    for (auto entry = epochs.begin(); entry != epochs.end();) {
+      entry = copy_messages(entry->second.mailbox, entry->second.epoch) ? std::next(entry) : epochs.erase(entry);
+    }
+    for (auto& [key, stored] : epochs) {
+      target_.save_epoch(stored.peer, stored.mailbox, prepare_epoch(stored));
+      if (stored.mailbox == Mailbox::kOutbox) target_.save_epoch_copy(stored.peer, stored.epoch);
+    }
+    scan_readable_rows(std::bind_front(find_next_peer_name, std::ref(source_.get_database())),
+                       [&](const PeerName& record) {
+                         save_peer_name(target_.get_database(), record);
+                         return record.key;
+                       });
+    copy_table("SELECT * FROM pending_marks WHERE key >= ? ORDER BY key",
+               "INSERT OR IGNORE INTO pending_marks VALUES (?, ?, ?, ?, ?)");
     scan_readable_rows(std::bind_front(&Store::find_next_finished_epoch, &source_), [&](StoredEpoch stored) {
       target_.save_finished_epoch(stored.peer, stored.mailbox, prepare_epoch(stored));
       return stored.position;
@@ -110,11 +101,50 @@ class StoreCopier {
   }
 
  private:
+  // Returns the unfinished epochs by key. An outbox epoch that only its copy describes starts without progress, which
+  // the rows and the receiver supply.
+  std::map<std::uint64_t, StoredEpoch> load_epochs() {
+    std::map<std::uint64_t, StoredEpoch> epochs;
+    const bool are_epochs_whole = scan_readable_rows(
+        std::bind_front(&Store::find_next_epoch, &source_),
+        [&](const StoredEpoch& stored) { return epochs.emplace(stored.position, stored).first->first; });
+    const bool are_copies_whole =
+        scan_readable_rows(std::bind_front(&Store::find_next_epoch_copy, &source_), [&](StoredEpoch copy) {
+          copy.epoch.usage = {};
+          if (epochs.emplace(copy.position, copy).second) has_rebuilt_epochs_ = true;
+          return copy.position;
+        });
+    // How many messages a lost epoch held is unknown.
+    if (!are_epochs_whole && !are_copies_whole) ++lost_count_;
+    return epochs;
+  }
+
+  // A damaged key misleads the lookups of its neighbors, so this finds those in page order.
+  void find_hidden_messages(const std::map<std::uint64_t, StoredEpoch>& epochs) {
+    bool are_rows_whole = true;
+    const auto examine_row = [&](const std::optional<StoredMessage>& message) {
+      are_rows_whole &= message.has_value();
+      if (!message) return;
+      const std::uint64_t sequence = message->row.sequence;
+      if (!epochs.contains(message->epoch_key) && message->row.state != RowState::kReceived) ++lost_count_;
+      std::vector<MessageRow> rows;
+      try_reading([&] { rows = source_.load_messages(message->epoch_key, {sequence, kMaxSequence}, 1); });
+      if (rows.empty() || rows.front().sequence != sequence) hidden_rows_[message->epoch_key][sequence] = message->row;
+    };
+    const bool is_table_whole = try_reading([&] { source_.scan_messages(examine_row); });
+    // A rebuilt epoch has no count that would show a missing row.
+    if (has_rebuilt_epochs_ && !(is_table_whole && are_rows_whole)) ++lost_count_;
+  }
+
   // Returns whether the epoch is kept.
   bool copy_messages(Mailbox mailbox, Epoch& epoch) {
     std::vector<std::uint64_t> sequences;
     const auto find_next = [&](std::uint64_t sequence) -> std::optional<MessageRow> {
+      const std::map<std::uint64_t, MessageRow>& hidden_rows = hidden_rows_[epoch.key];
+      const auto hidden = hidden_rows.lower_bound(sequence);
+      if (hidden != hidden_rows.end() && hidden->first == sequence) return hidden->second;
       const std::vector<MessageRow> rows = source_.load_messages(epoch.key, {sequence, kMaxSequence}, 1);
+      if (hidden != hidden_rows.end() && (rows.empty() || hidden->first < rows.front().sequence)) return hidden->second;
       if (rows.empty()) return std::nullopt;
       return rows.front();
     };
@@ -123,18 +153,20 @@ class StoreCopier {
     std::vector<SequenceRange> absent_ranges;
     std::uint64_t row_count = 0;
     std::uint64_t next_sequence = 1;
+    StreamMarks marks;  // For the next row of an inbox.
     scan_readable_rows(find_next, [&](MessageRow row) {
       ++row_count;
       if (row.sequence > next_sequence) absent_ranges.push_back({next_sequence, row.sequence - 1});
       next_sequence = row.sequence + 1;
+      epoch.last_sequence = std::max(epoch.last_sequence, row.sequence);
+      if (mailbox == Mailbox::kInbox) epoch.resolved_sequence = std::max(epoch.resolved_sequence, row.sequence);
       if (!copy_payload(row) && mailbox == Mailbox::kInbox) {
         append_range(damaged_ranges, {row.sequence, row.sequence});
-        epoch.inbound.expired_count += row.expired_count + 1;
+        marks += {row.expired_count + 1, row.follows_gap};
         return row.sequence;
       }
-      if (mailbox == Mailbox::kInbox && !damaged_ranges.empty()) {
-        row.expired_count += std::exchange(epoch.inbound.expired_count, 0);
-      }
+      row.expired_count += marks.expired_count;
+      row.follows_gap |= std::exchange(marks, {}).has_gap;
       sequences.push_back(row.sequence);
       target_.save_message(epoch.key, row);
       add_usage(epoch.usage, get_row_usage(row));
@@ -147,11 +179,13 @@ class StoreCopier {
 
     // The sender still holds what the application has not acknowledged. It keeps a skipped message for a retry.
     epoch.inbound.partial = {};
+    epoch.inbound.marks += marks;
+    epoch.inbound.has_lost_messages |= sequences.size() < expected_count;
     merge_ranges(epoch.inbound.skipped_ranges, std::move(damaged_ranges));
     if (row_count < expected_count) {
       if (next_sequence <= epoch.resolved_sequence) absent_ranges.push_back({next_sequence, epoch.resolved_sequence});
+      for (const SequenceRange& range : absent_ranges) mark_gap(epoch, range.last + 1);
       merge_ranges(epoch.inbound.skipped_ranges, std::move(absent_ranges));
-      epoch.inbound.has_gap = true;
     }
     if (epoch.inbound.skipped_ranges.size() < kMaxSkippedRangeCount) return true;
     // The damage cannot be reported, so the sender must treat the epoch as one that this node has lost.
@@ -161,6 +195,17 @@ class StoreCopier {
     }
     kept_count_ -= sequences.size();
     return false;
+  }
+
+  // Marks the first message of `epoch` from `sequence` on as following a gap.
+  void mark_gap(Epoch& epoch, std::uint64_t sequence) {
+    std::vector<MessageRow> rows = target_.load_messages(epoch.key, {sequence, kMaxSequence}, 1);
+    if (rows.empty()) {
+      epoch.inbound.marks.has_gap = true;
+      return;
+    }
+    rows.front().follows_gap = true;
+    target_.save_message(epoch.key, rows.front());
   }
 
   // Returns false, and marks `row` as damaged, if its payload is not readable.
@@ -185,7 +230,9 @@ class StoreCopier {
     Epoch& epoch = stored.epoch;
     header_.next_key = std::max(header_.next_key, epoch.key + 1);
     // A missing row is no longer evidence of an acknowledgement. A retry can have moved it to any later epoch.
-    if (lost_count_ > 0 && stored.mailbox == Mailbox::kOutbox) epoch.outbound.purged_sequence = epoch.last_sequence;
+    if ((lost_count_ > 0 || has_rebuilt_epochs_) && stored.mailbox == Mailbox::kOutbox) {
+      epoch.outbound.purged_sequence = epoch.last_sequence;
+    }
     return epoch;
   }
 
@@ -225,7 +272,9 @@ class StoreCopier {
 
   Store& source_;
   Store& target_;
-  std::uint64_t lost_count_;
+  std::uint64_t lost_count_ = 0;
+  bool has_rebuilt_epochs_ = false;
+  std::map<std::uint64_t, std::map<std::uint64_t, MessageRow>> hidden_rows_;  // By epoch key and sequence.
   StoreHeader header_;
   Duration last_expiry_time_{};
   std::uint64_t uncommitted_bytes_ = 0;
@@ -248,7 +297,6 @@ void remove_partial_database(Volume& volume) {
 
 // Returns the description of the result.
 std::string build_database(Volume& volume, const std::string& quarantine_name) {
-  const std::uint64_t lost_count = has_unreachable_commits(volume) ? 1 : 0;
   std::optional<Store> source;
   // Without a database, nothing refers to the slots. They are moved so that they are not overwritten.
   if (!try_reading([&] { source.emplace(volume, StoreAccess::kReadOnly); })) {
@@ -258,7 +306,7 @@ std::string build_database(Volume& volume, const std::string& quarantine_name) {
   target.begin_transaction();
   std::string result = "nothing in it was readable";
   if (source) {
-    StoreCopier copier(*source, target, lost_count);
+    StoreCopier copier(*source, target);
     copier.copy_store();
     result = copier.describe_result();
   } else {

@@ -391,7 +391,7 @@ void Shard::update_bulk_settings(const Config& config) {
   std::vector<BulkPeer> peers;
   peers.reserve(config.engine.peers.size());
   for (const PeerSettings& peer : config.engine.peers) {
-    if (const auto id = engine_->find_peer(peer.name)) peers.push_back({*id, peer.name});
+    if (const auto id = engine_->find_peer(peer.name)) peers.push_back({*id, peer.name, peer.public_key});
   }
   shared_.files->set_peers(peers);
   shared_.bulk->update_settings(config.bulk, std::move(peers));

@@ -163,11 +163,18 @@ void DeliveryChecker::retry_expired_messages(std::size_t stream_index) {
   const TimePoint now = network_.get_time(stream.source);
   const MessageFilter filter{
       .peer = stream.outbox.peer, .stream = stream.outbox.stream, .state = MessageState::kExpired};
-  const auto page = core.list_messages(filter, {}, now);
+  // One batch, so that no message expires between the list and the retry.
+  BulkResult<MessagePage> page;
+  bool is_retried = false;
+  const auto list_and_retry = [&] {
+    page = core.list_messages(filter, {}, now);
+    is_retried = page && !page->messages.empty() && core.retry_messages(filter, {}, now);
+  };
+  const bool is_committed = core.run_batch(list_and_retry, now).has_value();
   if (!page || page->messages.empty()) return;
   stream.is_expired_count_exact = false;
   // A failure leaves the messages expired, and a later call finds them.
-  const std::size_t retry_number = core.retry_messages(filter, {}, now) ? ++stream.retry_count : 0;
+  const std::size_t retry_number = is_committed && is_retried ? ++stream.retry_count : 0;
   for (std::size_t index = 0; index < stream.messages.size(); ++index) {
     Message& message = stream.messages[index];
     const auto info = std::ranges::find_if(

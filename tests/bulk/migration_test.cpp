@@ -11,6 +11,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "bulk/schema.hpp"
 #include "format_1_store.hpp"
 #include "transfer_fixture.hpp"
 
@@ -96,6 +97,19 @@ TEST(BulkMigrationTest, KeepsEveryMessageAndKeyAfterACrashAtAnyStep) {
     }
     EXPECT_GT(operation_number, 20);
   }
+}
+
+TEST(BulkMigrationTest, NeedsNoSpaceForEachMessage) {
+  MemoryVolume volume;
+  volume.restore_snapshot(load_format_1_store("sender-"));
+  Database(kDatabaseName, volume.get_vfs_name(StoreAccess::kReadWrite))
+      .execute_script(
+          "PRAGMA locking_mode = EXCLUSIVE;"
+          "WITH RECURSIVE numbers(n) AS (VALUES (1000) UNION ALL SELECT n + 1 FROM numbers WHERE n < 100000)"
+          "INSERT INTO messages SELECT 999, n, 0, 0, n, 0, n % 6, 0, 0, 0, 0 FROM numbers;"
+          "PRAGMA wal_checkpoint(TRUNCATE)");
+  volume.set_capacity(volume.get_used_bytes() + 250'000);
+  EXPECT_NO_THROW(open_database(volume, kDatabaseName, StoreAccess::kReadWrite));
 }
 
 TEST(BulkMigrationTest, SenderWithoutSpaceToMigrateStillDelivers) {

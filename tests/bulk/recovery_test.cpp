@@ -69,14 +69,14 @@ TEST_F(BulkRecoveryTest, ReceiverDiscardsAKeyThatAWipedSenderGetsAgain) {
   }
 }
 
-TEST_F(BulkRecoveryTest, KeyIsNewAfterItsRetentionAlthoughTheReceiverRemembersIt) {
+TEST_F(BulkRecoveryTest, KeyTakesAnotherBodyAfterADayAlthoughTheReceiverRemembersIt) {
   ASSERT_TRUE(try_post(10, "log", "key"));
   network_.run_for(1s);
   consume_inbox();
   network_.cut_power(1);
   network_.run_for(25h, 1min);
   network_.start_node(1);
-  const MessageId id = try_post(10, "log", "key")->id;
+  const MessageId id = try_post(11, "log", "key")->id;
   network_.run_for(2s);
   EXPECT_THAT(consume_inbox(), ElementsAre(id));
 }
@@ -89,7 +89,8 @@ TEST_F(BulkRecoveryTest, RetryBeforeOrAfterARollbackOfTheSenderMakesNoCopy) {
     MemoryVolume::Snapshot snapshot = get_volume(0).take_snapshot();
     EXPECT_EQ(retry_messages(), 2);
     if (is_retry_in_snapshot) snapshot = get_volume(0).take_snapshot();
-    expire_messages();
+    network_.set_connected(0, 1, true);
+    network_.run_for(2s, 100ms);
     EXPECT_EQ(consume_inbox(), ids);
     network_.restart_node(0, snapshot);
     network_.run_for(2s);

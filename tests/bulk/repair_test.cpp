@@ -130,16 +130,15 @@ TEST(BulkRepairTest, ReadErrorsOfAnyFrequencyAndDurationCostNothing) {
   }
 }
 
-TEST_F(BulkTransferTest, ReportsTheCommitsThatADamagedLogHides) {
+TEST_F(BulkTransferTest, ReportsALogWhoseDatabaseIsEmptyUntilAPurge) {
   network_.set_connected(0, 1, false);
-  const MessageId id = post_message(500);
-  for (const std::size_t size : {501, 502, 503}) post_message(size);
+  post_message(500);
   MemoryVolume::Snapshot disk = get_volume(0).take_snapshot();
-  std::ranges::search(disk.at(kLogName), make_payload(501, 16)).front() ^= 1;
+  disk.at(kDatabaseName).clear();
+  network_.cut_power(0);
   network_.restart_node(0, disk);
-  network_.set_connected(0, 1, true);
   network_.run_for(2s);
-  EXPECT_THAT(consume_inbox(), testing::ElementsAre(id));
+  EXPECT_EQ(get_volume(0).take_snapshot().at("corrupt-1.db-wal"), disk.at(kLogName));
   EXPECT_GT(get_status(0).lost_count, 0);
   ASSERT_TRUE(network_.get_core(0).purge_messages({.state = MessageState::kExpired}, {}, network_.get_time(0)));
   reboot_node(0);

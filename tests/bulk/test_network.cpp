@@ -18,6 +18,7 @@ TestNetwork::TestNetwork(std::size_t node_count, std::uint64_t seed, const BulkS
     nodes_[index].name = fmt::format("node-{}", index);
     nodes_[index].settings = settings;
     nodes_[index].monotonic_offset = static_cast<int>(index) * 1h;
+    nodes_[index].public_key = {static_cast<std::uint8_t>(index + 1)};
   }
   for (std::size_t index = 0; index < node_count; ++index) start_node(index);
 }
@@ -29,7 +30,7 @@ TimePoint TestNetwork::get_time(std::size_t index) const {
 std::vector<BulkPeer> TestNetwork::list_peers(std::size_t index) const {
   std::vector<BulkPeer> peers;
   for (std::uint32_t other = 0; other < nodes_.size(); ++other) {
-    if (other != index) peers.push_back({PeerId{other}, nodes_[other].name});
+    if (other != index) peers.push_back({PeerId{other}, nodes_[other].name, nodes_[other].public_key});
   }
   return peers;
 }
@@ -128,6 +129,12 @@ void TestNetwork::transfer_bytes(std::size_t source, std::size_t destination, Du
     channel.sent_bytes += bytes.size();
     channel.in_flight.emplace_back(elapsed_time_ + channel.delay, std::move(bytes));
     process_timeouts(source);
+  }
+  channel.backlog_time = channel.is_open && channel.budget < 1 ? channel.backlog_time + tick : Duration{};
+  if (channel.reports_rate && channel.backlog_time >= 1s) {
+    channel.backlog_time = {};
+    get_core(source).get_channel_handler().handle_channel_state(PeerId(destination), {true, channel.rate},
+                                                                get_time(source));
   }
   for (; !channel.in_flight.empty() && channel.in_flight.front().first <= elapsed_time_;
        channel.in_flight.pop_front()) {

@@ -16,6 +16,7 @@ Bytes make_payload(std::uint64_t seed, std::size_t size);
 // Node N is named "node-N", and has PeerId N on every other node.
 struct TestNode {
   std::string name;
+  Key public_key{};
   BulkSettings settings;
   MemoryVolume volume;
   std::unique_ptr<BulkCore> core;  // Null while the node is down.
@@ -33,9 +34,11 @@ struct TestChannel {
   double rate = 1e7;  // Bytes per second.
   Duration delay = 10ms;
   std::uint64_t sent_bytes = 0;
+  bool reports_rate = false;  // As the engine does, for each second in which the channel is backlogged.
 
   bool is_open = false;
   double budget = 0;
+  Duration backlog_time{};
   std::deque<std::pair<Duration, Bytes>> in_flight;
 };
 

@@ -69,7 +69,7 @@ TEST_F(BulkTransferTest, RefusesInvalidArguments) {
   EXPECT_EQ(get_error_code(core.get_message_info({"node-1", "';--"}, {id.epoch, 2}, {})), BulkErrorCode::kNotFound);
 }
 
-TEST_F(BulkTransferTest, KeepsIdempotencyKeysAcrossRestartsForADay) {
+TEST_F(BulkTransferTest, KeepsIdempotencyKeysAcrossRestartsAndFreesThemForOtherBodiesAfterADay) {
   const MessageId id = try_post(10, "log", "key")->id;
   EXPECT_FALSE(try_post(10, "other", "key")->is_duplicate);
   network_.run_for(1s);
@@ -77,8 +77,12 @@ TEST_F(BulkTransferTest, KeepsIdempotencyKeysAcrossRestartsForADay) {
   network_.restart_node(0);
   network_.run_for(24h, 1min);
   EXPECT_EQ(try_post(10, "log", "key")->id, id);
-  network_.run_for(20min, 1min);
-  EXPECT_FALSE(try_post(10, "log", "key")->is_duplicate);
+  EXPECT_EQ(get_error_code(try_post(11, "log", "key")), BulkErrorCode::kKeyConflict);
+  network_.run_for(1000h, 1h);
+  EXPECT_EQ(try_post(10, "log", "key")->id, id);
+  const PostReceipt receipt = try_post(11, "log", "key").value();
+  EXPECT_FALSE(receipt.is_duplicate);
+  EXPECT_EQ(try_post(11, "log", "key")->id, receipt.id);
 }
 
 TEST_F(BulkTransferTest, ResumesInsideALargeMessage) {

@@ -1,0 +1,103 @@
+#include "bulk/peer_names.hpp"
+
+#include <fmt/core.h>
+
+#include "base/strings.hpp"
+#include "bulk/checksum.hpp"
+#include "bulk/store_error.hpp"
+
+namespace kestrel {
+namespace {
+
+std::uint64_t compute_name_checksum(const PeerName& record) {
+  const std::string names = fmt::format("{}/{}", record.storage_name, record.name);
+  return compute_checksum(compute_checksum(record.key, to_bytes(names)), ByteView(record.public_key));
+}
+
+// Returns `name`, with a suffix if it is a key of `used_names`.
+template <typename Map>
+std::string make_unused_name(const std::string& name, const Map& used_names) {
+  std::string candidate = name;
+  for (int index = 1; used_names.contains(candidate); ++index) candidate = fmt::format("{}~{}", name, index);
+  return candidate;
+}
+
+}  // namespace
+
+std::optional<PeerName> find_next_peer_name(Database& database, std::uint64_t key) {
+  Query query = database.start_query("SELECT * FROM peer_names WHERE key >= ? ORDER BY key", key);
+  if (!query.fetch_row()) return std::nullopt;
+  PeerName record{query.get_integer(0), query.get_text(1), query.get_text(2)};
+  const ByteView public_key = query.get_blob(3);
+  if (public_key.size() == record.public_key.size()) copy_bytes(public_key, record.public_key);
+  if (record.key < key || query.get_integer(4) != compute_name_checksum(record)) {
+    report_corruption(fmt::format("peer name {} has a wrong checksum", record.key));
+  }
+  return record;
+}
+
+void save_peer_name(Database& database, const PeerName& record) {
+  database.execute_statement("REPLACE INTO peer_names VALUES (?, ?, ?, ?, ?)", record.key, record.storage_name,
+                             record.name, ByteView(record.public_key), compute_name_checksum(record));
+}
+
+PeerNames::PeerNames(Database& database) : database_(database) {
+  while (const std::optional<PeerName> record = find_next_peer_name(database, next_key_)) {
+    records_[record->storage_name] = *record;
+    next_key_ = record->key + 1;
+  }
+}
+
+void PeerNames::add_stored_peer(const std::string& storage_name) {
+  if (!records_.contains(storage_name)) add_record(storage_name, storage_name);
+}
+
+bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers) {
+  std::map<Key, PeerName*> records_by_key;
+  std::multimap<std::string, PeerName*> records_by_name;
+  for (auto& [storage_name, record] : records_) {
+    if (record.public_key != Key{}) records_by_key[record.public_key] = &record;
+    records_by_name.emplace(record.name, &record);
+  }
+
+  bool is_renamed = false;
+  std::set<const PeerName*> bound_records;
+  storage_names_.clear();
+  const auto bind_record = [&](PeerName& record, const std::string& name, const Key& public_key) {
+    if (storage_names_.contains(name) || !bound_records.insert(&record).second) return;
+    storage_names_[name] = record.storage_name;
+    if (record.name == name && record.public_key == public_key) return;
+    is_renamed |= record.name != name;
+    record.name = name;
+    record.public_key = public_key;
+    modified_names_.insert(record.storage_name);
+  };
+  for (const BulkPeer& peer : peers) {
+    const auto entry = records_by_key.find(peer.public_key);
+    if (entry != records_by_key.end()) bind_record(*entry->second, peer.name, peer.public_key);
+  }
+  for (const BulkPeer& peer : peers) {
+    for (auto [entry, end] = records_by_name.equal_range(peer.name); entry != end; ++entry) {
+      bind_record(*entry->second, peer.name, peer.public_key);
+    }
+    if (storage_names_.contains(peer.name)) continue;
+    bind_record(add_record(make_unused_name(peer.name, records_), peer.name), peer.name, peer.public_key);
+  }
+  for (auto& [storage_name, record] : records_) {
+    bind_record(record, make_unused_name(record.name, storage_names_), record.public_key);
+  }
+  return is_renamed;
+}
+
+void PeerNames::save_changes() {
+  for (const std::string& storage_name : std::exchange(modified_names_, {})) {
+    save_peer_name(database_, records_.at(storage_name));
+  }
+}
+
+PeerName& PeerNames::add_record(const std::string& storage_name, const std::string& name) {
+  modified_names_.insert(storage_name);
+  return records_[storage_name] = {next_key_++, storage_name, name};
+}
+
+}  // namespace kestrel

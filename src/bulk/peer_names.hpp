@@ -1,0 +1,54 @@
+// Maps the names of the configuration to those under which the store's rows are kept. A peer's storage name never
+// changes, so a rename rewrites no row. Every method throws StoreError if it fails.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "bulk/database.hpp"
+#include "bulk/settings.hpp"
+
+namespace kestrel {
+
+struct PeerName {
+  std::uint64_t key = 0;
+  std::string storage_name;
+  std::string name;
+  Key public_key{};
+};
+
+// Returns the first row at or after `key`.
+std::optional<PeerName> find_next_peer_name(Database& database, std::uint64_t key);
+void save_peer_name(Database& database, const PeerName& record);
+
+class PeerNames {
+ public:
+  explicit PeerNames(Database& database);
+
+  // Adds a record for a peer that has rows, unless it has one. Format 1 has none.
+  void add_stored_peer(const std::string& storage_name);
+  // Gives each of `peers` a record: the one with its key, else the one with its name, else a new one. Any other record
+  // whose name is taken gets a suffix. Returns whether a record's name has changed.
+  bool bind_peers(const std::vector<BulkPeer>& peers);
+  // Inside a transaction.
+  void save_changes();
+
+  [[nodiscard]] const std::string& get_name(const std::string& storage_name) const {
+    return records_.at(storage_name).name;
+  }
+  // `name` must have been bound.
+  [[nodiscard]] const std::string& get_storage_name(const std::string& name) const { return storage_names_.at(name); }
+
+ private:
+  PeerName& add_record(const std::string& storage_name, const std::string& name);
+
+  Database& database_;
+  std::map<std::string, PeerName> records_;           // By storage name.
+  std::map<std::string, std::string> storage_names_;  // By name.
+  std::set<std::string> modified_names_;              // Storage names.
+  std::uint64_t next_key_ = 1;
+};
+
+}  // namespace kestrel
