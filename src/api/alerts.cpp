@@ -101,6 +101,7 @@ Json encode_alerts(const Snapshot& snapshot) {
     Subjects& subjects = add_problem(problem, alerts);
     if (!problem.node.empty()) subjects.add_peer(problem.node);
   }
+  for (const Problem& problem : snapshot.daemon.problems) add_problem(problem, alerts);
   for (const LinkStatus& link : engine.links) {
     if (link.is_up || link.type == LinkType::kRelay) continue;
     alerts[{Severity::kWarning, Topic::kLink, "link is down",

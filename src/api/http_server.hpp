@@ -71,7 +71,7 @@ class HttpServer {
 
   virtual Result<> listen_on_unix_socket(const std::filesystem::path& path, ListenerSettings settings) = 0;
   virtual Result<> listen_on_tcp_port(const Endpoint& endpoint, ListenerSettings settings) = 0;
-  // Call once, after the listen_* methods.
+  // Call once. Afterward, the listen_* methods are for the server's thread only.
   virtual void start_thread() = 0;
 
   [[nodiscard]] virtual std::shared_ptr<TaskQueue> get_task_queue() const = 0;

@@ -145,10 +145,18 @@ void write_paths(MetricWriter& writer, const std::vector<PeerStatus>& peers) {
   const auto add_family = [&](std::string_view name, std::string_view help, auto get_value) {
     writer.start_family(name, help);
     for (const PeerStatus& peer : peers) {
-      for (auto path = peer.paths.begin(); path != peer.paths.end(); ++path) {
-        // Two paths can share a name, as two routes through one relay do. A repeated series would fail the scrape.
-        if (std::ranges::find(peer.paths, path->link_name, &PathStatus::link_name) != path) continue;
-        writer.add_sample({{"peer", peer.name}, {"link", path->link_name}}, std::invoke(get_value, *path));
+      // Two paths can share a name, as two routes through one relay do. A repeated series would fail the scrape, so
+      // the name stands for its best path.
+      const auto get_rank = [](const PathStatus& path) {
+        return std::tuple(path.state == PathState::kAlive, path.state != PathState::kDead, path.send_rate_kbit);
+      };
+      std::map<std::string_view, const PathStatus*> best_paths;
+      for (const PathStatus& path : peer.paths) {
+        const PathStatus*& best = best_paths[path.link_name];
+        if (best == nullptr || get_rank(path) > get_rank(*best)) best = &path;
+      }
+      for (const auto& [link_name, path] : best_paths) {
+        writer.add_sample({{"peer", peer.name}, {"link", link_name}}, std::invoke(get_value, *path));
       }
     }
   };
@@ -252,6 +260,8 @@ std::string format_metrics(const Snapshot& snapshot) {
   writer.start_family("node_info", "Name and version of this node.");
   writer.add_sample({{"node", snapshot.engine.name}, {"version", KESTREL_VERSION}}, 1);
   writer.add_scalar("uptime_seconds", "Time since the daemon started.", snapshot.uptime);
+  writer.add_scalar("daemon_problems", "Refused reloads, keys that need a restart, and an unavailable dashboard.",
+                    snapshot.daemon.problems.size());
   write_classes(writer, snapshot.engine);
   write_links(writer, snapshot.engine.links);
   write_peers(writer, snapshot);

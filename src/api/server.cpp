@@ -1,5 +1,6 @@
 #include "api/server.hpp"
 
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include "api/bulk_routes.hpp"
@@ -12,6 +13,7 @@ namespace {
 constexpr std::size_t kMaxControlConnectionCount = 8192;
 constexpr std::size_t kMaxDashboardConnectionCount = 64;
 constexpr Duration kDashboardIdleTimeout = 20s;
+constexpr Duration kDashboardRetryDelay = 1s;
 
 // The usual soft limit of 1,024 descriptors is below a gateway's number of inbox readers. A client can also have a
 // temporary file, and the number of clients is a third of the hard limit, so that links and the store can always open
@@ -48,12 +50,8 @@ class RoutingApiServer final : public ApiServer {
     auto result = http_server_->listen_on_unix_socket(
         settings.control_socket, {[this](const auto& exchange) { control_router_.route_request(exchange); },
                                   kMaxMessageBytes, reserve_descriptors()});
-    if (result && settings.dashboard) {
-      result = http_server_->listen_on_tcp_port(*settings.dashboard,
-                                                {[this](const auto& exchange) { route_dashboard_request(exchange); }, 0,
-                                                 kMaxDashboardConnectionCount, kDashboardIdleTimeout});
-    }
     if (!result) return result;
+    if (settings.dashboard) open_dashboard(*settings.dashboard);
     if (bulk_) {
       bulk_->set_inbox_listener([this, other_listener = settings.inbox_listener](const StreamAddress& address) {
         task_queue_->post_task([this, address] { bulk_routes_.handle_readable_stream(address); });
@@ -70,6 +68,19 @@ class RoutingApiServer final : public ApiServer {
   }
 
  private:
+  // Traffic does not need the dashboard, so a failure is an alert.
+  void open_dashboard(const Endpoint& endpoint) {
+    const Result<> result =
+        http_server_->listen_on_tcp_port(endpoint, {[this](const auto& exchange) { route_dashboard_request(exchange); },
+                                                    0, kMaxDashboardConnectionCount, kDashboardIdleTimeout});
+    if (result) return node_routes_.set_dashboard_problem(std::nullopt);
+    if (!std::exchange(has_dashboard_failed_, true)) spdlog::error("{}", result.error().message);
+    node_routes_.set_dashboard_problem(Problem{.topic = Topic::kDaemon,
+                                               .message = result.error().message,
+                                               .remedy = "free that port, or change node.dashboard and restart"});
+    task_queue_->post_delayed_task(kDashboardRetryDelay, [this, endpoint] { open_dashboard(endpoint); });
+  }
+
   void route_dashboard_request(const std::shared_ptr<HttpExchange>& exchange) {
     if (is_local_host_header(find_header(exchange->get_request().headers, "Host").value_or(""))) {
       dashboard_router_.route_request(exchange);
@@ -80,6 +91,7 @@ class RoutingApiServer final : public ApiServer {
 
   BulkService* bulk_;
   bool is_listening_to_inbox_ = false;
+  bool has_dashboard_failed_ = false;
   std::unique_ptr<HttpServer> http_server_;
   std::shared_ptr<TaskQueue> task_queue_ = http_server_->get_task_queue();
   NodeRoutes node_routes_;

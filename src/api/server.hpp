@@ -12,13 +12,13 @@
 #include "base/result.hpp"
 #include "bulk/message.hpp"
 #include "engine/engine.hpp"
+#include "fleet/status.hpp"
 
 namespace kestrel {
 
 class BulkService;
 class Router;
 class TaskQueue;
-struct FleetStatus;
 
 struct PingRequest {
   std::uint64_t request_id = 0;  // For Engine::send_ping.
@@ -52,8 +52,9 @@ class FleetBackend {
  public:
   virtual ~FleetBackend() = default;
 
-  // Never null. It is called on the server's thread and must not block.
+  // Both are called on the server's thread and must not block. The first never returns null.
   virtual std::shared_ptr<const FleetStatus> get_fleet_status() = 0;
+  virtual DaemonStatus get_daemon_status() { return {}; }
 };
 
 struct ApiSettings {

@@ -43,6 +43,7 @@ class Snapshot {
   EngineStatus engine;
   const std::shared_ptr<const FleetStatus> fleet;  // Up to one sample older than `engine`.
   BulkStatus bulk;
+  DaemonStatus daemon;
   Duration uptime{};
 
  private:

@@ -164,6 +164,7 @@ std::string format_status_json(const Snapshot& snapshot) {
   std::string text = format_json({{"name", engine.name},
                                   {"version", KESTREL_VERSION},
                                   {"uptime_ms", encode_milliseconds(snapshot.uptime)},
+                                  {"config_digest", snapshot.daemon.config_digest},
                                   {"promises", encode_promises(snapshot)},
                                   {"alerts", encode_alerts(snapshot)},
                                   {"links", encode_list(engine.links, encode_link)},

@@ -15,6 +15,7 @@
 #include "cli/status_view.hpp"
 #include "cli/text.hpp"
 #include "platform/interface_monitor.hpp"
+#include "platform/route_socket.hpp"
 #include "platform/socket_address.hpp"
 
 namespace kestrel {
@@ -47,16 +48,6 @@ int read_sysctl(const filesystem::path& path) {
   int value = 0;
   std::ifstream(path) >> value;
   return value;
-}
-
-Finding check_key_file(const filesystem::path& path) {
-  using filesystem::perms;
-  if ((filesystem::status(path).permissions() & (perms::others_read | perms::others_write | perms::group_write)) !=
-      perms::none) {
-    return {"key", "warning", fmt::format("other users can read or change {:?}", path.string()),
-            fmt::format("run `chmod 600 {:?}`", path.string())};
-  }
-  return {"key", "ok", "other users cannot read the private key"};
 }
 
 Finding check_tun_device() {
@@ -106,7 +97,18 @@ std::optional<Finding> check_serial_link(const LinkConfig& link) {
   return std::nullopt;
 }
 
-std::optional<Finding> check_udp_link(const LinkConfig& link, const std::map<std::string, Interface>& interfaces) {
+bool is_link_local(const IpAddress& address) { return parse_prefix("fe80::/10")->contains_address(address); }
+
+bool has_link_local_endpoint(const Config& config, const LinkConfig& link) {
+  return std::ranges::any_of(config.engine.peers, [&](const PeerSettings& peer) {
+    return std::ranges::any_of(peer.paths, [&](const PathSettings& path) {
+      return path.link_name == link.name && path.endpoint && is_link_local(path.endpoint->address);
+    });
+  });
+}
+
+std::optional<Finding> check_udp_link(const Config& config, const LinkConfig& link,
+                                      const std::map<std::string, Interface>& interfaces) {
   if (link.interface.empty()) return std::nullopt;
   const std::string subject = fmt::format("{}: interface {}", link.name, link.interface);
   const auto entry = interfaces.find(link.interface);
@@ -120,7 +122,9 @@ std::optional<Finding> check_udp_link(const LinkConfig& link, const std::map<std
   if ((interface.flags & IFF_RUNNING) == 0) {
     return Finding{"links", "warning", subject + " has no carrier", "check its cable, its modem or its association"};
   }
-  if (interface.addresses.empty()) {
+  // The kernel gives every interface a link-local address, which reaches only a peer that has one too.
+  if (std::ranges::all_of(interface.addresses, is_link_local) &&
+      (interface.addresses.empty() || !has_link_local_endpoint(config, link))) {
     return Finding{"links", "warning", subject + " has no IP address", "start its DHCP client, or add an address"};
   }
   return std::nullopt;
@@ -180,16 +184,13 @@ Finding check_stopped_routes(const Config& config, const filesystem::path& sysct
 }  // namespace
 
 Findings diagnose_host(const Config& config, const filesystem::path& sysctl_directory) {
-  Findings findings = {check_key_file(config.node.private_key_file),
-                       check_tun_device(),
-                       check_disk(config),
-                       check_reverse_path_filter(config, sysctl_directory),
-                       check_forwarding(config, sysctl_directory),
-                       check_stopped_routes(config, sysctl_directory)};
+  Findings findings = {check_tun_device(), check_disk(config), check_reverse_path_filter(config, sysctl_directory),
+                       check_forwarding(config, sysctl_directory), check_stopped_routes(config, sysctl_directory)};
   const std::size_t previous_count = findings.size();
   const auto interfaces = list_interfaces();
   for (const LinkConfig& link : config.links) {
-    const auto finding = link.type == LinkType::kSerial ? check_serial_link(link) : check_udp_link(link, interfaces);
+    const auto finding =
+        link.type == LinkType::kSerial ? check_serial_link(link) : check_udp_link(config, link, interfaces);
     if (finding) findings.push_back(*finding);
   }
   if (config.links.empty()) findings.push_back({"links", "failing", "no link is configured", "add a [[link]] table"});
@@ -203,10 +204,6 @@ Findings diagnose_routes(const Config& config) {
   const auto is_tunnel_address = [&](const std::optional<IpAddress>& address) {
     return std::ranges::find(config.node.addresses, address, &IpPrefix::address) != config.node.addresses.end();
   };
-  std::set<std::string_view> unbound_links;
-  for (const LinkConfig& link : config.links) {
-    if (link.interface.empty()) unbound_links.insert(link.name);
-  }
   // A standby and its primary both serve an address or a LAN, and each lists it for the other.
   const std::vector<InterfaceAddress> local_addresses = list_interface_addresses();
   const auto is_served_locally = [&](const IpPrefix& prefix) {
@@ -214,6 +211,16 @@ Findings diagnose_routes(const Config& config) {
       const bool is_host = prefix.length == prefix.address.get_bytes().size() * 8;
       return prefix.contains_address(local.prefix.address) && (is_host || prefix.length == local.prefix.length);
     });
+  };
+  // IPv4 takes an address without a route for a neighbor of a bound socket, so only the tables tell.
+  std::map<std::string, std::vector<Route>> routes_by_interface;
+  const auto has_bound_route = [&](const LinkConfig& link, const IpAddress& address) {
+    const auto index = static_cast<int>(if_nametoindex(link.interface.c_str()));
+    if (index == 0) return true;  // The check of the links reports it.
+    const auto [entry, is_new] = routes_by_interface.try_emplace(link.interface);
+    if (is_new) entry->second = RouteSocket().list_routes(index);
+    return std::ranges::any_of(entry->second,
+                               [&](const Route& route) { return route.destination.contains_address(address); });
   };
   std::vector<std::string> shared_prefixes;
   std::vector<std::string> diverted_prefixes;
@@ -228,9 +235,13 @@ Findings diagnose_routes(const Config& config) {
       (is_served_locally(prefix) ? shared_prefixes : diverted_prefixes).push_back(format_prefix(prefix));
     }
     for (const PathSettings& path : peer.paths) {
-      if (!path.endpoint || !unbound_links.contains(path.link_name)) continue;
-      const auto source = find_route_source(path.endpoint->address);
-      if (!source || is_tunnel_address(source)) unrouted_endpoints.push_back(format_endpoint(*path.endpoint));
+      const auto link = std::ranges::find(config.links, path.link_name, &LinkConfig::name);
+      if (!path.endpoint || link == config.links.end()) continue;
+      const IpAddress& address = path.endpoint->address;
+      const auto source = find_route_source(address);
+      if (link->interface.empty() ? !source || is_tunnel_address(source) : !has_bound_route(*link, address)) {
+        unrouted_endpoints.push_back(format_endpoint(*path.endpoint));
+      }
     }
   }
   Findings findings;
@@ -259,28 +270,19 @@ Findings diagnose_daemon(const Json& status, const Config* config) {
   Findings findings = {{"daemon", "ok",
                         fmt::format("kestreld {} answers as {}", status.at("version").get<std::string>(),
                                     status.at("name").get<std::string>())}};
-  const auto list_names = [](const auto& items, auto get_name) {
-    std::set<std::string> names;
-    for (const auto& item : items) names.insert(std::invoke(get_name, item));
-    return names;
-  };
-  const auto running_peers =
-      list_names(status.at("peers"), [](const Json& peer) { return peer.at("name").get<std::string>(); });
-  if (config && (status.at("name") != config->engine.name ||
-                 running_peers != list_names(config->engine.peers, &PeerSettings::name))) {
+  if (config && status.value("config_digest", "") != config->digest) {
     findings.push_back(
-        {"daemon", "warning", "its name or peers differ from the file's",
+        {"daemon", "warning", "it runs another configuration or key than the file has",
          "run `systemctl reload kestrel` or send SIGHUP, and read the log; or pass the file that it uses"});
   }
   for (const Json& alert : status.at("alerts")) {
-    if (alert.at("peers").empty() && config) {
-      findings.push_back({"links", alert.at("severity"), describe_alert(alert),
-                          "see the other findings about it, and the daemon's log"});
-    } else {
-      findings.push_back({alert.at("peers").empty() ? "links" : "peers", alert.at("severity"), describe_alert(alert),
-                          alert.at("remedy")});
-    }
+    const bool is_local_link = !alert.at("links").empty();
+    const std::string check = is_local_link ? "links" : alert.at("peers").empty() ? "daemon" : "peers";
+    findings.push_back({check, alert.at("severity"), describe_alert(alert),
+                        is_local_link && config ? "see the other findings about it, and the daemon's log"
+                                                : alert.at("remedy").get<std::string>()});
   }
+  const Json& running_peers = status.at("peers");
   if (running_peers.empty()) findings.push_back({"peers", "warning", "no peer is configured", "add a [[peer]] table"});
   if (std::ranges::count(findings, "peers", &Finding::check) == 0) {
     findings.push_back(

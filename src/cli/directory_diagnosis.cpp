@@ -1,10 +1,14 @@
 #include "cli/directory_diagnosis.hpp"
 
+#include <pwd.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/un.h>
+#include <sys/xattr.h>
 #include <unistd.h>
+
+#include <climits>
 
 #include "base/file_descriptor.hpp"
 
@@ -16,9 +20,27 @@ namespace filesystem = std::filesystem;
 constexpr mode_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
 constexpr mode_t kWriteBits = S_IWUSR | S_IWGRP | S_IWOTH;
 
-bool has_permission(uid_t user_id, const struct stat& status, mode_t permission_bits) {
-  const mode_t class_bits = status.st_uid == user_id ? S_IRWXU : S_IRWXG | S_IRWXO;
-  return user_id == 0 || (status.st_mode & class_bits & permission_bits) != 0;
+bool has_access_control_list(const filesystem::path& path) {
+  return getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+}
+
+bool has_permission(const DaemonProcess& process, const filesystem::path& path, mode_t permission_bits) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return false;
+  const mode_t class_bits = status.st_uid == process.user_id            ? S_IRWXU
+                            : has_access_control_list(path)             ? S_IRWXG | S_IRWXO
+                            : process.group_ids.contains(status.st_gid) ? S_IRWXG
+                                                                        : S_IRWXO;
+  return process.user_id == 0 || (status.st_mode & class_bits & permission_bits) != 0;
+}
+
+std::set<gid_t> list_peer_groups(const FileDescriptor& descriptor, gid_t primary_group_id) {
+  std::vector<gid_t> group_ids(NGROUPS_MAX);
+  socklen_t size = group_ids.size() * sizeof(gid_t);
+  if (getsockopt(descriptor.get_number(), SOL_SOCKET, SO_PEERGROUPS, group_ids.data(), &size) != 0) size = 0;
+  group_ids.resize(size / sizeof(gid_t));
+  group_ids.push_back(primary_group_id);
+  return {group_ids.begin(), group_ids.end()};
 }
 
 // Symbolic links are resolved first, because an absolute target would lead out of `root_directory`.
@@ -34,26 +56,19 @@ bool exists_for_daemon(const filesystem::path& path, const DaemonProcess& proces
 // The daemon creates a missing directory, which requires that the nearest existing ancestor is writable.
 std::optional<Finding> check_directory(const filesystem::path& directory, const DaemonProcess& process) {
   filesystem::path ancestor = "/";
-  struct stat status{};
-  stat(process.root_directory.c_str(), &status);
+  const auto get_path = [&] { return process.root_directory / ancestor.relative_path(); };
   for (const filesystem::path& component : resolve_path(directory).relative_path()) {
-    struct stat child_status{};
-    if (!has_permission(process.user_id, status, kSearchBits) ||
-        stat((process.root_directory / ancestor.relative_path() / component).c_str(), &child_status) != 0) {
-      break;
-    }
+    if (!has_permission(process, get_path(), kSearchBits) || access((get_path() / component).c_str(), F_OK) != 0) break;
     ancestor /= component;
-    status = child_status;
   }
   const std::string subject = fmt::format("the daemon cannot write to {:?}", directory.string());
   struct statvfs mount{};
-  if (statvfs((process.root_directory / ancestor.relative_path()).c_str(), &mount) == 0 &&
-      (mount.f_flag & ST_RDONLY) != 0) {
+  if (statvfs(get_path().c_str(), &mount) == 0 && (mount.f_flag & ST_RDONLY) != 0) {
     return Finding{
         "directories", "failing", subject + ": its mount is read-only for that process",
         "add it to ReadWritePaths= with `systemctl edit kestrel` and restart; it cannot be in /home or /root"};
   }
-  if (!has_permission(process.user_id, status, kSearchBits) || !has_permission(process.user_id, status, kWriteBits)) {
+  if (!has_permission(process, get_path(), kSearchBits) || !has_permission(process, get_path(), kWriteBits)) {
     return Finding{"directories", "failing",
                    fmt::format("{}: user {} lacks permission at {:?}", subject, process.user_id, ancestor.string()),
                    "make the daemon's user its owner, and let that user search its parent directories"};
@@ -74,9 +89,27 @@ std::optional<DaemonProcess> find_daemon_process(const filesystem::path& socket_
       getsockopt(descriptor.get_number(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
     return std::nullopt;
   }
-  DaemonProcess process{credentials.uid, fmt::format("/proc/{}/root", credentials.pid)};
+  DaemonProcess process{credentials.uid, fmt::format("/proc/{}/root", credentials.pid),
+                        list_peer_groups(descriptor, credentials.gid)};
   if (!exists_for_daemon("/", process)) return std::nullopt;
   return process;
+}
+
+// The group's bits are also the mask of an access control list, so no list can grant more than they show.
+Finding diagnose_key_file(const filesystem::path& path, const std::optional<DaemonProcess>& process) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || (status.st_mode & (S_IRGRP | S_IWGRP | S_IROTH | S_IWOTH)) != 0) {
+    return {"key", "warning", fmt::format("other users can read or change {:?}", path.string()),
+            fmt::format("run `chmod 600 {:?}`", path.string())};
+  }
+  const passwd* service_user = getpwnam("kestrel");
+  const uid_t daemon_user_id = process ? process->user_id : service_user != nullptr ? service_user->pw_uid : geteuid();
+  if (status.st_uid != 0 && status.st_uid != daemon_user_id) {
+    return {"key", "warning",
+            fmt::format("user {} owns {:?}, and is not the daemon's user", status.st_uid, path.string()),
+            fmt::format("run `chown {} {:?}`", daemon_user_id, path.string())};
+  }
+  return {"key", "ok", "other users cannot read the private key"};
 }
 
 Findings diagnose_directories(const Config& config, const DaemonProcess& process) {

@@ -9,10 +9,13 @@ Findings collect_findings(CommandContext& context, const std::string& config_pat
   Findings findings;
   const auto add_findings = [&](const Findings& more) { findings.insert(findings.end(), more.begin(), more.end()); };
   const auto config = load_config(config_path);
+  std::optional<DaemonProcess> process;
   if (config) {
     findings.push_back({"configuration", "ok", fmt::format("{:?} is valid", config_path)});
-    add_findings(diagnose_host(*config, "/proc/sys"));
     if (context.socket_path.empty()) context.socket_path = config->node.control_socket;
+    process = find_daemon_process(context.socket_path);
+    findings.push_back(diagnose_key_file(config->node.private_key_file, process));
+    add_findings(diagnose_host(*config, "/proc/sys"));
   } else {
     std::istringstream lines(config.error().message);
     for (std::string line; std::getline(lines, line);) findings.push_back({"configuration", "failing", line});
@@ -28,7 +31,7 @@ Findings collect_findings(CommandContext& context, const std::string& config_pat
   }
   if (config) {
     add_findings(diagnose_routes(*config));
-    if (const auto process = find_daemon_process(context.socket_path)) {
+    if (process) {
       add_findings(diagnose_directories(*config, *process));
     }
   }

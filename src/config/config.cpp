@@ -7,12 +7,12 @@
 #include "config/sections.hpp"
 #include "config/text_file.hpp"
 #include "config/values.hpp"
+#include "crypto/keys.hpp"
 
 namespace kestrel {
 namespace {
 
 constexpr std::size_t kMinIpv4Mtu = 576;
-constexpr std::size_t kMinIpv6Mtu = 1280;
 constexpr std::size_t kMaxSocketPathSize = sizeof(sockaddr_un::sun_path) - 1;
 constexpr double kMaxLifetimeSeconds = 365 * 24 * 3600;
 
@@ -94,6 +94,10 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
 
   engine.relays_traffic = table.find_value("relay").get_boolean().value_or(engine.relays_traffic);
   engine.groups = read_groups(table.find_value("groups"));
+  if (node.mtu < kMinIpv6Mtu &&
+      std::ranges::any_of(engine.groups, [](const GroupSettings& group) { return group.address.is_ipv6; })) {
+    table.find_value("groups").report_error("has an IPv6 group; set mtu to at least {}", kMinIpv6Mtu);
+  }
   const TomlValue lan = table.find_value("lan");
   node.lan_interface = read_interface_name(lan).value_or("");
   if (node.lan_interface == node.interface) {
@@ -163,7 +167,15 @@ Result<Config> read_config(TomlDocument& document, const std::optional<Key>& pri
 }
 
 Result<Config> load_config(const std::filesystem::path& path) {
-  return TomlDocument::load(path).and_then([](TomlDocument document) { return read_config(document); });
+  const Result<std::string> text = read_text_file(path);
+  if (!text) return tl::unexpected(text.error());
+  Result<Config> config =
+      TomlDocument::parse(*text, path).and_then([](TomlDocument document) { return read_config(document); });
+  if (config) {
+    const std::string public_key = encode_key(derive_public_key(config->engine.private_key));
+    config->digest = fmt::format("{:016x}", std::hash<std::string>()(*text + public_key));
+  }
+  return config;
 }
 
 }  // namespace kestrel

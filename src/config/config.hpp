@@ -69,6 +69,9 @@ struct Config {
   std::vector<DnsEndpoint> dns_endpoints;
   EngineSettings engine;
   BulkSettings bulk;
+  std::string digest;  // Of the file's text and the node's public key.
+  // The keys that keep an earlier file's values until the daemon restarts.
+  std::vector<std::string_view> deferred_keys;
   // Files placed here are sent without a client. Off (empty) by default, because whoever can write to the directory
   // can send. Set it where a logger only writes files; see journal/http-server.md.
   std::filesystem::path outbox_directory;

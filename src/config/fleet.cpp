@@ -14,6 +14,11 @@
 namespace kestrel {
 namespace {
 
+// The generated text grows with the number of [[peer]] tables, and each pattern is compared with every name.
+constexpr std::size_t kMaxNodeCount = 10'000;
+constexpr std::size_t kMaxPeerTableCount = 2'000'000;
+constexpr std::size_t kMaxPatternCount = 1000;
+
 using Entries = std::map<std::string_view, TomlValue>;
 
 // Later tables override earlier ones.
@@ -141,25 +146,39 @@ class FleetReader {
 };
 
 // Two nodes are peers if either one's `peers` matches the other. Without `peers`, a node matches all.
-void pair_nodes(std::vector<FleetNode>& nodes) {
+void pair_nodes(std::vector<FleetNode>& nodes, const TomlValue& node_list) {
+  std::map<std::string, std::vector<std::size_t>> matches_by_pattern;
+  for (std::size_t index = 0; index < nodes.size(); ++index) matches_by_pattern[nodes[index].name] = {index};
+  std::set<std::string> expanded_patterns;
+  std::size_t table_count = 0;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const auto add_peers = [&](const std::string& pattern) {
-      bool has_match = false;
-      for (std::size_t other = 0; other < nodes.size(); ++other) {
-        if (nodes[other].name != pattern && fnmatch(pattern.c_str(), nodes[other].name.c_str(), 0) != 0) continue;
-        has_match = true;
-        if (other == index) continue;
-        nodes[index].peer_indexes.insert(other);
-        nodes[other].peer_indexes.insert(index);
+      std::vector<std::size_t>& matches = matches_by_pattern[pattern];
+      if (pattern.find_first_of("*?[\\") != std::string::npos && expanded_patterns.insert(pattern).second &&
+          expanded_patterns.size() <= kMaxPatternCount) {
+        for (std::size_t other = 0; other < nodes.size(); ++other) {
+          if (fnmatch(pattern.c_str(), nodes[other].name.c_str(), 0) == 0) matches.push_back(other);
+        }
       }
-      return has_match;
+      for (const std::size_t other : matches) {
+        if (other == index || !nodes[index].peer_indexes.insert(other).second) continue;
+        nodes[other].peer_indexes.insert(index);
+        table_count += 2;
+      }
+      return !matches.empty();
     };
     if (!nodes[index].entries.contains("peers")) add_peers("*");
     for (const TomlValue& item : take_items(nodes[index].entries, "peers")) {
       const auto pattern = item.get_string();
-      if (pattern && !add_peers(*pattern)) {
-        item.report_error("{:?} matches no node; write a name, or a pattern like \"drone-*\"", *pattern);
+      if (!pattern || add_peers(*pattern)) continue;
+      if (expanded_patterns.size() > kMaxPatternCount) {
+        return item.report_error("the file has over {} different patterns; use names instead", kMaxPatternCount);
       }
+      item.report_error("{:?} matches no node; write a name, or a pattern like \"drone-*\"", *pattern);
+    }
+    if (table_count > kMaxPeerTableCount) {
+      return node_list.report_error("the fleet has over {} pairs; set peers, like peers = \"post-*\" under [defaults]",
+                                    kMaxPeerTableCount / 2);
     }
   }
 }
@@ -206,10 +225,13 @@ Result<std::vector<NodeConfigText>> generate_fleet(
   const TomlTable root(document->get_root(), {"defaults", "link", "node", "rule", "class", "bulk"});
   FleetReader reader(root);
   std::vector<FleetNode> nodes;
-  for (const TomlValue& item : root.require_value("node", "[...], or one [[node]] table for each node").list_items()) {
-    nodes.push_back(reader.read_node(item));
+  const TomlValue node_list = root.require_value("node", "[...], or one [[node]] table for each node");
+  if (const std::vector<TomlValue> items = node_list.list_items(); items.size() > kMaxNodeCount) {
+    node_list.report_error("has {} nodes; use at most {}", items.size(), kMaxNodeCount);
+  } else {
+    for (const TomlValue& item : items) nodes.push_back(reader.read_node(item));
   }
-  pair_nodes(nodes);
+  pair_nodes(nodes, node_list);
   if (const auto result = document->check_errors(); !result) return tl::unexpected(result.error());
   for (FleetNode& node : nodes) {
     const auto key = get_public_key(node.name);

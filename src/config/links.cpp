@@ -91,6 +91,9 @@ void read_links(const TomlValue& value, Config& config) {
     link.type = settings.type = type ? static_cast<LinkType>(*type) : LinkType::kRelay;
     if (link.type == LinkType::kUdp) read_udp_link(table, link, settings, resources);
     if (link.type == LinkType::kSerial) read_serial_link(table, link, settings, resources);
+    if (link.interface == config.node.interface) {
+      table.find_value("interface").report_error("is the tunnel's own interface; name the link's, like \"wwan0\"");
+    }
   }
 }
 

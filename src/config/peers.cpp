@@ -47,7 +47,12 @@ class PeerReader {
       if (*text == config_.engine.name) name.report_error("{:?} is this node's own name; remove this peer", *text);
     }
     read_public_key(table.require_value("public_key", "\"...\", from `kestrel pubkey` on the peer"), peer);
-    peer.allowed_ips = read_networks(table.require_value("allowed_ips", "[\"10.99.0.1/32\"]"));
+    const TomlValue allowed_ips = table.require_value("allowed_ips", "[\"10.99.0.1/32\"]");
+    peer.allowed_ips = read_networks(allowed_ips);
+    if (config_.node.mtu < kMinIpv6Mtu &&
+        std::ranges::any_of(peer.allowed_ips, [](const IpPrefix& prefix) { return prefix.address.is_ipv6; })) {
+      allowed_ips.report_error("has an IPv6 prefix; set node.mtu to at least {}", kMinIpv6Mtu);
+    }
 
     const TomlValue paths = table.find_value("paths");
     const auto items = paths.list_items();

@@ -6,6 +6,10 @@
 
 namespace kestrel {
 
+// Linux removes IPv6 from an interface with a smaller MTU.
+inline constexpr std::size_t kMinIpv6Mtu = 1280;
+
+// Requires the node.
 void read_links(const TomlValue& value, Config& config);
 // Requires the node and the links.
 void read_peers(const TomlValue& value, Config& config);

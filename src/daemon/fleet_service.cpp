@@ -48,4 +48,14 @@ std::shared_ptr<const FleetStatus> FleetService::get_fleet_status() {
   return status_;
 }
 
+DaemonStatus FleetService::get_daemon_status() {
+  const std::lock_guard lock(status_mutex_);
+  return daemon_status_;
+}
+
+void FleetService::set_daemon_status(DaemonStatus status) {
+  const std::lock_guard lock(status_mutex_);
+  daemon_status_ = std::move(status);
+}
+
 }  // namespace kestrel

@@ -22,6 +22,8 @@ class FleetService final : public FleetBackend {
   void stop();
 
   std::shared_ptr<const FleetStatus> get_fleet_status() override;
+  DaemonStatus get_daemon_status() override;
+  void set_daemon_status(DaemonStatus status);
 
  private:
   void run_loop();
@@ -35,6 +37,7 @@ class FleetService final : public FleetBackend {
   bool is_stopping_ = false;
   std::mutex status_mutex_;
   std::shared_ptr<const FleetStatus> status_ = std::make_shared<FleetStatus>();
+  DaemonStatus daemon_status_;
   std::thread thread_;
 };
 

@@ -52,6 +52,12 @@ struct FleetStatus {
   std::array<bool, kHostDropNames.size()> has_recent_host_drops{};
 };
 
+// What the daemon's control thread knows.
+struct DaemonStatus {
+  std::string config_digest;  // Of the configuration in force.
+  std::vector<Problem> problems;
+};
+
 // `contact` is not kConnected.
 Problem describe_lost_contact(const std::string& peer_name, Contact contact);
 

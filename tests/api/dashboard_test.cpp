@@ -1,4 +1,5 @@
 #include "../support/external_program.hpp"
+#include "../support/wait_until.hpp"
 #include "raw_connection.hpp"
 #include "server_fixture.hpp"
 
@@ -76,6 +77,20 @@ TEST_F(DashboardTest, RefusesDomainsInHostHeader) {
   for (const char* host : {"", "example.org", "localhost.example.org", "127.0.0.1.example.org:7471"}) {
     EXPECT_THAT(request_header("GET /v1/status", host), StartsWith("HTTP/1.1 403")) << host;
   }
+}
+
+TEST_F(DashboardTest, PortInUseIsAnAlertUntilItIsFree) {
+  const std::string second_path = directory.get_path("second.sock");
+  const auto second_server = ApiServer::start({second_path, endpoint}, node, node, nullptr).value();
+  ApiClient second_client(second_path);
+  const auto has_alert = [&] {
+    return second_client.request_json("GET", "/v1/status", 60s)->at("alerts").dump().find("dashboard address") !=
+           std::string::npos;
+  };
+  EXPECT_TRUE(has_alert());
+  server.reset();
+  EXPECT_TRUE(wait_until([&] { return !has_alert(); }));
+  EXPECT_THAT(request_header("GET /"), StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(DashboardTest, ShowsFleetInBrowser) {

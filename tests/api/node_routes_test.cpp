@@ -33,6 +33,18 @@ TEST_F(NodeRoutesTest, StatusDescribesPeersPathsAndPromises) {
   EXPECT_EQ(status["alerts"], Json::array());
 }
 
+TEST_F(NodeRoutesTest, LinkWithSeveralPathsIsAliveWhileOneIs) {
+  for (const std::size_t live_index : {0, 1}) {
+    node.modify_status([&](EngineStatus& engine) {
+      engine.peers[0].paths.assign(2, {.link_name = "wan", .state = PathState::kDead});
+      engine.peers[0].paths[live_index].state = PathState::kAlive;
+    });
+    const Bytes body = send_request("GET", "/metrics").body;
+    EXPECT_THAT(std::string(body.begin(), body.end()),
+                testing::HasSubstr("kestrel_path_alive{peer=\"drone-1\",link=\"wan\"} 1\n"));
+  }
+}
+
 TEST_F(NodeRoutesTest, OneAlertNamesAllPeersThatCannotHoldCommands) {
   node.modify_status([](EngineStatus& engine) {
     engine.peers[5].command_warning = "half will miss";

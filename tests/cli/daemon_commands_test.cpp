@@ -182,7 +182,8 @@ TEST_F(DaemonCommandTest, DoctorFindsDirectoryThatDaemonUserCannotWrite) {
       load_config(write_config("[bulk]\ninbox_directory = \"inbox\"\noutbox_directory = \"outbox\"")).value();
   config.engine.peers.push_back({.name = "drone-1"});
   // The daemon's file system is a tree in which the test controls the mode of every directory.
-  const DaemonProcess process{.user_id = getuid() + 1, .root_directory = directory.get_path("root")};
+  const DaemonProcess process{
+      .user_id = getuid() + 1, .root_directory = directory.get_path("root"), .group_ids = {getgid()}};
   const auto set_mode = [&](const std::filesystem::path& path, int mode) {
     const std::filesystem::path daemon_path = process.root_directory / weakly_canonical(path).relative_path();
     std::filesystem::create_directories(daemon_path);

@@ -81,6 +81,20 @@ TEST_F(FleetCommandTest, NodeWithReplacedKeyIsListedAsChanged) {
   EXPECT_EQ(generate_fleet({"post", "drone"})["changed"], Json::array());
 }
 
+TEST_F(FleetCommandTest, RefusesFleetBeyondItsLimits) {
+  const auto run_large_fleet = [&](int node_count, std::string_view peer_format) {
+    std::string text;
+    for (int index = 1; index <= node_count; ++index) {
+      text += fmt::format("[[node]]\nname = \"n{}\"\naddress = \"10.99.{}.{}/16\"\npeers = \"{}\"\n", index,
+                          index / 256, index % 256, fmt::format(fmt::runtime(peer_format), index));
+    }
+    return run_kestrel({"fleet", directory.write_file("fleet.toml", text)}).error;
+  };
+  EXPECT_THAT(run_large_fleet(10'001, "n1"), HasSubstr("use at most 10000"));
+  EXPECT_THAT(run_large_fleet(1500, "*"), HasSubstr("over 1000000 pairs"));
+  EXPECT_THAT(run_large_fleet(1001, "[n]{}"), HasSubstr("over 1000 different patterns"));
+}
+
 TEST_F(FleetCommandTest, NamesEveryChangedNode) {
   std::vector<std::string> names(53);
   for (std::size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("engine-{:02}", index);
