@@ -1,4 +1,4 @@
-// RTP, H.264, H.265, MPEG-TS, SRT and RTSP, over the packets of one flow.
+// RTP, H.264, H.265, MPEG-TS and SRT, over the packets of one flow.
 #include "../tests/traffic/packet_builder.hpp"
 #include "fuzz_target.hpp"
 #include "traffic/media_detector.hpp"
@@ -19,7 +19,6 @@ void run_input(ByteView input) {
     if ((kind & 2) != 0) payload = make_rtp_packet(kind >> 4, (kind & 4) != 0, payload, (kind & 8) != 0 ? 33 : 96);
     payload.shrink_to_fit();
     detector.detect_kind(payload, (kind & 16) != 0);
-    is_rtsp_segment(payload);
     for (const Bytes& packet : fragment_udp_datagram(5600, payload, (kind & 32) != 0 ? 100 : 1500, 1)) {
       const MediaInfo info = parser.parse_packet(parse_ip_packet(packet).value());
       KESTREL_CHECK(!info.has_auxiliary_data || !parser.get_auxiliary_payload().empty());

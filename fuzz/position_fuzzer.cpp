@@ -10,7 +10,7 @@ void run_input(ByteView input) {
   for (ByteReader reader(input); reader.get_remaining_size() > 0;) {
     flow.parse_datagram(read_chunk(reader));
     if (!flow.is_recognized()) continue;
-    const PacketTraits traits = flow.get_traits(flow.get_class());
+    const PacketTraits traits = flow.get_traits(flow.get_datagram_class(0));
     KESTREL_CHECK(!traits.is_unordered && !(traits.is_urgent && traits.supersession_key != 0));
   }
   get_cot_traits(input);

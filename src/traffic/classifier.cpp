@@ -13,10 +13,9 @@ constexpr PortRange kVoicePorts[] = {{38801, 38864}};
 constexpr PortRange kVideoPorts[] = {{5600, 5609}};
 // The defaults of RTP and of MPEG-TS tools, which carry either audio or video.
 constexpr PortRange kMediaPorts[] = {{1234, 1234}, {5004, 5004}};
-constexpr PortRange kRtspPorts[] = {{554, 554}, {8554, 8554}};
 
-// Above any request or mission item.
-constexpr std::size_t kMaxCommandDatagramSize = 64;
+// In bytes per second: four times what a telemetry radio carries, and enough for a whole parameter list in a burst.
+constexpr double kMaxTelemetryTransferRate = 32'000;
 constexpr Duration kFragmentLifetime = 2s;
 // A keyframe costs as much as several other frames, so requests must not outpace a short GOP.
 constexpr Duration kMinKeyframeRequestInterval = 1s;
@@ -67,7 +66,8 @@ TrafficClass get_udp_class(const PacketInfo& info, MediaKind media_kind) {
   if (media_kind == MediaKind::kRtpAudio && contains_port(kMediaPorts, key.destination_port)) {
     return TrafficClass::kVoice;
   }
-  return media_kind > MediaKind::kRtpAudio ? TrafficClass::kVideo : TrafficClass::kDefault;
+  const bool is_video = media_kind == MediaKind::kRtpVideo || media_kind == MediaKind::kTransportStream;
+  return is_video ? TrafficClass::kVideo : TrafficClass::kDefault;
 }
 
 Bytes build_feedback_packet(const FlowKey& flow, ByteView payload) {
@@ -100,6 +100,13 @@ Classification Classifier::classify_packet(PacketInfo& info, TimePoint now) {
   return first->classification;
 }
 
+// A download stays one until its rate has halved, so that the class does not alternate.
+bool Classifier::MavlinkState::detect_download(std::size_t transfer_size, TimePoint now) {
+  transfer_bytes.add_value(static_cast<double>(transfer_size), now);
+  is_downloading = transfer_bytes.get_rate(now) > kMaxTelemetryTransferRate / (is_downloading ? 2 : 1);
+  return is_downloading;
+}
+
 const Rule* Classifier::find_rule(const PacketInfo& info) const {
   const auto rule = std::ranges::find_if(rules_, [&](const Rule& candidate) { return matches_rule(candidate, info); });
   return rule != rules_.end() ? &*rule : nullptr;
@@ -117,30 +124,18 @@ Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
       result.traffic_class = get_udp_class(info, MediaKind::kUnknown);
     }
   } else if (info.key.protocol == kProtocolTcp) {
-    classify_tcp(info, result, now);
+    result.is_self_repairing = result.traffic_class == TrafficClass::kVideo;
   } else if (info.key.protocol == kProtocolUdp) {
     rtcp_.observe_host_packet(info, now);
     flows_.update_value(info.key, now, [&](Flow& flow) {
-      classify_udp(info, flow, result);
+      classify_udp(info, flow, result, now);
       return result.traffic_class;
     });
   }
   return result;
 }
 
-// A TCP flow has an entry only if it is RTSP on another port than RTSP's own.
-void Classifier::classify_tcp(const PacketInfo& info, Classification& result, TimePoint now) {
-  if (!result.is_configured) {
-    if (has_either_port(kRtspPorts, info.key)) {
-      result.traffic_class = TrafficClass::kVideo;
-    } else if (is_rtsp_segment(info.payload) || flows_.find_value(info.key, now) != nullptr) {
-      flows_.update_value(info.key, now, [&](Flow&) { return result.traffic_class = TrafficClass::kVideo; });
-    }
-  }
-  result.is_self_repairing = result.traffic_class == TrafficClass::kVideo;
-}
-
-void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification& result) {
+void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) {
   if (!flow.mavlink && (has_either_port(kMavlinkPorts, info.key) || starts_with_mavlink_heartbeat(info.payload))) {
     flow.mavlink = std::make_unique<MavlinkState>();
   }
@@ -149,14 +144,14 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
   if (flow.is_mavlink()) {
     const MavlinkFlow& mavlink = flow.mavlink->flow;
     const bool is_multicast = info.key.destination.is_multicast();
-    // A receiver refuses a command under a group key, which only the command class does not use.
     if (!result.is_configured) {
-      result.traffic_class = is_multicast && mavlink.has_command() ? TrafficClass::kCommand : mavlink.get_class();
-    }
-    // A slow radio cannot carry an upload or a correction within the command deadline. Autopilots ignore their order.
-    if (!result.is_configured && result.traffic_class == TrafficClass::kCommand && !mavlink.has_command() &&
-        !mavlink.has_vehicle() && mavlink.may_be_overtaken() && info.payload.size() > kMaxCommandDatagramSize) {
-      result.traffic_class = TrafficClass::kDefault;
+      // A receiver refuses a command under a group key, which only the command class does not use.
+      result.traffic_class = is_multicast && mavlink.has_command() ? TrafficClass::kCommand
+                                                                   : mavlink.get_datagram_class(info.payload.size());
+      if (result.traffic_class == TrafficClass::kPosition && mavlink.is_separable_transfer() &&
+          flow.mavlink->detect_download(info.payload.size(), now)) {
+        result.traffic_class = TrafficClass::kDefault;
+      }
     }
     if (is_real_time(result.traffic_class)) traits = mavlink.get_traits(result.traffic_class);
     result.accepts_radio_status = mavlink.has_vehicle() && !is_multicast;
@@ -165,7 +160,11 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
 
   // The port or the DSCP alone is not enough: mosh marks AF42, and WireGuard marks its handshakes AF41.
   const bool expects_media = contains_port(kMediaPorts, info.key.destination_port) || is_video_dscp(get_dscp(info));
-  const MediaKind media_kind = flow.media.detect_kind(info.payload, expects_media);
+  // Nor is the content: a run of floating-point numbers can have a transport stream's synchronization bytes.
+  if (!result.is_configured) result.traffic_class = get_udp_class(info, flow.media.get_kind());
+  const MediaKind media_kind = expects_media || result.traffic_class == TrafficClass::kVideo
+                                   ? flow.media.detect_kind(info.payload, expects_media)
+                                   : MediaKind::kUnknown;
   if (!result.is_configured) result.traffic_class = get_udp_class(info, media_kind);
   if (result.traffic_class == TrafficClass::kPosition) traits = get_cot_traits(info.payload);
   if (result.traffic_class != TrafficClass::kVideo) return;

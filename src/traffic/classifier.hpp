@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/averages.hpp"
 #include "traffic/flow_table.hpp"
 #include "traffic/mavlink_flow.hpp"
 #include "traffic/media_detector.hpp"
@@ -22,9 +23,9 @@ struct Classification : PacketTraits {
   bool accepts_radio_status = false;  // The flow carries an autopilot's telemetry.
 };
 
-// All packets of a flow have one class, unless a rule or the voice DSCP selects some of them, or they are a ground
-// station's unsigned uploads. The class changes only
-// when the content is first recognized, and when a MAVLink flow shows whether it is a vehicle's or a controller's.
+// All packets of a flow have one class, unless a rule or the voice DSCP selects some of them, or they are unsigned
+// MAVLink that would delay commands or video. The class changes only when the content is first recognized, and when a
+// MAVLink flow shows whether it is a vehicle's or a controller's.
 class Classifier {
  public:
   explicit Classifier(std::vector<Rule> rules) : rules_(std::move(rules)) {}
@@ -55,6 +56,10 @@ class Classifier {
   struct MavlinkState {
     MavlinkFlow flow;
     RadioStatusReporter reporter;
+    DecayingSum transfer_bytes{2s};
+    bool is_downloading = false;
+
+    bool detect_download(std::size_t transfer_size, TimePoint now);
   };
   struct Flow {
     std::unique_ptr<MavlinkState> mavlink;
@@ -67,8 +72,7 @@ class Classifier {
 
   [[nodiscard]] const Rule* find_rule(const PacketInfo& info) const;
   Classification apply_rules(const PacketInfo& info, TimePoint now);
-  void classify_tcp(const PacketInfo& info, Classification& result, TimePoint now);
-  static void classify_udp(const PacketInfo& info, Flow& flow, Classification& result);
+  static void classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now);
 
   std::vector<Rule> rules_;
   FlowTable<Flow> flows_;

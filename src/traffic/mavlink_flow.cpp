@@ -8,17 +8,23 @@ namespace {
 // Random bytes resemble a run of frames now and then, so after this many datagrams only a checksum is evidence.
 constexpr std::size_t kProbeDatagramCount = 16;
 constexpr std::size_t kMinRunLength = 3;
+// Above any request or mission item.
+constexpr std::size_t kMaxCommandDatagramSize = 64;
+constexpr std::uint32_t kHeartbeatId = 0;
+constexpr std::uint32_t kCommandAckId = 77;
 
 }  // namespace
 
 void MavlinkFlow::parse_datagram(ByteView datagram) {
   highest_kind_ = MavlinkKind::kTransfer;
-  may_be_overtaken_ = !parser_.has_partial_frame();
-  has_urgent_frame_ = false;
+  may_be_overtaken_ = true;
+  has_urgent_frame_ = has_failsafe_frame_ = false;
   first_state_key_ = 0;
   const std::size_t skipped_size =
       parser_.parse_datagram(datagram, [this](const MavlinkFrame& frame) { handle_frame(frame); });
-  may_be_overtaken_ &= skipped_size == 0 && !parser_.has_partial_frame();
+  // A whole frame that arrives between the two parts of another corrupts that one.
+  has_split_frames_ |= parser_.has_partial_frame();
+  may_be_overtaken_ &= skipped_size == 0 && !has_split_frames_;
   if (!is_recognized_ && !datagram.empty() && ++datagram_count_ <= kProbeDatagramCount) {
     is_recognized_ = parser_.get_run_length() >= kMinRunLength ||
                      (skipped_size == 0 && (datagram_count_ == 1 || !parser_.has_partial_frame()));
@@ -42,6 +48,7 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   highest_kind_ = std::max(highest_kind_, kind);
   may_be_overtaken_ &= !frame.is_signed;
   has_urgent_frame_ |= kind == kEvent || kind == kCommand;
+  has_failsafe_frame_ |= frame.message_id == kHeartbeatId || frame.message_id == kCommandAckId;
   if (kind == kState && first_state_key_ == 0) first_state_key_ = frame.compute_state_key();
 
   // While the parser resynchronizes, payload bytes can pass for a frame, which must not change the class.
@@ -52,9 +59,22 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   } else if (kind <= kEvent && frame.component_id == kAutopilotComponentId) {
     vehicle_systems_.set(frame.system_id);
   }
-  // A vehicle's commands to its own camera or gimbal are copied into its telemetry.
-  has_controller_ |= kind == kControl || (kind == kCommand && !vehicle_systems_.test(frame.system_id));
-  has_control_stream_ |= kind == kControl;
+  // A vehicle's commands to its own camera or gimbal are copied into its telemetry, and its autopilot echoes the
+  // sticks.
+  const bool is_vehicle = vehicle_systems_.test(frame.system_id);
+  const bool is_control = kind == kControl && !(is_vehicle && frame.component_id == kAutopilotComponentId);
+  has_controller_ |= is_control || (kind == kCommand && !is_vehicle);
+  has_control_stream_ |= is_control;
+}
+
+// An autopilot ignores the order of what it receives, so other messages need not wait in the way of its commands.
+TrafficClass MavlinkFlow::get_datagram_class(std::size_t size) const {
+  if (traffic_class_ != TrafficClass::kCommand || has_command() || !may_be_overtaken_) return *traffic_class_;
+  if (has_control_stream_ && !has_failsafe_frame_) {
+    return highest_kind_ == MavlinkKind::kState ? TrafficClass::kPosition : TrafficClass::kDefault;
+  }
+  // A slow radio cannot carry an upload or a correction within the command deadline.
+  return !has_vehicle() && size > kMaxCommandDatagramSize ? TrafficClass::kDefault : TrafficClass::kCommand;
 }
 
 PacketTraits MavlinkFlow::get_traits(TrafficClass traffic_class) const {

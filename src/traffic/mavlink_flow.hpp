@@ -16,14 +16,17 @@ class MavlinkFlow {
   void parse_datagram(ByteView datagram);
 
   [[nodiscard]] bool is_recognized() const { return is_recognized_; }
-  // kCommand for a ground station's flow, and kPosition for a vehicle's. Requires is_recognized().
-  [[nodiscard]] TrafficClass get_class() const { return *traffic_class_; }
+  // Returns the class of the last datagram, which has `size` bytes. The flow's own is kCommand for a ground station,
+  // and kPosition for a vehicle. Requires is_recognized().
+  [[nodiscard]] TrafficClass get_datagram_class(std::size_t size) const;
   // The flow carries an autopilot's telemetry.
   [[nodiscard]] bool has_vehicle() const { return vehicle_systems_.any(); }
   // The last datagram has a command or control message.
   [[nodiscard]] bool has_command() const { return highest_kind_ >= MavlinkKind::kCommand; }
-  // The last datagram is whole unsigned frames, so the receiver accepts it although others overtake it.
-  [[nodiscard]] bool may_be_overtaken() const { return may_be_overtaken_; }
+  // The last datagram has only transfers, and the receiver accepts it although others overtake it.
+  [[nodiscard]] bool is_separable_transfer() const {
+    return may_be_overtaken_ && highest_kind_ == MavlinkKind::kTransfer;
+  }
   // Returns the traits of the last datagram, if it is sent in `traffic_class`.
   [[nodiscard]] PacketTraits get_traits(TrafficClass traffic_class) const;
 
@@ -38,10 +41,12 @@ class MavlinkFlow {
   bool has_ground_station_ = false;
   bool has_controller_ = false;
   bool has_control_stream_ = false;
+  bool has_split_frames_ = false;
 
   // Of the last datagram.
   MavlinkKind highest_kind_ = MavlinkKind::kTransfer;
-  bool may_be_overtaken_ = false;
+  bool may_be_overtaken_ = false;    // It is unsigned, and no datagram of the flow has cut a frame.
+  bool has_failsafe_frame_ = false;  // A heartbeat or a command's acknowledgement.
   bool has_urgent_frame_ = false;
   std::uint64_t first_state_key_ = 0;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/strings.hpp"
 #include "traffic/media_parser.hpp"
 
 namespace kestrel {
@@ -86,23 +85,6 @@ MediaKind MediaDetector::detect_rtp(ByteView datagram, bool expects_media) {
   if (previous->frame_id != rtp->timestamp) return has_split_frame_ ? MediaKind::kRtpVideo : MediaKind::kUnknown;
   has_split_frame_ |= was_large;
   return MediaKind::kUnknown;
-}
-
-bool is_rtsp_segment(ByteView payload) {
-  constexpr std::size_t kMinSize = 16;
-  if (payload.size() < kMinSize) return false;
-  if (payload[0] == '$') {
-    constexpr std::uint8_t kChannelCount = 8;
-    const std::size_t end = 4 + (payload[2] << 8 | payload[3]);
-    return payload[1] < kChannelCount && payload[4] >> 6 == 2 && end >= kMinSize &&
-           (end == payload.size() || (end < payload.size() && payload[end] == '$'));
-  }
-  const std::string_view text = to_text(payload);
-  if (payload[0] < 'A' || payload[0] > 'Z') return false;
-  constexpr std::array<std::string_view, 9> kPrefixes = {"RTSP/1.0 ",       "RTSP/2.0 ",          "OPTIONS rtsp",
-                                                         "OPTIONS * RTSP/", "DESCRIBE rtsp",      "SETUP rtsp",
-                                                         "PLAY rtsp",       "GET_PARAMETER rtsp", "ANNOUNCE rtsp"};
-  return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return text.starts_with(prefix); });
 }
 
 }  // namespace kestrel

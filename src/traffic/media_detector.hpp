@@ -1,4 +1,4 @@
-// Recognizes audio and video flows by their content, on any port.
+// Recognizes audio and video flows by their content.
 #pragma once
 
 #include <optional>
@@ -15,6 +15,7 @@ class MediaDetector {
   // A kind other than kUnknown is final, except that video can join audio. `expects_media` says that the port or DSCP
   // is one that media tools use, so that any RTP header is evidence.
   MediaKind detect_kind(ByteView datagram, bool expects_media);
+  [[nodiscard]] MediaKind get_kind() const { return kind_; }
 
  private:
   // The fields that tie consecutive packets of one RTP or SRT stream together.
@@ -34,8 +35,5 @@ class MediaDetector {
   std::optional<Header> previous_rtp_;
   std::optional<Header> previous_srt_;
 };
-
-// Returns whether a TCP segment's payload starts with an RTSP request, a response or interleaved RTP.
-bool is_rtsp_segment(ByteView payload);
 
 }  // namespace kestrel

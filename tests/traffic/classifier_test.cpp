@@ -98,10 +98,10 @@ TEST_F(ClassifierTest, MarksTakAlertsAndChatUrgentEvenWhenFragmented) {
 TEST_F(ClassifierTest, KeepsEstablishedFlowsDuringAFloodOfFlows) {
   // Without its entry, the first flow would be a vehicle's and the second unknown.
   classify_mavlink(make_mavlink_frame(kManualControl, kGroundStation));
-  classify_udp("10.0.0.2:9", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
+  classify_udp("10.0.0.2:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
   const auto expect_classes = [&] {
-    EXPECT_EQ(classify_mavlink(make_mavlink_frame(kAttitude)).traffic_class, kCommand);
-    EXPECT_EQ(classify_udp("10.0.0.2:9", Bytes(9)).traffic_class, kVideo);
+    EXPECT_EQ(classify_mavlink(make_mavlink_frame(kAttitude, {.is_signed = true})).traffic_class, kCommand);
+    EXPECT_EQ(classify_udp("10.0.0.2:5004", Bytes(9)).traffic_class, kVideo);
   };
   const auto flood_flows = [&](std::uint16_t port, const Bytes& payload, int packet_count) {
     UdpTemplate udp_template = make_template("10.0.0.9:1", "10.0.0.2:1");
@@ -119,7 +119,7 @@ TEST_F(ClassifierTest, KeepsEstablishedFlowsDuringAFloodOfFlows) {
   }
   // A flow that starts while its class is full still has its state.
   classify_udp("10.0.0.2:14551", make_mavlink_frame(kManualControl));
-  EXPECT_EQ(classify_udp("10.0.0.2:14551", make_mavlink_frame(kAttitude)).traffic_class, kCommand);
+  EXPECT_EQ(classify_udp("10.0.0.2:14551", make_mavlink_frame(kAttitude, {.is_signed = true})).traffic_class, kCommand);
 }
 
 TEST(FlowTableTest, BoundsItsSizeAndReusesExpiredEntries) {
@@ -145,9 +145,9 @@ TEST(FlowTableTest, BoundsItsSizeAndReusesExpiredEntries) {
 }
 
 TEST_F(ClassifierTest, KeepsFlowStateWhenTheRulesChange) {
-  classify_udp("10.0.0.2:9", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
+  classify_udp("10.0.0.2:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
   classifier.set_rules({{.traffic_class = kVoice, .destination_ports = {{10, 10}}}});
-  EXPECT_EQ(classify_udp("10.0.0.2:9", Bytes(9)).traffic_class, kVideo);
+  EXPECT_EQ(classify_udp("10.0.0.2:5004", Bytes(9)).traffic_class, kVideo);
   EXPECT_EQ(classify_udp("10.0.0.2:10", Bytes(9)).traffic_class, kVoice);
 }
 

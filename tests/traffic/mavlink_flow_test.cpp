@@ -69,18 +69,59 @@ TEST_F(MavlinkFlowTest, KeepsAGroundStationsFlowInTheCommandClassSignedOrNot) {
               is_signed ? kCommand : kDefault);
     EXPECT_NE(get_traits(kFollowTarget, sender).supersession_key, 0U);
     EXPECT_EQ(get_traits(kManualControl, sender), PacketTraits());
-    EXPECT_EQ(get_traits(kFollowTarget, sender), kTransferTraits);
+    EXPECT_EQ(get_traits(kFollowTarget, sender) == kTransferTraits, is_signed);
   }
 }
 
 TEST_F(MavlinkFlowTest, MovesAFlowToTheCommandClassOnceWhenItCarriesAControllersMessages) {
-  for (const Bytes& frame : {make_mavlink_frame(kManualControl), make_mavlink_frame(kCommandLong, kGroundStation)}) {
+  for (const Bytes& frame :
+       {make_mavlink_frame(kManualControl, kGroundStation), make_mavlink_frame(kCommandLong, kGroundStation)}) {
     expire_flows();
     EXPECT_EQ(classify_mavlink(make_mavlink_frame(kAttitude)).traffic_class, kPosition);
     EXPECT_EQ(classify_mavlink(frame).traffic_class, kCommand);
     for (int i = 0; i < 100; ++i, now += 1s) {
-      ASSERT_EQ(classify_mavlink(make_mavlink_frame(kLogData)).traffic_class, kCommand);
+      ASSERT_EQ(classify_mavlink(make_mavlink_frame(kLogData, {.is_signed = true})).traffic_class, kCommand);
     }
+  }
+}
+
+TEST_F(MavlinkFlowTest, KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput) {
+  const auto get_class = [&](std::uint32_t id, MavlinkSender sender) {
+    return classify_mavlink(make_mavlink_frame(id, sender)).traffic_class;
+  };
+  for (const auto id : {kManualControl, kHeartbeat, kCommandLong, kCommandAck}) {
+    EXPECT_EQ(get_class(id, kGroundStation), kCommand) << "message " << id;
+  }
+  EXPECT_EQ(get_class(kMissionItemInt, kGroundStation), kDefault);
+  EXPECT_EQ(get_class(kParamRequestList, kGroundStation), kDefault);
+  EXPECT_EQ(get_class(kAttitude, {.system_id = 2}), kPosition);  // From a router.
+  EXPECT_EQ(get_class(kManualControl, kGroundStation), kCommand);
+
+  const Bytes item = make_mavlink_frame(kMissionItemInt, kGroundStation);
+  for (const Bytes& part : split_bytes(item, 15)) EXPECT_EQ(classify_mavlink(part).traffic_class, kCommand);
+  EXPECT_EQ(classify_mavlink(item).traffic_class, kCommand);
+}
+
+TEST_F(MavlinkFlowTest, IgnoresAnAutopilotsEchoOfTheSticks) {
+  for (const auto id : {kAttitude, kManualControl, kLogData, kHeartbeat}) {
+    EXPECT_EQ(classify_mavlink(make_mavlink_frame(id)).traffic_class, kPosition) << "message " << id;
+  }
+  EXPECT_EQ(classify_mavlink(make_mavlink_frame(kManualControl, {.component_id = 191})).traffic_class, kCommand);
+}
+
+TEST_F(MavlinkFlowTest, ServesOnlyAFastDownloadAfterVideo) {
+  const Bytes frame = make_mavlink_frame(kLogData, {}, Bytes(97));
+  for (const int rate_kbit : {20, 60, 200, 400, 1000, 20'000}) {
+    expire_flows();
+    int change_count = 0;
+    TrafficClass traffic_class = kPosition;
+    for (const TimePoint end_time = now + 5s; now < end_time; now += 8000us * std::ssize(frame) / rate_kbit) {
+      const TrafficClass previous_class = std::exchange(traffic_class, classify_mavlink(frame).traffic_class);
+      change_count += previous_class != traffic_class ? 1 : 0;
+    }
+    EXPECT_EQ(traffic_class, rate_kbit > 256 ? kDefault : kPosition) << rate_kbit;
+    EXPECT_LE(change_count, 1) << rate_kbit;
+    EXPECT_EQ(classify_mavlink(make_mavlink_frame(kAttitude)).traffic_class, kPosition);
   }
 }
 

@@ -44,7 +44,7 @@ TEST_F(MediaDetectorTest, ClassifiesByPortAndDscp) {
   EXPECT_EQ(classify_new_flow("10.0.0.2:38801", opaque), kDefault);
 }
 
-TEST_F(MediaDetectorTest, GivesATransportStreamOneClassAtAnyAlignmentOnAnyPort) {
+TEST_F(MediaDetectorTest, GivesATransportStreamOneClassAtAnyAlignment) {
   const Bytes stream = make_transport_stream(100);
   std::uint16_t ip_id = 0;
   for (const std::uint16_t port : {1234, 41234}) {
@@ -53,7 +53,7 @@ TEST_F(MediaDetectorTest, GivesATransportStreamOneClassAtAnyAlignmentOnAnyPort) 
         expire_flows();
         for (const Bytes& datagram : split_bytes(ByteView(stream).subspan(offset, 3 * size + 50), size)) {
           for (const Bytes& packet : fragment_udp_datagram(port, datagram, 1400, ++ip_id)) {
-            ASSERT_EQ(classify_packet(packet).traffic_class, kVideo)
+            ASSERT_EQ(classify_packet(packet).traffic_class, port == 1234 ? kVideo : kDefault)
                 << "port=" << port << " size=" << size << " offset=" << offset;
           }
         }
@@ -62,13 +62,11 @@ TEST_F(MediaDetectorTest, GivesATransportStreamOneClassAtAnyAlignmentOnAnyPort) 
   }
 }
 
-TEST_F(MediaDetectorTest, RecognizesTheFirstRtpPacketOfAnEncoderOnAnyPort) {
-  for (const Bytes& payload :
-       {Bytes{0x67, 66, 0, 31}, Bytes{0x09, 0x10}, Bytes{0x06, 5, 1, 7, 0x80}, Bytes{0x18, 0, 2, 0x67, 66, 0, 1, 0x68},
-        Bytes{0x40, 1, 0x0c, 1}, Bytes{0x46, 1, 0x10}, concatenate_bytes({{0x7c, 0x85}, draw_bytes(1200)}),
-        concatenate_bytes({{0x62, 1, 0x93}, draw_bytes(1200)}), make_transport_stream(7)}) {
-    EXPECT_EQ(classify_new_flow(kAnyPort, make_rtp_packet(0, false, payload)), kVideo) << int{payload[0]};
-    EXPECT_EQ(classify_udp(kAnyPort, {}).traffic_class, kVideo);
+TEST_F(MediaDetectorTest, LeavesAnyContentOnOtherPortsInTheDefaultClass) {
+  Bytes pressures;
+  for (int index = 0; index < 200; ++index) pressures = concatenate_bytes({pressures, draw_bytes(3), {0x47}});
+  for (const Bytes& payload : {pressures, make_transport_stream(7), make_rtp_packet(0, false, {0x67, 66, 0, 31})}) {
+    EXPECT_EQ(classify_new_flow(kAnyPort, payload), kDefault);
   }
 }
 
@@ -80,7 +78,7 @@ TEST_F(MediaDetectorTest, MovesEncryptedRtpVideoToTheVideoClassBetweenFrames) {
       for (int i = 0; i < 3; ++i) {
         if (has_audio) classify_udp(destination, make_rtp_packet(7, false, Bytes(160), 0));
         const Bytes packet = make_rtp_packet(frame * 3000, i == 2, Bytes(1200, 0xff), 100, sequence++);
-        EXPECT_EQ(classify_udp(destination, packet).traffic_class == kVideo, frame > 0);
+        EXPECT_EQ(classify_udp(destination, packet).traffic_class == kVideo, has_audio && frame > 0);
       }
     }
   }
@@ -89,7 +87,7 @@ TEST_F(MediaDetectorTest, MovesEncryptedRtpVideoToTheVideoClassBetweenFrames) {
 TEST_F(MediaDetectorTest, RecognizesHundredsOfStreams) {
   for (const Bytes& payload : {make_rtp_packet(0, false, {0x67, 66, 0, 31}), Bytes(10)}) {
     for (int port = 30'000; port < 31'000; port += 2) {
-      ASSERT_EQ(classify_udp("10.0.0.2:" + std::to_string(port), payload).traffic_class, kVideo);
+      ASSERT_EQ(classify_udp("10.0.0.2:" + std::to_string(port), payload, 34).traffic_class, kVideo);
     }
   }
 }
@@ -118,7 +116,7 @@ TEST_F(MediaDetectorTest, RecognizesSrtFromItsHandshakeOrInMidStream) {
     return concatenate_bytes(
         {encode_integer(1000 + index, 4), encode_integer(0xc800'0001 + index, 4), Bytes(4), Bytes(4, 9), payload});
   };
-  for (const std::string_view destination : {kAnyPort, {"10.0.0.2:1234"}, {"10.0.0.2:5600"}}) {
+  for (const std::string_view destination : {"10.0.0.2:5600", "10.0.0.2:5609"}) {
     for (const Bytes& first : {handshake, acknowledgement, make_data(0, make_transport_stream(7))}) {
       EXPECT_EQ(classify_new_flow(destination, first), kVideo);
       EXPECT_TRUE(classify_udp(destination, make_data(5, draw_bytes(1316))).is_self_repairing);
@@ -130,18 +128,14 @@ TEST_F(MediaDetectorTest, RecognizesSrtFromItsHandshakeOrInMidStream) {
   }
 }
 
-TEST_F(MediaDetectorTest, RecognizesRtspOverTcpOnAnyPort) {
-  EXPECT_TRUE(classify_tcp(554, {}).is_self_repairing);
-  const Bytes interleaved = concatenate_bytes({{'$', 0, 0, 20}, make_rtp_packet(0, false, Bytes(8))});
-  for (const Bytes& payload :
-       {encode_text("OPTIONS rtsp://camera/ RTSP/1.0\r\n"), encode_text("RTSP/1.0 200 OK\r\n"), interleaved}) {
-    expire_flows();
-    EXPECT_EQ(classify_tcp(8000, {}).traffic_class, kDefault);
-    EXPECT_EQ(classify_tcp(8000, payload).traffic_class, kVideo);
-    for (int i = 0; i < 100; ++i, now += 1s) ASSERT_TRUE(classify_tcp(8000, draw_bytes(100)).is_self_repairing);
+// A real-time class gives up before a resend can cross a satellite.
+TEST_F(MediaDetectorTest, LeavesProtocolsThatResendInTheDefaultClass) {
+  for (const std::uint16_t port : {554, 8554, 8000}) {
+    EXPECT_EQ(classify_tcp(port, encode_text("OPTIONS rtsp://camera/ RTSP/1.0\r\n")).traffic_class, kDefault);
   }
-  EXPECT_EQ(classify_tcp(80, encode_text("OPTIONS /index.html HTTP/1.1\r\n")).traffic_class, kDefault);
-  for (int i = 0; i < 20'000; ++i) ASSERT_EQ(classify_tcp(443, draw_bytes(200)).traffic_class, kDefault);
+  EXPECT_EQ(classify_new_flow("10.0.0.2:1234", concatenate_bytes({{0x80}, Bytes(18), {4}, Bytes(44)})), kDefault);
+  classifier.set_rules({{.traffic_class = kVideo}});
+  EXPECT_TRUE(classify_tcp(554, {}).is_self_repairing);
 }
 
 }  // namespace
