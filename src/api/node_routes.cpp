@@ -37,6 +37,25 @@ HttpResponse make_ping_failure_response(const PingRequest& ping, PingOutcome out
       503, ping.link_name.empty() ? "the peer has no session" : "the peer has no session, or no path on this link");
 }
 
+// A class sends nothing on a link that it avoids, and that must not read as a dead link.
+Result<TrafficClass> choose_ping_class(const PeerStatus& peer, const std::string& link_name,
+                                       std::optional<std::size_t> class_index) {
+  using enum TrafficClass;
+  const std::vector candidates =
+      class_index ? std::vector{static_cast<TrafficClass>(*class_index)} : std::vector{kCommand, kDefault, kPosition};
+  std::string_view reason;
+  for (const TrafficClass candidate : candidates) {
+    for (const PathStatus& path : peer.paths) {
+      if (path.link_name != link_name || path.state != PathState::kAlive) continue;
+      if (path.avoidance_reasons[to_index(candidate)].empty()) return candidate;
+      if (reason.empty()) reason = path.avoidance_reasons[to_index(candidate)];
+    }
+  }
+  if (reason.empty()) return candidates.front();
+  return make_error("the link is alive, but the class {} does not use it: {}",
+                    kClassNames[to_index(candidates.front())], reason);
+}
+
 }  // namespace
 
 void NodeRoutes::add_status_routes(Router& router) {
@@ -123,16 +142,22 @@ void NodeRoutes::send_video_rate(const std::shared_ptr<HttpExchange>& exchange, 
 }
 
 void NodeRoutes::start_ping(const RouteRequest& request) {
-  PingRequest ping{
+  const PingRequest ping{
       .request_id = ++last_ping_id_, .peer_name = request.get_text("peer"), .link_name = request.get_text("link")};
-  if (const auto index = request.get_choice("class", std::span(kClassNames).first(to_index(TrafficClass::kBulk)))) {
-    ping.traffic_class = static_cast<TrafficClass>(*index);
-  }
+  const auto class_index = request.get_choice("class", std::span(kClassNames).first(to_index(TrafficClass::kBulk)));
   const Duration timeout = request.get_milliseconds("timeout_ms", kDefaultPingTimeout, 1ms);
-  respond_after(*request.exchange, timeout, 504, fmt::format("no reply within {} ms", timeout / 1ms));
-  pings_.emplace(ping.request_id, request.exchange);
-  request.exchange->add_cleanup([this, id = ping.request_id] { pings_.erase(id); });
-  backend_.request_ping(ping, bind_to_server_thread([ping, weak = WeakExchange(request.exchange)](PingOutcome outcome) {
+  fetch_peer_status(request.exchange, ping.peer_name, [=, this](const auto& exchange, const PeerStatus& peer) {
+    const Result<TrafficClass> traffic_class = choose_ping_class(peer, ping.link_name, class_index);
+    if (!traffic_class) return exchange->send_response(make_error_response(503, traffic_class.error().message));
+    send_ping(exchange, {ping.request_id, ping.peer_name, *traffic_class, ping.link_name}, timeout);
+  });
+}
+
+void NodeRoutes::send_ping(const std::shared_ptr<HttpExchange>& exchange, const PingRequest& ping, Duration timeout) {
+  respond_after(*exchange, timeout, 504, fmt::format("no reply within {} ms", timeout / 1ms));
+  pings_.emplace(ping.request_id, exchange);
+  exchange->add_cleanup([this, id = ping.request_id] { pings_.erase(id); });
+  backend_.request_ping(ping, bind_to_server_thread([ping, weak = WeakExchange(exchange)](PingOutcome outcome) {
                           if (outcome != PingOutcome::kSent) {
                             send_response(weak, make_ping_failure_response(ping, outcome));
                           }

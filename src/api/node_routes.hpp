@@ -34,6 +34,7 @@ class NodeRoutes {
                          std::function<void(const std::shared_ptr<HttpExchange>&, const PeerStatus&)> on_status);
   void send_video_rate(const std::shared_ptr<HttpExchange>& exchange, const std::string& peer_name, Duration interval);
   void start_ping(const RouteRequest& request);
+  void send_ping(const std::shared_ptr<HttpExchange>& exchange, const PingRequest& ping, Duration timeout);
 
   // Returns a callback for any thread that calls `handler` on the server's thread.
   template <typename Handler>

@@ -7,7 +7,7 @@ namespace {
 
 struct PingOptions {
   std::string peer;
-  std::string traffic_class = "command";
+  std::string traffic_class;
   std::string link;
   unsigned count = 5;
   double interval_seconds = 0.5;
@@ -29,9 +29,10 @@ void print_summary(const CommandContext& context, unsigned sent_count, std::vect
 
 Result<int> ping_peer(CommandContext& context, const PingOptions& options) {
   const Duration timeout = from_seconds(options.timeout_seconds);
-  const std::string target = fmt::format("/v1/peers/{}/ping?class={}&timeout_ms={}{}",
-                                         encode_url_component(options.peer), options.traffic_class, timeout / 1ms,
-                                         options.link.empty() ? "" : "&link=" + encode_url_component(options.link));
+  const std::string target =
+      fmt::format("/v1/peers/{}/ping?timeout_ms={}{}{}", encode_url_component(options.peer), timeout / 1ms,
+                  options.traffic_class.empty() ? "" : "&class=" + options.traffic_class,
+                  options.link.empty() ? "" : "&link=" + encode_url_component(options.link));
   std::vector<double> round_trips;
   auto next_time = std::chrono::steady_clock::now();
   for (unsigned index = 0; index < options.count; ++index) {
@@ -60,7 +61,8 @@ CommandAction define_ping_command(CLI::App& command) {
   const auto options = std::make_shared<PingOptions>();
   command.add_option("PEER", options->peer, "The peer's name")->type_name("PEER")->required();
   add_choice_option(command, "--class", options->traffic_class,
-                    {kClassNames.begin(), kClassNames.begin() + to_index(TrafficClass::kBulk)}, "The class to send in");
+                    {kClassNames.begin(), kClassNames.begin() + to_index(TrafficClass::kBulk)},
+                    "The class to send in (default: command, or one that uses --link)");
   command.add_option("--link", options->link, "Send on this link only")->type_name("LINK");
   command.add_option("-c,--count", options->count, "Number of requests")
       ->capture_default_str()

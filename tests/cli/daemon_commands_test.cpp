@@ -79,6 +79,14 @@ TEST_F(DaemonCommandTest, PingSucceedsOnlyWithReplies) {
   EXPECT_THAT(run_command({"ping", "absent"}).error, HasSubstr("no peer is named"));
 }
 
+TEST_F(DaemonCommandTest, PingNeverReportsAnAvoidedLinkAsSilent) {
+  // The fake's round trip is 20 ms plus the index of the class.
+  EXPECT_THAT(run_command({"ping", "drone-1", "--link", "satellite", "-c", "1"}).output, HasSubstr("in 24.0 ms"));
+  EXPECT_THAT(run_command({"ping", "drone-1", "--link", "mesh", "-c", "1"}).output, HasSubstr("in 20.0 ms"));
+  EXPECT_THAT(run_command({"ping", "drone-1", "--link", "satellite", "--class", "command", "-c", "1"}).output,
+              HasSubstr("the link is alive, but the class command does not use it: too slow"));
+}
+
 TEST_F(DaemonCommandTest, WaitNamesWhatIsPending) {
   EXPECT_EQ(run_command({"wait", "drone-1", "--bulk"}).exit_status, 0);
   EXPECT_THAT(run_command({"wait", "--all", "--timeout", "0.01"}).error,

@@ -148,6 +148,12 @@ class RecipeTest(unittest.TestCase):
         self.run_recipe(is_acknowledged, "bulk")
         self.assertEqual([path.read_bytes() for path in self.directory.glob("record-*")], [b"wind_kmh=42"])
 
+        self.fleet.run_command("kill", "post-1")
+        self.fleet.run_command("start", "post-1")
+        self.scripts["drone-1"] = self.scripts["drone-1"].replace("reading-17", "reading-18")
+        self.start_script("drone-1")
+        wait_until(lambda: len(list(self.directory.glob("record-*"))) == 2, "the loop ended at the restart")
+
 
 if __name__ == "__main__":
     run_tests()

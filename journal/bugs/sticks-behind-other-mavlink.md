@@ -1,0 +1,19 @@
+# Mission uploads and routed telemetry made stick input late
+
+**Found by.** An independent tester (a model). Version 0.1.0 did not have it.
+
+**How it showed.** On the radio at 20% loss, 1,888 of 2,000 stick packets were on time beside ten mission items a second. Behind a
+MAVLink router on an idle mesh, 634 of 1,000 were.
+
+**Cause.** [One class for each flow](../flow-classes.md) put every message of a controller's flow in the command class, in one
+order and behind one policer.
+
+**Fix.** Beside a control stream, only control, commands, heartbeats and acknowledgements stay. Other unsigned, aligned datagrams
+go in `position` or `default`. An autopilot does not count sequence gaps as a ground station does. A flow that has ever cut a
+frame is never split, because a whole frame between the halves of another corrupts it; the earlier rule for large uploads had that
+fault.
+
+**Attempts and cost.** A signed or unaligned flow cannot be split, and keeps the fault.
+
+**Test.** `MavlinkFlowTest.KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput`; the cases
+`deadline-sticks-lost-during-mission-upload` and `deadline-sticks-lost-beside-routed-telemetry`.

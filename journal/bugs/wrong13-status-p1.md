@@ -1,0 +1,13 @@
+# Status showed P1 as holding while commands were discarded
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** 10 to 20% of commands were discarded at the receiver or lost in the TUN queue, and the sender showed `holding`.
+
+**Cause.** An acknowledgement said only that a frame had arrived, and the kernel's drops had no counter.
+
+**Fix.** Acknowledgements report discards, the host's queues have counters, and the verdict is counted from both; see
+[command-verdict.md](../command-verdict.md).
+
+**Test.** `tests/engine/measured_status_test.cpp`, `tests/fleet/command_monitor_test.cpp`; the cases `data-status-agrees` and
+`data-status-late-commands`.
