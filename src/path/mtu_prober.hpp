@@ -20,8 +20,11 @@ class MtuProber {
   void add_outcome(std::size_t wire_size, bool is_lost);
   void finish_report(TimePoint now);
 
+  // For frames of `wire_size` that are not acknowledged: probes that size until one arrives or the MTU falls.
+  void request_check(std::size_t wire_size, TimePoint now);
+
   // Returns kNever if no probe is needed.
-  [[nodiscard]] TimePoint get_probe_time() const { return mtu_ < link_mtu_ ? probe_time_ : kNever; }
+  [[nodiscard]] TimePoint get_probe_time() const { return mtu_ < link_mtu_ || check_count_ > 0 ? probe_time_ : kNever; }
   // Returns the size of the probe to send.
   std::size_t start_probe(Duration round_trip, TimePoint now);
 
@@ -36,6 +39,8 @@ class MtuProber {
   std::size_t upper_bound_ = 0;
   std::size_t probe_size_ = 0;
   int probe_count_ = 0;
+  std::size_t check_size_ = 0;
+  int check_count_ = 0;  // Of the probes that the requested check may still send.
   TimePoint probe_time_{};
 };
 

@@ -49,6 +49,15 @@ class FlowQueue {
       key.position = position;
     }
     Entry entry{std::move(packet), traits, expiry_time, overload_times_.end()};
+    if (!traits.is_unordered && traits.replaces_queued_state && traits.supersession_key != 0) {
+      KeyState& key = insert_key(traits.supersession_key, now);
+      // A key that changes faster than the queue moves would otherwise never reach its head.
+      entry.is_replaceable = key.position || now - key.send_time < kMaxStateInterval;
+      if (key.position && entries_.at(*key.position).is_replaceable) {
+        drop_entry(entries_.find(*key.position), QueueDrop::kSuperseded, on_drop);
+      }
+      key.position = position;
+    }
     if (!traits.is_unordered) {
       const Duration max_wait = std::min(kMaxWait, std::max(0us, expiry_time - now) / 4 * 3);
       entry.overload_time = overload_times_.emplace(now + max_wait, now);
@@ -121,11 +130,12 @@ class FlowQueue {
     PacketTraits traits;
     TimePoint expiry_time;
     OverloadTimes::iterator overload_time;  // Valid only for an ordered packet.
+    bool is_replaceable = false;
   };
   using Entries = std::map<Position, Entry>;
   struct KeyState {
     TimePoint send_time = kDistantPast;
-    std::optional<Position> position;  // Of the queued unordered packet with this key.
+    std::optional<Position> position;  // Of the newest queued packet with this key, if a later one can replace it.
   };
 
   static bool is_transfer(const PacketTraits& traits) {
@@ -151,10 +161,10 @@ class FlowQueue {
   Packet remove_entry(typename Entries::iterator entry) {
     const PacketTraits& traits = entry->second.traits;
     urgent_count_ -= traits.is_urgent;
-    if (!traits.is_unordered) {
-      overload_times_.erase(entry->second.overload_time);
-    } else if (traits.supersession_key != 0) {
-      keys_.at(traits.supersession_key).position.reset();
+    if (!traits.is_unordered) overload_times_.erase(entry->second.overload_time);
+    if (const auto key = keys_.find(traits.supersession_key);
+        key != keys_.end() && key->second.position == entry->first) {
+      key->second.position.reset();
     }
     return std::move(entries_.extract(entry).mapped().packet);
   }

@@ -14,6 +14,8 @@ struct PacketTraits {
   bool is_deferrable = false;
   // It may overtake other packets of its flow, and they may overtake it.
   bool is_unordered = false;
+  // An ordered packet that removes the queued one with its key, whether or not the flow is overloaded.
+  bool replaces_queued_state = false;
 
   bool operator==(const PacketTraits&) const = default;
 };

@@ -40,6 +40,11 @@ constexpr Duration kActiveBeaconInterval = kMaxMediumSilence / kMissedBeaconLimi
 constexpr Duration kMediumBeaconInterval = 100ms;
 constexpr Duration kEarlyBeaconInterval = 200ms;
 constexpr int kEarlyBeaconCount = 4;
+// What QUIC assumes of every network.
+constexpr std::size_t kMaxUncheckedSize = 1200;
+constexpr Duration kMtuCheckInterval = 1s;
+// Over the mean of proven_bytes_, this lets the repeats of positions grow by a factor of e in a second.
+constexpr double kMaxRateGrowth = 1.5;
 
 }  // namespace
 
@@ -54,12 +59,33 @@ Broadcaster::Broadcaster(NodeContext& node, const PeerList& peers, Link& link, G
       controller_(kInitialDirectedRate, kMinRate, kTargetQueueDelay),
       pacer_(controller_.get_rate(), kPacerCredit) {}
 
-std::size_t Broadcaster::get_frame_capacity() const {
-  return link_.get_mtu() - link_.get_overhead(*link_.get_settings().broadcast_endpoint) - kGroupFrameOverhead;
+std::size_t Broadcaster::get_frame_capacity(std::optional<PeerId> member) const {
+  const PeerPath* path = member ? peers_[to_index(*member)]->find_path(link_) : nullptr;
+  const std::size_t mtu = path != nullptr ? std::min(link_.get_mtu(), path->model.mtu.get_mtu()) : link_.get_mtu();
+  return mtu - link_.get_overhead(*link_.get_settings().broadcast_endpoint) - kGroupFrameOverhead;
 }
 
 bool Broadcaster::can_carry(const GroupPacket& packet) const {
   return link_.is_up() && get_entry_size(packet) <= get_frame_capacity();
+}
+
+bool Broadcaster::can_carry(const GroupPacket& packet, PeerId member) const {
+  return get_entry_size(packet) <= get_frame_capacity(member);
+}
+
+// Nothing acknowledges a group frame, so the members' paths take turns to show that its size arrives.
+void Broadcaster::check_path_mtu(std::span<const PeerId> members) {
+  if (unchecked_size_ <= kMaxUncheckedSize || node_.now - mtu_check_time_ < kMtuCheckInterval ||
+      node_.now - limit_time_ < kRecentLimit) {
+    return;
+  }
+  Peer& member = *peers_[to_index(members[mtu_check_count_++ % members.size()])];
+  const PeerPath* path = member.find_path(link_);
+  if (path == nullptr || !path->is_alive()) return;
+  mtu_check_time_ = node_.now;
+  member.get_connection()->get_state().find_path(path->id)->model.mtu.request_check(std::exchange(unchecked_size_, 0),
+                                                                                    node_.now);
+  member.schedule_pass();
 }
 
 int Broadcaster::plan_copy_count() const {
@@ -95,6 +121,12 @@ void Broadcaster::send_early_beacons() {
 }
 
 void Broadcaster::update_rate() {
+  // A feed of positions with all its repeats can be twice the link's rate, and would fill the queue before any sample.
+  controller_.set_max_rate(
+      is_sending_voice()
+          ? HUGE_VAL
+          : std::max({2 * kChannelRate, kMaxRateGrowth * offered_bytes_.get_rate(node_.now),
+                      node_.now < burst_end_ ? burst_rate_ : 0, kMaxRateGrowth * proven_bytes_.get_rate(node_.now)}));
   if (const std::optional<Duration> queue_delay = prober_.take_sample()) {
     controller_.add_sample(*queue_delay, sent_bytes_.get_rate(node_.now), node_.now - limit_time_ < kRecentLimit,
                            node_.now);
@@ -118,6 +150,10 @@ void Broadcaster::offer_packet(const GroupPacket& packet, const IpAddress& group
     update_average(*loss_, path->model.loss.get_loss(), 1.0 / 32);
   }
   prober_.send_due_probe(members, packet.traffic_class);
+  unchecked_size_ = std::max(unchecked_size_, link_.get_mtu() - get_frame_capacity() + get_entry_size(packet));
+  check_path_mtu(members);
+  std::size_t frame_capacity = get_frame_capacity();
+  for (const PeerId member : members) frame_capacity = std::min(frame_capacity, get_frame_capacity(member));
   offered_bytes_.add_value(static_cast<double>(get_entry_size(packet)), node_.now);
   packet_time_ = node_.now;
   if (packet.traffic_class == TrafficClass::kVoice) voice_time_ = node_.now;
@@ -131,16 +167,28 @@ void Broadcaster::offer_packet(const GroupPacket& packet, const IpAddress& group
   const Duration spread =
       std::min(kMaxSpread, node_.get_class(packet.traffic_class).deadline * 7 / 10) / (packet.origin ? 3 : 1);
   const int copy_count = plan_copy_count();
+  for (Entry& entry : entries_) {
+    entry.is_superseded |= packet.supersession_key != 0 && entry.packet.supersession_key == packet.supersession_key &&
+                           entry.packet.stream_id == packet.stream_id;
+  }
   entries_.push_back(
       {.packet = packet,
        .bytes = {packet.bytes.begin(), packet.bytes.end()},
        .group = group,
        .endpoints = std::move(endpoints),
        .includes_all_members = includes_all_members,
+       .frame_capacity = frame_capacity,
        .ingress_time = ingress_time,
        .repeat_interval = std::max(kMinCopySpacing, spread / (is_directed_ ? copy_count : copy_count - 1)),
        .copy_count = copy_count});
   entries_.back().packet.bytes = entries_.back().bytes;
+  std::size_t unsent_bytes = 0;
+  for (const Entry& entry : entries_) unsent_bytes += entry.sent_count == 0 ? get_entry_size(entry.packet) : 0;
+  if (const double rate = static_cast<double>(unsent_bytes) * copy_count / to_seconds(kMaxSpread);
+      rate >= burst_rate_ || node_.now >= burst_end_) {
+    burst_rate_ = rate;
+    burst_end_ = node_.now + 2 * kMaxSpread;
+  }
   timer_.schedule(node_.now);
 }
 
@@ -178,7 +226,10 @@ void Broadcaster::send_frame(std::span<Entry* const> entries) {
     count_bytes(is_first ? ByteUse::kSource : ByteUse::kRedundancy, entry->bytes.size());
     packet_bytes += entry->bytes.size();
   }
-  if (!can_send) return;
+  if (!can_send) {
+    limit_time_ = node_.now;
+    return;
+  }
   frame.counter = ++keys_.counter;
   frame.beacon_sequence = beacon_sequence_;
   frame.is_limited = node_.now - limit_time_ < kLimitHangover;
@@ -191,6 +242,8 @@ void Broadcaster::send_frame(std::span<Entry* const> entries) {
   const std::size_t cost = (bytes.size() + overhead + (is_directed_ ? kTurnCost : 0)) * endpoints.size();
   pacer_.add_bytes(static_cast<double>(cost), node_.now);
   sent_bytes_.add_value(static_cast<double>(cost), node_.now);
+  proven_bytes_.add_value(static_cast<double>(cost), node_.now);
+  unchecked_size_ = std::max(unchecked_size_, bytes.size() + overhead);
   prober_.add_sent_bytes(cost);
 }
 
@@ -217,8 +270,10 @@ std::vector<Broadcaster::Entry*> Broadcaster::select_entries() {
   std::size_t size = 0;
   std::erase_if(entries, [&, first = *due](const Entry* entry) {
     if (entry->group != first->group || entry->endpoints != first->endpoints) return true;
+    // An entry for which the capacity is larger may exclude members that this frame must reach.
+    if (get_entry_size(entry->packet) > first->frame_capacity) return true;
     size += get_entry_size(entry->packet);
-    return size > get_frame_capacity();
+    return size > first->frame_capacity;
   });
   // A member starts a new stream at the first packet that it reads.
   std::ranges::stable_sort(entries, {}, [](const Entry* entry) { return entry->packet.sequence; });
@@ -228,6 +283,10 @@ std::vector<Broadcaster::Entry*> Broadcaster::select_entries() {
 // The rest of the deadline is for the link, whose queue is at its target when first copies wait.
 void Broadcaster::remove_finished_entries() {
   std::erase_if(entries_, [&](const Entry& entry) {
+    if (entry.is_superseded && limit_time_ >= entry.ingress_time) {
+      if (entry.sent_count == 0) count_drops(entry.packet, DropReason::kSuperseded);
+      return true;
+    }
     const Duration lifetime =
         node_.get_class(entry.packet.traffic_class).deadline * (entry.sent_count == 0 ? 6 : 9) / 10;
     const bool is_finished =

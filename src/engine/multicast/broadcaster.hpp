@@ -19,6 +19,8 @@ class Broadcaster {
   [[nodiscard]] bool is_sending_voice() const;
   // Returns false if the link is down or `packet` does not fit one of its frames.
   [[nodiscard]] bool can_carry(const GroupPacket& packet) const;
+  // The same for the path MTU of `member`.
+  [[nodiscard]] bool can_carry(const GroupPacket& packet, PeerId member) const;
   // `members` is not empty, and each has a path on the link if the frames are directed. `includes_all_members` says
   // that every subscriber holds the key of `group`, so its frames replace beacons.
   void offer_packet(const GroupPacket& packet, const IpAddress& group, std::span<const PeerId> members,
@@ -38,14 +40,17 @@ class Broadcaster {
     IpAddress group;
     std::vector<Endpoint> endpoints;
     bool includes_all_members = false;
+    std::size_t frame_capacity = 0;  // Of a frame that reaches all of its members.
     TimePoint ingress_time;
     TimePoint send_time = kDistantPast;
     Duration repeat_interval{};
     int copy_count = 0;
     int sent_count = 0;
+    bool is_superseded = false;  // It is dropped if the rate has delayed a frame since it arrived.
   };
 
-  [[nodiscard]] std::size_t get_frame_capacity() const;
+  [[nodiscard]] std::size_t get_frame_capacity(std::optional<PeerId> member = std::nullopt) const;
+  void check_path_mtu(std::span<const PeerId> members);
   [[nodiscard]] int plan_copy_count() const;
   [[nodiscard]] Duration get_beacon_interval() const;
   [[nodiscard]] TimePoint get_due_time(const Entry& entry) const;
@@ -69,6 +74,12 @@ class Broadcaster {
   Pacer pacer_;
   DecayingSum offered_bytes_{200ms};  // For one endpoint, without repeats.
   DecayingSum sent_bytes_{100ms};
+  DecayingSum proven_bytes_{500ms};
+  double burst_rate_ = 0;  // What the last burst needs for its repeats.
+  TimePoint burst_end_ = kDistantPast;
+  std::size_t unchecked_size_ = 0;  // Of the largest frame since `mtu_check_time_`.
+  TimePoint mtu_check_time_ = kDistantPast;
+  std::size_t mtu_check_count_ = 0;
   TimePoint limit_time_ = kDistantPast;  // When the rate last delayed a frame.
   std::deque<Entry> entries_;
   std::optional<double> loss_;

@@ -40,6 +40,7 @@ struct GroupPacket {
   bool requests_repeat = false;
   std::optional<Origin> origin;  // Set by the repeater.
   std::optional<UdpTemplate> udp_template;
+  std::uint64_t supersession_key = 0;  // As in PacketTraits. It is not transmitted.
 };
 
 inline constexpr std::size_t kMaxTargetCount = 400;

@@ -42,7 +42,7 @@ void GroupRateController::add_sample(Duration queue_delay, double send_rate, boo
   const bool is_protected = rate_ <= protected_rate_ && is_draining;
   const double error = 1 - to_seconds(delay) / to_seconds(is_protected ? kProtectedTargetDelay : target_delay_);
   // A rate that is not in use is neither tested nor the cause of a queue.
-  if (error >= 0 ? !is_limited && rate_ >= initial_rate_ : send_rate < min_rate_) return;
+  if (error >= 0 ? (!is_limited || rate_ > max_rate_) && rate_ >= initial_rate_ : send_rate < min_rate_) return;
   is_measured_ = true;
   if (error >= 0) {
     const bool is_recovering = is_protected && rate_ < recovered_rate;
@@ -50,6 +50,7 @@ void GroupRateController::add_sample(Duration queue_delay, double send_rate, boo
     has_increased_ = true;
   } else if (now - decrease_time_ >= kDecreaseInterval + delay) {
     decrease_time_ = now;
+    rate_ = get_rate();
     if (std::exchange(has_increased_, false)) congested_rate_ = rate_;
     const double factor = std::max(kMinDecreaseFactor, 1 - to_seconds(queue_delay) / to_seconds(kDrainDuration));
     const double floor_rate = std::max(min_rate_, is_draining && delay < kProtectedTargetDelay ? protected_rate_ : 0);

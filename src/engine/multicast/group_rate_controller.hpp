@@ -1,6 +1,8 @@
 // Finds the rate of group packets at which the members' paths keep a short queue. See journal/multicast.md.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <optional>
 
 #include "base/time.hpp"
@@ -13,7 +15,9 @@ class GroupRateController {
   GroupRateController(double rate, double min_rate, Duration target_delay)
       : rate_(rate), initial_rate_(rate), min_rate_(min_rate), target_delay_(target_delay) {}
 
-  [[nodiscard]] double get_rate() const { return rate_; }
+  [[nodiscard]] double get_rate() const { return std::min(rate_, max_rate_); }
+  // Limits the rate until the next call.
+  void set_max_rate(double rate) { max_rate_ = rate; }
   // Replaces the rate, unless a sample has already changed it.
   void set_initial_rate(double rate);
 
@@ -27,6 +31,7 @@ class GroupRateController {
   double rate_;
   double initial_rate_;
   double min_rate_;
+  double max_rate_ = HUGE_VAL;
   double protected_rate_ = 0;
   std::optional<double> congested_rate_;  // Before the last run of decreases.
   Duration target_delay_;

@@ -68,7 +68,10 @@ std::vector<PeerId> GroupSender::broadcast_packet(const GroupPacket& packet, con
     Broadcaster* broadcaster = link ? members_.find_broadcaster(*link) : nullptr;
     const bool can_broadcast = broadcaster != nullptr && broadcaster->can_carry(packet);
     std::vector<PeerId> listeners;
-    std::ranges::copy_if(audience, std::back_inserter(can_broadcast ? listeners : unreached_members), is_target);
+    for (const PeerId member : audience) {
+      if (!is_target(member)) continue;
+      (can_broadcast && broadcaster->can_carry(packet, member) ? listeners : unreached_members).push_back(member);
+    }
     if (!can_broadcast || listeners.empty()) continue;
     broadcaster->offer_packet(packet, group, listeners, member_count == members_.get_member_count(), ingress_time);
     // A member's own request for unicast can take a second over a satellite, or wait behind its overload.
@@ -159,9 +162,12 @@ std::optional<DropReason> GroupSender::offer_packet(ByteView packet, const Packe
   Stream& stream = find_stream(key, traffic_class);
   GroupPacket header{traffic_class, stream.id, stream.next_sequence++};
   header.udp_template = extract_udp_template(packet, info);
+  header.supersession_key =
+      classification.is_unordered && !classification.is_urgent ? classification.supersession_key : 0;
   // A member discards a packet that another has overtaken, which is worth it only for an alert.
   const PacketTraits traits{classification.supersession_key, classification.is_urgent, false,
-                            classification.is_urgent && classification.is_unordered};
+                            classification.is_urgent && classification.is_unordered,
+                            !classification.is_urgent && classification.is_unordered};
   send_on_all_shards(traffic_class, header.udp_template ? info.payload : packet,
                      [=](GroupSender& sender, ByteView bytes) {
                        sender.send_group_packet(replace_bytes(header, bytes), key.destination, traits, ingress_time);

@@ -33,7 +33,9 @@ void StreamMerger::add_packet(const GroupPacket& packet, Delivery delivery, bool
     ++node_.counters[to_index(packet.traffic_class)].dropped_packets[to_index(DropReason::kPoliced)];
     return;
   }
-  Stream& stream = streams_.try_emplace(packet.stream_id, Stream{packet.stream_id, packet.sequence}).first->second;
+  // The repeats of a new stream's first packets may still arrive.
+  const std::uint64_t first_sequence = waits_for_gap && packet.sequence < kMaxHeldCount ? 0 : packet.sequence;
+  Stream& stream = streams_.try_emplace(packet.stream_id, Stream{packet.stream_id, first_sequence}).first->second;
   stream.receive_time = node_.now;
   if (packet.sequence < stream.next_sequence || stream.held_packets.contains(packet.sequence)) return;
   Bytes bytes = build_ip_packet(packet);

@@ -1,0 +1,15 @@
+# Multicast copies starved commands
+
+**Found by** an independent tester (a model): after short fades, with members that were switched off, and with a TAK feed of 384 kbit/s on a 1 Mbit/s mesh.
+
+**Cause.** Broadcasts and the unicast copies that replace them had no rate control. [multicast.md](../multicast.md) describes the controllers that ended the first
+two cases, and eight voice channels with default settings. The feed still made 5.5% of commands miss: with four copies it was twice the link's rate, the
+controller started at 6 Mbit/s, and it took a second to come down.
+
+**Fix.** Without voice, the rate is at most 1.5 times the mean of the last half second, and starts at 720 kbit/s. First copies are exempt.
+
+That alone lost 1 to 4 packets of a burst of 40 at 10% loss, so a burst also gets the rate that its repeats need.
+
+**Cost.** A new feed has fewer repeats for about a second.
+
+**Test.** `GroupDeliveryTest.TheRepeatsOfAPositionFeedDoNotDelayCommands`.
