@@ -66,6 +66,11 @@ void Engine::notify_channel_readable(PeerId peer, TimePoint now) {
   target->schedule_pass();
 }
 
+void Engine::notify_channel_backlog(PeerId peer, TimePoint now) {
+  node_->advance_time(now);
+  if (Peer* target = node_->find_peer(peer)) target->handle_backlog();
+}
+
 bool Engine::send_ping(PeerId peer, TrafficClass traffic_class, std::optional<LinkId> link, std::uint64_t request_id,
                        TimePoint now) {
   node_->advance_time(now);

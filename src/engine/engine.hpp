@@ -17,6 +17,8 @@
 
 namespace kestrel {
 
+inline constexpr Duration kBacklogReportInterval = 1s;
+
 struct PingReply {
   std::uint64_t request_id = 0;
   Duration round_trip{};
@@ -113,6 +115,9 @@ class Engine {
 
   // The channel handler has bytes for `peer`.
   void notify_channel_readable(PeerId peer, TimePoint now);
+  // Call once in each kBacklogReportInterval while messages or files wait for `peer`, also without a channel. The
+  // search for a route to it then includes metered hops.
+  void notify_channel_backlog(PeerId peer, TimePoint now);
 
   // Sends an echo request in `traffic_class`, on one link if `link` is set. EngineOutput::handle_ping_reply reports
   // the answer, if one comes. Returns false if there is no session or no such path.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "engine/node/ping_service.hpp"
+#include "engine/node/standby_selector.hpp"
 
 namespace kestrel {
 namespace {
@@ -85,6 +86,10 @@ void Node::apply_peers(const std::vector<PeerSettings>& peers) {
   routes_ = {};
   configured_endpoints_.clear();
   peers_by_link_.assign(links_.size(), {});
+  std::vector<Link*> multipoint_links;
+  for (const auto& link : links_) {
+    if (link && link->get_settings().is_multipoint) multipoint_links.push_back(link.get());
+  }
   for (const PeerSettings& settings : peers) {
     const PeerId id = *context_.directory.find_peer(settings.name);
     for (const IpPrefix& prefix : settings.allowed_ips) routes_.add_route(prefix, id);
@@ -98,7 +103,7 @@ void Node::apply_peers(const std::vector<PeerSettings>& peers) {
       peers_by_link_[to_index(link->get_id())].push_back(peer->get_id());
       if (path.endpoint) configured_endpoints_.emplace(link->get_id(), *path.endpoint);
     }
-    peer->update_settings(settings, std::move(paths));
+    peer->update_settings(settings, std::move(paths), multipoint_links);
   }
   routes_.restore_active_peers(active_peers);
   relays_.update_peers();
@@ -149,23 +154,6 @@ void Node::handle_session_change(Peer& peer, std::optional<std::uint32_t> previo
 
 void Node::handle_pass(Peer& peer) { relays_.handle_pass(peer); }
 
-// Of several peers that serve a prefix, the current one keeps it until another is in a better state.
-Peer* Node::choose_peer(RouteTable::Route& route, TrafficClass traffic_class) {
-  const auto get_health = [&](std::size_t index) {
-    Connection* connection = find_peer(route.peers[index])->get_connection();
-    if (connection == nullptr) return 0;
-    const ClassPaths& paths = connection->get_paths(is_real_time(traffic_class) ? traffic_class : TrafficClass::kVideo);
-    if (!paths.usable.empty() && !paths.is_extended) return 2;
-    return find_peer(route.peers[index])->is_reachable() ? 1 : 0;
-  };
-  for (std::size_t index = 0; index < route.peers.size(); ++index) {
-    if (index != route.active_index && get_health(index) > get_health(route.active_index)) {
-      route.active_index = index;
-    }
-  }
-  return find_peer(route.peers[route.active_index]);
-}
-
 void Node::handle_host_packet(ByteView packet, TimePoint ingress_time) {
   std::optional<PacketInfo> info = parse_ip_packet(packet);
   RouteTable::Route* route =
@@ -188,7 +176,7 @@ void Node::handle_host_packet(ByteView packet, TimePoint ingress_time) {
     if (reason) ++counters.dropped_packets[to_index(*reason)];
     return;
   }
-  Peer* peer = route != nullptr ? choose_peer(*route, classification.traffic_class) : nullptr;
+  Peer* peer = route != nullptr ? &select_peer(*route, peers_, classification.traffic_class, context_.now) : nullptr;
   if (peer == nullptr) {
     ++counters.dropped_packets[to_index(DropReason::kNoRoute)];
     return;
@@ -204,6 +192,11 @@ std::optional<DropReason> Node::handle_ip_packet(const Delivery& delivery) {
   }
   const IpAddress& destination = info->key.destination;
   if (destination.is_multicast() && !group_receiver_.is_member(destination)) return DropReason::kNoRoute;
+  if (destination.is_multicast() && route->peers.size() > 1 &&
+      !group_duplicates_.admit_packet(*info, std::ranges::find(route->peers, delivery.peer) - route->peers.begin(),
+                                      context_.now)) {
+    return DropReason::kSuperseded;
+  }
   context_.classifier.observe_peer_packet(*info, context_.now);
   context_.output.deliver_packet(delivery.bytes, delivery.expiry_time);
   return std::nullopt;

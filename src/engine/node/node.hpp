@@ -1,6 +1,7 @@
 // Owns a node's links and peers, and passes each input to the peer that it concerns.
 #pragma once
 
+#include "engine/multicast/duplicate_filter.hpp"
 #include "engine/multicast/group_receiver.hpp"
 #include "engine/multicast/group_sender.hpp"
 #include "engine/node/route_table.hpp"
@@ -49,7 +50,6 @@ class Node final : private DeliveryHandler, private PeerObserver {
   void apply_links(const std::vector<LinkSettings>& links);
   void apply_peers(const std::vector<PeerSettings>& peers);
   void forget_remote_index(PeerId peer, std::optional<std::uint32_t> index);
-  Peer* choose_peer(RouteTable::Route& route, TrafficClass traffic_class);
   // Returns a task that calls `handle` with the other shard's node and a copy of `frame`.
   template <typename Handler>
   static ShardTask make_frame_task(const ReceivedFrame& frame, Handler handle);
@@ -74,6 +74,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   GroupSender group_sender_{context_, peers_, group_members_};
   GroupReceiver group_receiver_{context_, peers_, group_members_, group_sender_,
                                 std::bind_front(&Node::deliver_group_packet, this)};
+  DuplicateFilter group_duplicates_;
   std::map<std::string, LinkId, std::less<>> links_by_name_;
   std::vector<std::vector<PeerId>> peers_by_link_;
   std::unordered_multimap<std::uint32_t, PeerId> peers_by_remote_index_;

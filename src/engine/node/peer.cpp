@@ -21,6 +21,9 @@ constexpr Duration kMinSparseGap = 1s;
 // The bulk channel of a new connection sends less than this without any message.
 constexpr std::uint64_t kMaxGreetingSize = 256;
 constexpr Duration kMaxResponseDelay = 1s;
+// A peer that has not answered data on a multipoint radio for this long may have restarted.
+constexpr Duration kMaxMultipointSilence = 1500ms;
+constexpr Duration kSpeculativeAttemptInterval = 2s;
 // Timers closer than this are not worth a wake-up of their own.
 constexpr Duration kMinPassInterval = 50us;
 // For this long after its use, a peer's state is still in the CPU's cache.
@@ -38,6 +41,7 @@ Peer::Peer(PeerId id, PeerSettings settings, NodeContext& node, PeerObserver& ob
 
 Peer::~Peer() {
   for (const ConfiguredPath& path : configured_paths_) path.link->get_overhead_budget().remove_peer(id_);
+  for (Link* link : multipoint_links_) link->get_overhead_budget().remove_peer(id_);
   if (connection_) {
     for (const auto& path : connection_->get_state().paths) path->link.get_overhead_budget().remove_peer(id_);
   }
@@ -63,6 +67,8 @@ TimePoint Peer::get_offer_time(TrafficClass traffic_class) const {
   return std::max(offer_times_[index], connection_->get_state().offer_times[index]);
 }
 
+bool Peer::has_stranded_backlog() const { return node_.now - stranded_backlog_time_ < 3 * kBacklogReportInterval; }
+
 const PeerPath* Peer::find_path(const Link& link) const {
   if (!connection_) return nullptr;
   const auto& paths = connection_->get_state().paths;
@@ -76,7 +82,9 @@ bool Peer::has_path(const Link& link, const Endpoint& endpoint) const {
          });
 }
 
-void Peer::update_settings(const PeerSettings& settings, std::vector<ConfiguredPath> paths) {
+void Peer::update_settings(const PeerSettings& settings, std::vector<ConfiguredPath> paths,
+                           std::vector<Link*> multipoint_links) {
+  multipoint_links_ = std::move(multipoint_links);
   if (settings.paths != settings_.paths) attempts_.clear();
   for (const ConfiguredPath& path : paths) path.link->get_overhead_budget().add_peer(id_);
   settings_ = settings;
@@ -95,6 +103,7 @@ void Peer::add_relayed_link(Link& link) {
 
 void Peer::remove_link(const Link& link) {
   std::erase_if(configured_paths_, [&](const ConfiguredPath& path) { return path.link == &link; });
+  std::erase(multipoint_links_, &link);
   std::erase_if(attempts_, [&](const Attempts& attempts) { return attempts.link == &link; });
   if (connection_) connection_->get_path_table().remove_paths(link);
   schedule_pass();
@@ -113,6 +122,18 @@ void Peer::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classi
     unconfirmed_packet_ = {{packet.begin(), packet.end()}, classification, ingress_time};
   }
   connection_->get_outbound_flows().offer_ip_packet(packet, info, classification, ingress_time);
+}
+
+void Peer::add_demand(TrafficClass traffic_class) {
+  offer_times_[to_index(traffic_class)] = node_.now;
+  schedule_pass();
+}
+
+// A backlog can wait for hours, so only its start counts as traffic, with that pace of handshakes and queries.
+void Peer::handle_backlog() {
+  if (is_reachable()) return;
+  if (!has_stranded_backlog()) add_demand(TrafficClass::kBulk);
+  stranded_backlog_time_ = node_.now;
 }
 
 bool Peer::is_expired(const HeldPacket& packet) const {
@@ -200,7 +221,12 @@ void Peer::handle_handshake_result(const HandshakeResult& result, const Received
   if (result.kind == HandshakeResult::Kind::kEstablished) {
     frame.link.get_overhead_budget().charge_connection();
     frame.link.ports.select_port(frame.source, frame.is_on_alternate_port);
-    return adopt_session(*result.session);
+    adopt_session(*result.session);
+    // The responder waits for a frame, which needs a path.
+    if (frame.link.get_settings().is_multipoint && find_path(frame.link) == nullptr) {
+      connection_->get_path_table().add_path(frame.link);
+    }
+    return;
   }
   frame.link.send_unscheduled_frame(id_, frame.source, result.reply);
   // Repeated initiations suggest that the way back has failed, so some replies take every path.
@@ -268,9 +294,14 @@ bool Peer::needs_handshake() const {
     return true;
   }
   // A multipoint radio carries no hint that the peer has restarted, and a one-way link may lose it.
-  return node_.now - state.start_time > 5s && !is_reachable() &&
-         std::ranges::none_of(state.inbound_paths,
-                              [&](const auto& inbound) { return inbound && node_.now - inbound->receive_time < 60s; });
+  if (is_reachable()) return false;
+  const auto is_multipoint = [](const auto& path) { return path->link.get_settings().is_multipoint; };
+  const bool is_urgent = get_waiting_class() && std::ranges::any_of(state.paths, is_multipoint);
+  const Duration max_silence = is_urgent ? kMaxMultipointSilence : 60s;
+  return node_.now - state.start_time > std::min<Duration>(max_silence, 5s) &&
+         std::ranges::none_of(state.inbound_paths, [&](const auto& inbound) {
+           return inbound && node_.now - inbound->receive_time < max_silence;
+         });
 }
 
 std::optional<TrafficClass> Peer::get_waiting_class() const {
@@ -297,6 +328,12 @@ std::vector<ConfiguredPath> Peer::list_handshake_targets() const {
     };
     if (std::ranges::none_of(targets, is_same)) targets.push_back(path);
   }
+  // A peer that lists a multipoint radio cannot tell that this node has restarted and forgotten the path.
+  for (Link* link : multipoint_links_) {
+    if (!connection_ && get_waiting_class() && std::ranges::count(targets, link, &ConfiguredPath::link) == 0) {
+      targets.push_back({link, std::nullopt});
+    }
+  }
   std::erase_if(targets, [](const ConfiguredPath& target) {
     return !target.link->is_up() || (!target.endpoint && !target.link->get_traits().is_byte_stream);
   });
@@ -322,6 +359,11 @@ TimePoint Peer::send_initiation(Link& link, std::span<const ConfiguredPath> targ
     // A routine rekey leaves room for the commands on a radio.
     if (link.get_traits().is_reserved_for_commands && is_routine) return 1500ms;
     if (attempts.count < kPromptAttemptCount) return link.get_settings().is_multipoint ? 250ms : 80ms;
+    // All nodes share the channel, and the peer is probably out of range.
+    if (link.get_settings().is_multipoint &&
+        (connection_ || std::ranges::count(configured_paths_, &link, &ConfiguredPath::link) == 0)) {
+      return kSpeculativeAttemptInterval;
+    }
     if (waiting_class) return 250ms;
     if (link.get_settings().is_metered) return 25s;
     return attempts.count < 40 ? 250ms : 1500ms;

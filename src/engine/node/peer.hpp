@@ -36,16 +36,23 @@ class Peer {
   [[nodiscard]] bool has_tried_direct_paths() const;
   // Returns when `traffic_class` last had a packet for this peer, other than a message of the engine itself.
   [[nodiscard]] TimePoint get_offer_time(TrafficClass traffic_class) const;
+  // True while messages or files wait for this peer, and it has no path.
+  [[nodiscard]] bool has_stranded_backlog() const;
   // Returns the first path on `link`, or null.
   [[nodiscard]] const PeerPath* find_path(const Link& link) const;
   [[nodiscard]] bool has_path(const Link& link, const Endpoint& endpoint) const;
 
-  void update_settings(const PeerSettings& settings, std::vector<ConfiguredPath> paths);
+  // `multipoint_links` are all multipoint radios of this node.
+  void update_settings(const PeerSettings& settings, std::vector<ConfiguredPath> paths,
+                       std::vector<Link*> multipoint_links);
   void add_relayed_link(Link& link);
   void remove_link(const Link& link);
 
   void offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                        TimePoint ingress_time);
+  // Starts the handshakes and the search for a route that a packet of `traffic_class` would start.
+  void add_demand(TrafficClass traffic_class);
+  void handle_backlog();
   // Returns false if there is no connection.
   bool offer_service_packet(const ServicePacket& packet);
 
@@ -94,6 +101,7 @@ class Peer {
   NodeContext& node_;
   PeerObserver& observer_;
   std::vector<ConfiguredPath> configured_paths_;  // Relayed routes included.
+  std::vector<Link*> multipoint_links_;
   std::array<ClassCounters, kClassCount> counters_{};
   std::unique_ptr<Connection> connection_;
   TimePoint prefetch_time_;
@@ -104,6 +112,7 @@ class Peer {
   // A packet that followed a silence, until the peer is heard. If the peer has restarted, this packet finds that out.
   std::optional<HeldPacket> unconfirmed_packet_;
   std::array<TimePoint, kClassCount> offer_times_;
+  TimePoint stranded_backlog_time_ = kDistantPast;
   TimePoint handshake_request_time_ = kDistantPast;
   std::vector<Attempts> attempts_;
   std::uint64_t initial_bulk_bytes_ = 0;  // Offered before the current connection.

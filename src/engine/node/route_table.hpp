@@ -8,6 +8,7 @@
 
 #include "base/address.hpp"
 #include "base/identifiers.hpp"
+#include "base/time.hpp"
 
 namespace kestrel {
 
@@ -15,9 +16,14 @@ class RouteTable {
  public:
   using RouteKey = std::tuple<std::array<std::uint8_t, 16>, std::uint8_t, bool>;
 
+  struct Selection {
+    std::size_t active_index = 0;
+    TimePoint confirmation_time = kDistantPast;  // Of the last packet for which no other peer was better.
+  };
+
   struct Route {
     std::vector<PeerId> peers;  // In the order of the configuration.
-    std::size_t active_index = 0;
+    std::array<Selection, kClassCount> selections;
   };
 
   void add_route(const IpPrefix& prefix, PeerId peer) {
@@ -25,25 +31,27 @@ class RouteTable {
     routes_[make_key(prefix)].peers.push_back(peer);
   }
 
-  // The peer in use for each prefix that several serve.
-  using ActivePeers = std::vector<std::pair<RouteKey, PeerId>>;
+  // The peer in use for each class of each prefix that several serve.
+  using ActivePeers = std::vector<std::tuple<RouteKey, std::size_t, PeerId>>;
 
   [[nodiscard]] ActivePeers list_active_peers() const {
     ActivePeers active_peers;
     for (const auto& [key, route] : routes_) {
-      if (route.peers.size() > 1) active_peers.emplace_back(key, route.peers[route.active_index]);
+      for (std::size_t index = 0; index < kClassCount && route.peers.size() > 1; ++index) {
+        active_peers.emplace_back(key, index, route.peers[route.selections[index].active_index]);
+      }
     }
     return active_peers;
   }
 
   // Skips a peer that no longer serves its prefix.
   void restore_active_peers(const ActivePeers& active_peers) {
-    for (const auto& [key, peer] : active_peers) {
+    for (const auto& [key, class_index, peer] : active_peers) {
       const auto entry = routes_.find(key);
       if (entry == routes_.end()) continue;
       Route& route = entry->second;
       const auto position = std::ranges::find(route.peers, peer);
-      if (position != route.peers.end()) route.active_index = position - route.peers.begin();
+      if (position != route.peers.end()) route.selections[class_index].active_index = position - route.peers.begin();
     }
   }
 

@@ -85,16 +85,16 @@ void RelayService::admit_query(RelayMessage query, TrafficClass traffic_class) {
                                          }});
 }
 
-void RelayService::renew_lease(const Hop& hop, RadioAdmission::NodePair pair) {
+bool RelayService::admit_frame(const Hop& hop, RadioAdmission::NodePair pair, std::optional<TrafficClass> data_class) {
   const Link* link = neighbors_.find_link(hop);
-  if (link == nullptr || !link->is_serial()) return;
-  if (node_.shards.index == kPrimaryShard) {
-    radios_.renew_lease(*link, pair, node_.now);
-    return;
+  if (link == nullptr || !link->is_serial()) return true;
+  if (node_.shards.index == kPrimaryShard) return radios_.admit_frame(*link, pair, data_class, node_.now);
+  if (data_class) {
+    node_.shards.post_task(kPrimaryShard, {TrafficClass::kDefault, [=](const ShardComponents& shard) {
+                                             shard.relays.admit_frame(hop, pair, data_class);
+                                           }});
   }
-  node_.shards.post_task(kPrimaryShard, {TrafficClass::kDefault, [hop, pair](const ShardComponents& shard) {
-                                           shard.relays.renew_lease(hop, pair);
-                                         }});
+  return true;
 }
 
 void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) {
@@ -115,12 +115,17 @@ void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) 
     neighbors_.add_properties(hop, offer.properties);
     forward_message(std::move(offer), TrafficClass::kPosition);
   }
-  if (!hops.empty() || !std::exchange(query.allows_second_relay, false) || query.return_hops.size() == kMaxRelayCount) {
+  // Two further hops may be quicker than this node's own slow one.
+  const bool has_fast_hop = !hops.empty() && neighbors_.find_hop(hops.front())->cost < kSlowPathDelay;
+  if (has_fast_hop || !std::exchange(query.allows_second_relay, false) || query.return_hops.size() == kMaxRelayCount) {
     return;
   }
   for (const PeerId relay : neighbors_.list_neighbors(cursor_, kForwardedQueryFanOut)) {
     const HopList relay_hops = neighbors_.list_hops(relay, query);
-    if (relay != sender && !relay_hops.empty() && forwarded_query_budget_.try_add_bytes(1, node_.now)) {
+    if (relay == sender || relay == target || relay_hops.empty()) continue;
+    const bool may_improve = hops.empty() || neighbors_.find_hop(relay_hops.front())->cost + kSlowPathDelay / 2 <
+                                                 neighbors_.find_hop(hops.front())->cost;
+    if (may_improve && forwarded_query_budget_.try_add_bytes(1, node_.now)) {
       neighbors_.send_message(relay_hops.front(), query, {traffic_class});
     }
   }
@@ -129,7 +134,11 @@ void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) 
 void RelayService::forward_message(RelayMessage message, TrafficClass traffic_class) {
   const Hop hop = message.onward_hops.front();
   for (const Hop& leased_hop : {hop, message.return_hops.front()}) {
-    renew_lease(leased_hop, {message.return_hops.back().node, message.onward_hops.back().node});
+    if (message.kind == Kind::kFrame &&
+        !admit_frame(leased_hop, {message.return_hops.back().node, message.onward_hops.back().node},
+                     message.remaining_time ? std::optional(traffic_class) : std::nullopt)) {
+      return node_.count_relay_drop(RelayDrop::kRadioShare);
+    }
   }
   message.onward_hops.erase(message.onward_hops.begin());
   // A frame that is already late may still hold reports, so it leaves unless it has to wait.

@@ -44,7 +44,7 @@ class RelayService {
   void process_record(const PendingRecord& record);
   void admit_query(RelayMessage query, TrafficClass traffic_class);
   // These two run on the primary shard, which admits pairs to the radios.
-  void renew_lease(const Hop& hop, RadioAdmission::NodePair pair);
+  bool admit_frame(const Hop& hop, RadioAdmission::NodePair pair, std::optional<TrafficClass> data_class);
   void answer_query(RelayMessage query, TrafficClass traffic_class);
   void forward_message(RelayMessage message, TrafficClass traffic_class);
   void deliver_message(const RelayMessage& message, TrafficClass traffic_class, TimePoint receive_time);

@@ -155,6 +155,19 @@ bool RouteSet::is_usable(const Route& route) const {
   return is_alive(route) || node_.now - route.creation_time < kTrialDuration;
 }
 
+// True once the route's delay is known to be too long for a real-time class that has traffic.
+bool RouteSet::is_slow(const Route& route) const {
+  const PeerPath* path = peer_.find_path(*route.link);
+  for (std::size_t index = 0; index < kRealTimeClassCount && path != nullptr; ++index) {
+    const auto traffic_class = static_cast<TrafficClass>(index);
+    if (has_offer(traffic_class, kTrafficLifetime) &&
+        !peer_.get_connection()->get_state().is_fast(*path, traffic_class)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Duration RouteSet::get_cost(const Route& route) const {
   if (is_alive(route) && !peer_.find_path(*route.link)->model.delay.needs_samples()) {
     return get_hop_cost(*peer_.find_path(*route.link));
@@ -215,7 +228,9 @@ void RouteSet::review_routes() {
 
   std::set<NodeTag> relays;
   for (const Route& route : routes_) {
-    if (is_usable(route) && !route.link->is_serial()) relays.insert(route.link->get_hops().front().node);
+    if (is_usable(route) && !route.link->is_serial() && !is_slow(route)) {
+      relays.insert(route.link->get_hops().front().node);
+    }
   }
   const bool is_urgent = is_active && relays.empty();
   if (is_urgent && !was_urgent_) round_count_ = 0;
@@ -276,22 +291,24 @@ void RouteSet::check_dormant_routes() {
   }
 }
 
-void RouteSet::send_queries(bool has_usable_route) {
+void RouteSet::send_queries(bool has_fast_route) {
   const bool is_active = has_traffic(kTrafficLifetime);
-  const bool is_urgent = is_active && !has_usable_route;
+  const bool is_urgent = is_active && !has_fast_route;
   const bool has_route = std::ranges::any_of(routes_, [&](const Route& route) { return is_usable(route); });
   const bool has_commands = has_offer(TrafficClass::kCommand, kTrafficLifetime);
   const bool is_last_resort = !has_route && !peer_.is_reachable();
+  const bool has_backlog = !has_route && peer_.has_stranded_backlog();
   const RelayMessage query{
       .kind = RelayMessage::Kind::kQuery,
       .target = make_node_tag(peer_.get_settings().public_key),
-      .allows_second_relay = !has_usable_route && round_count_ > 0,
+      .allows_second_relay = !has_fast_route && round_count_ > 0,
       .allows_serial = is_last_resort &&
                        (has_commands || (has_offer(TrafficClass::kPosition, kTrafficLifetime) && round_count_ > 8)),
-      .allows_metered = is_urgent};
+      .allows_metered = is_urgent || has_backlog};
   // Each further round costs commands that were flowing 100 ms.
   const bool is_interrupted = is_last_resort && has_commands && round_count_ == 0 && peer_.get_connection() != nullptr;
-  const std::size_t fan_out = is_interrupted ? kFirstQueryFanOut : (is_urgent ? kUrgentQueryFanOut : kQueryFanOut);
+  const std::size_t fan_out =
+      is_interrupted ? kFirstQueryFanOut : (is_urgent || has_backlog ? kUrgentQueryFanOut : kQueryFanOut);
   std::vector<PeerId> relays = neighbors_.list_neighbors(cursor_, fan_out);
   if (const auto recent = recent_relay_ ? node_.directory.find_peer(*recent_relay_) : std::nullopt;
       recent && std::ranges::count(relays, *recent) == 0) {
@@ -305,9 +322,9 @@ void RouteSet::send_queries(bool has_usable_route) {
       if (is_delayed_by_congestion(link)) continue;
       OverheadBudget& budget = link.get_overhead_budget();
       if ((!needs_standby() || budget.is_congested()) &&
-          !budget.try_acquire_turn(has_commands ? OverheadPurpose::kCommand
-                                   : is_active  ? OverheadPurpose::kRelayedData
-                                                : OverheadPurpose::kRelayedIdle)) {
+          !budget.try_acquire_turn(has_commands               ? OverheadPurpose::kCommand
+                                   : is_active || has_backlog ? OverheadPurpose::kRelayedData
+                                                              : OverheadPurpose::kRelayedIdle)) {
         continue;
       }
       query_budget_.add_bytes(is_urgent ? 1 : kRoutineQueryCost, node_.now);
@@ -362,10 +379,13 @@ RouteSet::Route* RouteSet::find_route(const HopList& hops, const RouteProperties
 
 RouteSet::Route* RouteSet::add_route(const HopList& hops, const RouteProperties& properties) {
   if (routes_.size() == kMaxRouteCount) {
-    const auto stalest = std::ranges::min_element(
-        routes_, {}, [&](const Route& route) { return is_usable(route) ? kNever : route.alive_time; });
-    if (is_usable(*stalest)) return nullptr;
-    remove_route(*stalest);
+    const auto worst = std::ranges::min_element(routes_, {}, [&](const Route& route) {
+      return std::pair(is_usable(route) ? kNever : route.alive_time, -get_cost(route));
+    });
+    if (is_usable(*worst) && !std::ranges::all_of(routes_, [&](const Route& route) { return is_slow(route); })) {
+      return nullptr;
+    }
+    remove_route(*worst);
   }
   Route& route =
       routes_.emplace_back(Route{std::make_unique<RelayLink>(node_, neighbors_, peer_, hops, properties, need_time_),

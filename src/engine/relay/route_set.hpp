@@ -42,6 +42,7 @@ class RouteSet {
   [[nodiscard]] Duration get_direct_cost() const;
   [[nodiscard]] bool is_alive(const Route& route) const;
   [[nodiscard]] bool is_usable(const Route& route) const;
+  [[nodiscard]] bool is_slow(const Route& route) const;
   [[nodiscard]] Duration get_cost(const Route& route) const;
   [[nodiscard]] bool is_improvement(const HopList& hops, Duration cost) const;
 
@@ -51,7 +52,7 @@ class RouteSet {
   void review_routes();
   void release_routes();
   void check_dormant_routes();
-  void send_queries(bool has_usable_route);
+  void send_queries(bool has_fast_route);
 
   NodeContext& node_;
   const NeighborTable& neighbors_;

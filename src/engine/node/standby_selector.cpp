@@ -1,0 +1,91 @@
+#include "engine/node/standby_selector.hpp"
+
+namespace kestrel {
+namespace {
+
+// By class. Each spans enough frames on a failed path to end a false alarm at 30% loss: commands and voice are still
+// sent on it, video probes it every 50 ms, and the other classes every 150 ms.
+constexpr std::array<Duration, kClassCount> kFailoverDelays = {300ms, 300ms, 3s, 600ms, 3s, 3s};
+// Peers that are equally reachable finish their handshakes and first probes within this time of each other.
+constexpr Duration kConnectionDuration = 1500ms;
+
+enum class PathQuality : std::uint8_t { kUnusable, kSlow, kAdequate };
+
+Duration get_failover_delay(TrafficClass traffic_class) { return kFailoverDelays[to_index(traffic_class)]; }
+
+// A path that failed less than `grace` ago counts as alive.
+PathQuality get_quality(const Peer& peer, TrafficClass traffic_class, Duration grace = {}) {
+  PathQuality quality = PathQuality::kUnusable;
+  Connection* connection = peer.get_connection();
+  if (connection == nullptr) return quality;
+  const ConnectionState& state = connection->get_state();
+  const ClassPaths& paths = connection->get_paths(traffic_class);
+  for (const auto& path : state.paths) {
+    const bool is_radio = path->link.get_traits().is_reserved_for_commands;
+    const bool is_suspect =
+        !path->is_alive() && path->can_send() && state.get_now() - path->model.liveness.get_last_failure_time() < grace;
+    if ((!is_suspect && (!path->is_alive() || paths.usable.empty())) ||
+        (is_radio && traffic_class == TrafficClass::kVideo)) {
+      continue;
+    }
+    // A change of peer ends a TCP connection, so delay alone does not move elastic traffic.
+    const bool is_adequate = is_real_time(traffic_class)
+                                 ? state.is_fast(*path, traffic_class) && (is_suspect || !paths.is_extended)
+                                 : !is_radio;
+    quality = std::max(quality, is_adequate ? PathQuality::kAdequate : PathQuality::kSlow);
+  }
+  return quality;
+}
+
+bool is_connecting(const Peer& peer, TimePoint now) {
+  return peer.get_connection() != nullptr && now - peer.get_connection()->get_state().start_time < kConnectionDuration;
+}
+
+// A peer that has just restarted, or whose handshake is slower than the candidate's, is not the worse one.
+bool is_better(const Peer& candidate, const Peer& active, TrafficClass traffic_class, TimePoint now) {
+  if (is_connecting(active.get_connection() != nullptr ? active : candidate, now)) return false;
+  return get_quality(candidate, traffic_class) > get_quality(active, traffic_class, get_failover_delay(traffic_class));
+}
+
+}  // namespace
+
+Peer& select_peer(RouteTable::Route& route, const PeerList& peers, TrafficClass traffic_class, TimePoint now) {
+  const auto get_peer = [&](std::size_t index) -> Peer& { return *peers[to_index(route.peers[index])]; };
+  if (route.peers.size() == 1) return get_peer(0);
+  RouteTable::Selection& selection = route.selections[to_index(traffic_class)];
+  Peer& active = get_peer(selection.active_index);
+  const PathQuality active_quality = get_quality(active, traffic_class);
+  std::size_t best_index = selection.active_index;
+  PathQuality best_quality = active_quality;
+  for (std::size_t index = 0; index < route.peers.size() && best_quality != PathQuality::kAdequate; ++index) {
+    if (const PathQuality quality = get_quality(get_peer(index), traffic_class); quality > best_quality) {
+      best_index = index;
+      best_quality = quality;
+    }
+  }
+  // Metered and serial hops are offered only for a peer that has traffic.
+  if (best_quality == PathQuality::kUnusable) {
+    for (std::size_t index = 0; index < route.peers.size(); ++index) {
+      if (index != selection.active_index) get_peer(index).add_demand(traffic_class);
+    }
+  }
+  // After an outage of this node's own link, the peers return in any order.
+  if (best_index == selection.active_index) selection.confirmation_time = now;
+  if (now - selection.confirmation_time < get_failover_delay(traffic_class) ||
+      !is_better(get_peer(best_index), active, traffic_class, now)) {
+    return active;
+  }
+  // A class that is idle now must not start later with a peer that the others have left.
+  const std::size_t previous_index = selection.active_index;
+  for (std::size_t index = 0; index < kClassCount; ++index) {
+    const auto other_class = static_cast<TrafficClass>(index);
+    if (route.selections[index].active_index == previous_index &&
+        get_quality(get_peer(best_index), other_class) >
+            get_quality(active, other_class, get_failover_delay(TrafficClass::kCommand))) {
+      route.selections[index] = {best_index, now};
+    }
+  }
+  return get_peer(selection.active_index);
+}
+
+}  // namespace kestrel

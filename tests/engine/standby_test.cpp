@@ -1,0 +1,130 @@
+#include <gmock/gmock.h>
+
+#include "field_network.hpp"
+#include "network_assertions.hpp"
+
+namespace kestrel {
+namespace {
+
+using Datagram = FieldNetwork::Datagram;
+
+constexpr auto kSharedAddress = "10.99.1.1";
+constexpr std::array kPorts = {FieldNetwork::kCommandPort, FieldNetwork::kVoicePort, FieldNetwork::kPositionPort,
+                               FieldNetwork::kVideoPort, FieldNetwork::kDefaultPort};
+
+// Node 0 sends to an address of the posts 1 and 2, which do not hear each other.
+class StandbyTest : public testing::Test {
+ protected:
+  void start_network(std::size_t node_count = 3) {
+    network_.emplace(node_count);
+    for (const int post : {0, 1}) {
+      network_->hosts[0].settings.peers[post].allowed_ips.push_back(*parse_prefix(kSharedAddress));
+    }
+    network_->get_delay = [this](const Datagram& datagram) -> std::optional<Duration> {
+      if (datagram.link != 0 || (datagram.source != 0 && datagram.destination != 0)) return std::nullopt;
+      return delays_[datagram.source + datagram.destination - 1];
+    };
+  }
+
+  void expect_only_post(std::size_t post, std::uint16_t port, std::size_t count, std::size_t min_count) {
+    network_->send_stream(0, kSharedAddress, port, count);
+    EXPECT_GE(network_->hosts[post].arrivals.size(), min_count) << "port " << port;
+    EXPECT_EQ(network_->hosts[3 - post].arrivals.size(), 0) << "port " << port;
+  }
+
+  std::optional<FieldNetwork> network_;
+  std::array<std::optional<Duration>, 2> delays_{20ms, 20ms};
+};
+
+TEST_F(StandbyTest, StaysWithTheFirstPostUnderLoss) {
+  for (const std::uint16_t port : kPorts) {
+    start_network();
+    network_->start_nodes();
+    network_->loss = 0.3;
+    expect_only_post(1, port, 4000, 3000);
+  }
+}
+
+TEST_F(StandbyTest, StaysWithTheFirstPostAfterARestartOfTheSender) {
+  for (const Duration delay : {11ms, 25ms, 50ms}) {
+    for (const Duration pause : {0ms, 30ms, 60ms}) {
+      delays_ = {delay, 10ms};
+      start_network();
+      network_->start_nodes();
+      network_->start_node(0);
+      network_->run_for(pause);
+      expect_only_post(1, FieldNetwork::kCommandPort, 200, 170);
+    }
+  }
+}
+
+TEST_F(StandbyTest, StaysWithTheFirstPostAfterAnOutageOfBoth) {
+  for (const std::size_t outage_count : {10, 100, 400}) {
+    start_network();
+    network_->start_nodes();
+    delays_ = {};
+    network_->send_stream(0, kSharedAddress, FieldNetwork::kCommandPort, outage_count);
+    delays_ = {40ms, 5ms};
+    expect_only_post(1, FieldNetwork::kCommandPort, 200, 180);
+  }
+}
+
+TEST_F(StandbyTest, MovesEveryClassWhenThePostFailsAndDoesNotReturn) {
+  start_network();
+  network_->start_nodes();
+  delays_[0].reset();
+  expect_only_post(2, FieldNetwork::kCommandPort, 200, 155);
+  delays_[0] = 5ms;
+  network_->run_for(10s);
+  for (const std::uint16_t port : kPorts) expect_only_post(2, port, 50, 45);
+}
+
+TEST_F(StandbyTest, SendsALoneCommandToTheStandbyOfAPostThatFailedEarlier) {
+  start_network();
+  network_->start_nodes();
+  delays_[0].reset();
+  network_->run_for(10s);
+  expect_only_post(2, FieldNetwork::kCommandPort, 1, 1);
+}
+
+TEST_F(StandbyTest, FindsTheStandbyBehindAMeteredRelay) {
+  start_network(4);
+  for (FieldNetwork::Host& host : network_->hosts) host.settings.links[1].is_metered = true;
+  network_->get_delay = [](const Datagram& datagram) {
+    const auto [low, high] = std::minmax(datagram.source, datagram.destination);
+    return delay_if(high == 3 && datagram.link == (low == 0 ? 0 : 1));
+  };
+  network_->start_nodes();
+  network_->send_stream(0, kSharedAddress, FieldNetwork::kCommandPort, 200);
+  expect_only_post(1, FieldNetwork::kCommandPort, 100, 100);
+  network_->hosts[1].engine.reset();
+  network_->send_stream(0, kSharedAddress, FieldNetwork::kCommandPort, 150);
+  expect_only_post(2, FieldNetwork::kCommandPort, 100, 100);
+}
+
+// Node 0 reaches post 1 only by radio, and post 2 only by satellite.
+TEST(UnequalStandbyTest, EachClassStaysWithThePostThatCanCarryIt) {
+  EngineNetwork network(3, {make_radio(), make_satellite()});
+  const std::size_t shared_index = 9;
+  for (PeerSettings& peer : network.get_host(0).settings.peers) {
+    peer.allowed_ips.push_back({get_node_address(shared_index, false), 32});
+  }
+  network.filter_frame = [](const WireFrame& frame) {
+    return frame.medium == 0 || (frame.source != 1 && frame.destination != 1);
+  };
+  network.start_engines(6s);
+  std::vector<TestFlow> flows;
+  for (const auto traffic_class :
+       {TrafficClass::kCommand, TrafficClass::kPosition, TrafficClass::kVideo, TrafficClass::kDefault}) {
+    flows.push_back({.destination = shared_index, .traffic_class = traffic_class});
+  }
+  network.run_traffic(flows, 40, 100ms, 10s);
+  for (const TestFlow& flow : flows) {
+    const std::size_t post = flow.traffic_class == TrafficClass::kCommand ? 1 : 2;
+    EXPECT_EQ(network.get_host(0).get_peer_status(post).classes[to_index(flow.traffic_class)].offered_packets, 100)
+        << to_index(flow.traffic_class);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
