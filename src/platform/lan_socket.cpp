@@ -2,6 +2,8 @@
 
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <sys/epoll.h>
+#include <sys/timerfd.h>
 
 #include "platform/packet_filter.hpp"
 #include "platform/socket_options.hpp"
@@ -13,6 +15,15 @@ namespace {
 
 constexpr int kBatchPacketCount = 64;
 constexpr std::size_t kMaxPacketSize = 2000;
+// An announcement has the first experimental EtherType, and goes to a locally administered group.
+constexpr MacAddress kAnnouncementAddress = {0x03, 'k', 'e', 's', 't', 'r'};
+constexpr std::string_view kAnnouncement = "kestrel lan";
+
+MacAddress get_mac_address(const sockaddr_ll& address) {
+  MacAddress result;
+  std::copy_n(address.sll_addr, result.size(), result.begin());
+  return result;
+}
 
 // Ethernet pads a short packet.
 MutableByteView remove_padding(MutableByteView packet) {
@@ -40,9 +51,23 @@ Result<std::unique_ptr<LanSocket>> LanSocket::open_socket(int interface_index, s
       !lan->descriptor_.set_socket_option(SOL_PACKET, PACKET_AUXDATA, 1) ||
       !lan->descriptor_.set_socket_option(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1) ||
       !lan->descriptor_.set_socket_option(SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
-      bind(lan->get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0) {
+      bind(lan->descriptor_.get_number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0) {
     return make_system_error("cannot open a packet socket");
   }
+  packet_mreq membership{.mr_ifindex = interface_index, .mr_type = PACKET_MR_MULTICAST, .mr_alen = ETH_ALEN};
+  std::ranges::copy(kAnnouncementAddress, membership.mr_address);
+  lan->descriptor_.set_socket_option(SOL_PACKET, PACKET_ADD_MEMBERSHIP, membership);  // Fails if it is not Ethernet.
+  lan->timer_ = FileDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+  lan->epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  for (const FileDescriptor* descriptor : {&lan->descriptor_, &lan->timer_}) {
+    epoll_event event{.events = EPOLLIN};
+    if (epoll_ctl(lan->get_descriptor(), EPOLL_CTL_ADD, descriptor->get_number(), &event) < 0) {
+      return make_system_error("cannot watch the packet socket and its timer");
+    }
+  }
+  const std::lock_guard lock(lan->mutex_);
+  lan->send_announcement(read_clock());
+  lan->arm_timer(read_clock());
   for (const IpAddress& group : lan->groups_) {
     const FileDescriptor& member =
         lan->memberships_.emplace_back(socket(group.is_ipv6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
@@ -53,24 +78,77 @@ Result<std::unique_ptr<LanSocket>> LanSocket::open_socket(int interface_index, s
   return lan;
 }
 
+void LanSocket::send_announcement(TimePoint now) {
+  announcement_time_ = now + LanArbiter::kAnnouncementInterval;
+  arbiter_.remove_old_entries(now);
+  sockaddr_ll address{};
+  socklen_t size = sizeof address;
+  getsockname(descriptor_.get_number(), reinterpret_cast<sockaddr*>(&address), &size);
+  if (address.sll_halen != ETH_ALEN) return;
+  arbiter_.set_own_address(get_mac_address(address));
+  address.sll_protocol = htons(ETH_P_802_EX1);
+  std::ranges::copy(kAnnouncementAddress, address.sll_addr);
+  sendto(descriptor_.get_number(), kAnnouncement.data(), kAnnouncement.size(), 0,
+         reinterpret_cast<const sockaddr*>(&address), sizeof address);
+}
+
+// Arming also ends the readability of a timer that has expired.
+void LanSocket::arm_timer(TimePoint now) {
+  const TimePoint time = std::min(announcement_time_, arbiter_.get_next_timeout());
+  if (std::exchange(timer_time_, time) == time) return;
+  const Duration interval = std::max<Duration>(time - now, 1us);
+  const itimerspec setting{.it_value = {.tv_sec = interval / 1s, .tv_nsec = (interval % 1s).count() * 1000}};
+  timerfd_settime(timer_.get_number(), 0, &setting, nullptr);
+}
+
 void LanSocket::receive_packets(const PacketHandler& handle_packet) {
+  read_frames(handle_packet);
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = read_clock();
+  if (now >= announcement_time_) send_announcement(now);
+  for (const Bytes& packet : arbiter_.take_due_packets(now)) write_packet(packet);
+  arm_timer(now);
+}
+
+void LanSocket::read_frames(const PacketHandler& handle_packet) {
   for (int count = 0; count < kBatchPacketCount; ++count) {
     std::array<std::uint8_t, kMaxPacketSize> buffer;
     alignas(cmsghdr) std::array<std::uint8_t, 128> control;
     iovec vector{buffer.data(), buffer.size()};
-    msghdr header{.msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+    sockaddr_ll source{};
+    msghdr header{.msg_name = &source,
+                  .msg_namelen = sizeof source,
+                  .msg_iov = &vector,
+                  .msg_iovlen = 1,
+                  .msg_control = control.data(),
+                  .msg_controllen = control.size()};
     const ClockSample start_sample = sample_clocks();
-    const ssize_t size = recvmsg(get_descriptor(), &header, 0);
+    const ssize_t size = recvmsg(descriptor_.get_number(), &header, 0);
     if (size < 0) {
       if (errno == EAGAIN) wall_clock_ = WallClockRange(start_sample);
       return;
     }
     const ClockSample sample = sample_clocks();
     wall_clock_.add_sample(sample);
+    if (source.sll_protocol == htons(ETH_P_802_EX1)) {
+      const std::string_view text(reinterpret_cast<const char*>(buffer.data()), size);
+      const std::lock_guard lock(mutex_);
+      // A node that has just started learns of this one at once.
+      if (text.starts_with(kAnnouncement) && arbiter_.add_node(get_mac_address(source), sample.end_time)) {
+        announcement_time_ = sample.end_time;
+      }
+      continue;
+    }
     const MutableByteView packet = remove_padding(MutableByteView(buffer).first(size));
     const std::optional<PacketInfo> info = parse_ip_packet(packet);
     if (!info || info->key.protocol != kProtocolUdp || std::ranges::count(groups_, info->key.destination) == 0) {
       continue;
+    }
+
+    {
+      const std::lock_guard lock(mutex_);
+      arbiter_.observe_packet(*info, sample.end_time);
+      if (arbiter_.is_node(get_mac_address(source))) continue;
     }
 
     TimePoint ingress_time = kDistantPast;
@@ -89,7 +167,14 @@ void LanSocket::receive_packets(const PacketHandler& handle_packet) {
 void LanSocket::send_packet(ByteView packet, TimePoint expiry_time) {
   const std::optional<PacketInfo> info = parse_ip_packet(packet);
   if (!info || std::ranges::count(groups_, info->key.destination) == 0) return;
-  const IpAddress& group = info->key.destination;
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = read_clock();
+  if (now <= expiry_time && arbiter_.admit_packet(packet, expiry_time, now)) write_packet(packet);
+  arm_timer(now);
+}
+
+void LanSocket::write_packet(ByteView packet) const {
+  const IpAddress group = parse_ip_packet(packet)->key.destination;
   sockaddr_ll address{.sll_family = AF_PACKET,
                       .sll_protocol = htons(group.is_ipv6 ? ETH_P_IPV6 : ETH_P_IP),
                       .sll_ifindex = interface_index_,
@@ -98,8 +183,7 @@ void LanSocket::send_packet(ByteView packet, TimePoint expiry_time) {
   const std::uint64_t low_bits = ByteReader(group.get_bytes().last(4)).read_integer(4);
   ByteWriter(address.sll_addr)
       .write_integer(group.is_ipv6 ? 0x3333'0000'0000 | low_bits : 0x0100'5e00'0000 | (low_bits & 0x7f'ffff), ETH_ALEN);
-  if (read_clock() > expiry_time) return;
-  sendto(get_descriptor(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+  sendto(descriptor_.get_number(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&address),
          sizeof address);
 }
 

@@ -128,7 +128,8 @@ UdpSocket::UdpSocket(FileDescriptor main_socket, FileDescriptor command_socket, 
       sender_(receivers_[0].socket, receivers_[1].socket, std::bind_front(&UdpSocket::find_reply_address, this),
               options.marks_dscp) {}
 
-std::optional<IpAddress> UdpSocket::find_reply_address(const Endpoint& remote) const {
+std::optional<IpAddress> UdpSocket::find_reply_address(const Endpoint& remote) {
+  if (reply_addresses_.count_datagram(remote, read_clock())) return std::nullopt;
   const std::optional<IpAddress> address = reply_addresses_.find_address(remote);
   return address ? address : group_->find_reply_address(remote);
 }

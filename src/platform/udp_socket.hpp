@@ -86,7 +86,7 @@ class UdpSocket {
 
   UdpSocket(FileDescriptor main_socket, FileDescriptor command_socket, const UdpSocketOptions& options,
             const ClockSample& sample, std::shared_ptr<PortGroup> group, std::size_t shard);
-  [[nodiscard]] std::optional<IpAddress> find_reply_address(const Endpoint& remote) const;
+  [[nodiscard]] std::optional<IpAddress> find_reply_address(const Endpoint& remote);
   void update_steering(Duration waiting_time, TimePoint now);
 
   std::array<Receiver, kQueues.size()> receivers_;

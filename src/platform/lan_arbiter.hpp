@@ -1,0 +1,50 @@
+// Decides which of several nodes on one Ethernet writes a group packet to it. Does no I/O.
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "base/time.hpp"
+#include "traffic/ip_packet.hpp"
+
+namespace kestrel {
+
+using MacAddress = std::array<std::uint8_t, 6>;
+
+// The node with the lowest address writes a packet at once. The others hold it, so that they write only what that node
+// has missed. No node writes a packet that the LAN has already carried.
+class LanArbiter {
+ public:
+  static constexpr Duration kAnnouncementInterval = 1s;
+
+  void set_own_address(const MacAddress& address) { own_address_ = address; }
+  // Call for each announcement of another node. Returns true if the node is new.
+  bool add_node(const MacAddress& address, TimePoint now);
+  [[nodiscard]] bool is_node(const MacAddress& address) const { return node_times_.contains(address); }
+
+  // Call for each group packet that another host has sent on the LAN.
+  void observe_packet(const PacketInfo& info, TimePoint now);
+  // Call for each valid IP packet from the fleet. Returns true if it is to be written now.
+  bool admit_packet(ByteView packet, TimePoint expiry_time, TimePoint now);
+  // Returns the held packets that are to be written now.
+  std::vector<Bytes> take_due_packets(TimePoint now);
+  // Call at each announcement of this node.
+  void remove_old_entries(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return held_.empty() ? kNever : held_.begin()->first; }
+
+ private:
+  struct HeldPacket {
+    Bytes bytes;
+    TimePoint expiry_time;
+  };
+
+  // Returns true if the LAN has carried a copy of `packet` that no earlier call has consumed.
+  bool consume_observation(ByteView packet);
+
+  MacAddress own_address_{};
+  std::map<MacAddress, TimePoint> node_times_;                // Of each node's last announcement.
+  std::unordered_multimap<std::size_t, TimePoint> observed_;  // By the hash of the packet.
+  std::multimap<TimePoint, HeldPacket> held_;                 // By the time at which each is due.
+};
+
+}  // namespace kestrel
