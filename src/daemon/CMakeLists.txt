@@ -1,6 +1,7 @@
 pkg_check_modules(CLI11 REQUIRED IMPORTED_TARGET CLI11)
 pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET GLOBAL libsystemd)
-add_kestrel_module(daemon kestrel_config kestrel_platform kestrel_api kestrel_files spdlog::spdlog PkgConfig::SYSTEMD)
+add_kestrel_module(daemon kestrel_config kestrel_platform kestrel_api kestrel_files spdlog::spdlog PkgConfig::SYSTEMD
+                   resolv)
 
 add_executable(kestreld main.cpp)
 target_link_libraries(kestreld PRIVATE kestrel_daemon PkgConfig::CLI11)

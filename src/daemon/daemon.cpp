@@ -12,6 +12,7 @@
 #include "daemon/fleet_service.hpp"
 #include "daemon/lan_manager.hpp"
 #include "daemon/link_manager.hpp"
+#include "daemon/overlay_filter.hpp"
 #include "daemon/tun_routes.hpp"
 #include "files/api_transport.hpp"
 #include "files/service.hpp"
@@ -55,6 +56,7 @@ class Daemon {
   void update_network();
   void publish_config(Config config);
   void update_tunnel(std::span<const IpPrefix> obsolete_addresses);
+  void report_backlogs(TimePoint now);
   void notify_watchdog(TimePoint now);
 
   std::filesystem::path config_path_;
@@ -62,6 +64,7 @@ class Daemon {
   EventLoop loop_;
   FileDescriptor signals_;
   int tun_index_;
+  OverlayFilter overlay_filter_;
   std::string tunnel_error_;  // As last logged.
   DataPlane data_plane_;
   LinkManager link_manager_;
@@ -75,6 +78,7 @@ class Daemon {
   std::optional<FileService> files_;
   std::unique_ptr<ApiServer> api_;
   TimePoint network_update_time_ = kNever;
+  TimePoint backlog_report_time_ = kDistantPast;
   TimePoint watchdog_time_ = kDistantPast;
   std::optional<Result<std::optional<Config>>> exit_result_;
 };
@@ -116,6 +120,13 @@ Result<> Daemon::start() {
   signals_ = FileDescriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
   if (!signals_.is_open()) return make_system_error("cannot open a signalfd");
   loop_.watch_descriptor(signals_.get_number(), [this] { handle_signal(); });
+  if (overlay_filter_.get_descriptor() >= 0) {
+    loop_.watch_descriptor(overlay_filter_.get_descriptor(), [this] {
+      overlay_filter_.discard_notifications();
+      schedule_network_update();
+    });
+  }
+  schedule_network_update();  // The network may have changed since open_tunnel.
 
   if (Result<> result = start_bulk_service(); !result) return result;
   published_config_ = std::make_shared<const Config>(resolve_config(config_, dns_addresses_));
@@ -155,11 +166,13 @@ Result<> Daemon::start_bulk_service() {
 
 Result<std::optional<Config>> Daemon::run_loop() {
   while (!exit_result_) {
-    loop_.dispatch_events(std::min({link_manager_.get_next_timeout(), network_update_time_, watchdog_time_}),
-                          read_clock());
+    loop_.dispatch_events(
+        std::min({link_manager_.get_next_timeout(), network_update_time_, backlog_report_time_, watchdog_time_}),
+        read_clock());
     const TimePoint now = read_clock();
     if (now >= link_manager_.get_next_timeout()) link_manager_.refresh_links();
     if (now >= network_update_time_) update_network();
+    if (now >= backlog_report_time_) report_backlogs(now);
     if (now >= watchdog_time_) notify_watchdog(now);
   }
   return *exit_result_;
@@ -210,7 +223,13 @@ void Daemon::update_dns_hosts() {
   std::set<std::string> hosts;
   for (const DnsEndpoint& endpoint : config_.dns_endpoints) hosts.insert(endpoint.host);
   std::erase_if(dns_addresses_, [&](const auto& entry) { return !hosts.contains(entry.first); });
-  dns_resolver_.set_hosts(hosts);
+  std::vector<std::string> link_interfaces;
+  if (std::ranges::count(list_routed_prefixes(config_.engine), 1, &IpPrefix::length) > 0) {
+    for (const LinkConfig& link : config_.links) {
+      if (!link.interface.empty()) link_interfaces.push_back(link.interface);
+    }
+  }
+  dns_resolver_.set_hosts(hosts, std::move(link_interfaces));
 }
 
 void Daemon::handle_dns_addresses(const std::string& host, const std::vector<IpAddress>& addresses) {
@@ -239,9 +258,19 @@ void Daemon::publish_config(Config config) {
 }
 
 void Daemon::update_tunnel(std::span<const IpPrefix> obsolete_addresses) {
-  const Result<> result = configure_tunnel(tun_index_, config_, obsolete_addresses);
+  Result<> filter_result = overlay_filter_.update_rules(config_);
+  const Result<> result =
+      configure_tunnel(tun_index_, config_, obsolete_addresses).and_then([&] { return filter_result; });
   const std::string error = result ? "" : result.error().message;
   if (std::exchange(tunnel_error_, error) != error && !result) spdlog::error("{}: {}", config_.node.interface, error);
+}
+
+// The engine reads a peer's channel only once it has a path, so it cannot see what waits for one.
+void Daemon::report_backlogs(TimePoint now) {
+  backlog_report_time_ = now + kBacklogReportInterval;
+  for (const BulkPeerStatus& peer : bulk_->get_status().peers) {
+    if (peer.usage.stored.count > 0) data_plane_.notify_channel_backlog(peer.name);
+  }
 }
 
 // The notification passes through the data plane, so it stops if any thread hangs.

@@ -55,6 +55,12 @@ void DataPlane::notify_channel_readable(PeerId peer) {
   get_owner(peer).post_task([peer](Shard& shard) { shard.get_engine().notify_channel_readable(peer, read_clock()); });
 }
 
+void DataPlane::notify_channel_backlog(const std::string& peer_name) {
+  post_to_peer(peer_name, [](Engine& engine, std::optional<PeerId> peer) {
+    if (peer) engine.notify_channel_backlog(*peer, read_clock());
+  });
+}
+
 void DataPlane::post_to_peer(const std::string& peer_name, const PeerTask& task) {
   get_primary().post_task([this, peer_name, task](Shard& primary) {
     const std::optional<PeerId> peer = primary.get_engine().find_peer(peer_name);

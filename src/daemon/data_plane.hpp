@@ -25,6 +25,7 @@ class DataPlane final : public NodeBackend {
   void set_lan_device(const std::shared_ptr<LinkDevice>& device);
   void set_loop_filter(const LoopFilter& filter);
   void notify_channel_readable(PeerId peer);
+  void notify_channel_backlog(const std::string& peer_name);
   void request_fleet_sample(std::function<void(FleetSample)> callback);
   // Calls `callback` once every shard from `first_shard` on has run a task.
   void check_progress(const EventLoop::Callback& callback, std::size_t first_shard = 0);

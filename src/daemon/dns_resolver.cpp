@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "daemon/link_dns.hpp"
 #include "platform/socket_address.hpp"
 
 namespace kestrel {
@@ -34,6 +35,7 @@ struct DnsResolver::State {
   std::mutex mutex;
   std::condition_variable condition;
   std::map<std::string, Host> hosts;
+  std::vector<std::string> link_interfaces;
   bool is_stopping = false;
 };
 
@@ -47,8 +49,9 @@ DnsResolver::~DnsResolver() {
   state_->condition.notify_one();
 }
 
-void DnsResolver::set_hosts(const std::set<std::string>& hosts) {
+void DnsResolver::set_hosts(const std::set<std::string>& hosts, std::vector<std::string> link_interfaces) {
   const std::lock_guard lock(state_->mutex);
+  state_->link_interfaces = std::move(link_interfaces);
   std::erase_if(state_->hosts, [&](const auto& entry) { return !hosts.contains(entry.first); });
   for (const std::string& host : hosts) state_->hosts[host].lookup_time = {};
   state_->condition.notify_one();
@@ -73,8 +76,10 @@ void DnsResolver::run_lookups(State& state) {
     }
 
     const std::string name = next->first;
+    const std::vector<std::string> interfaces = state.link_interfaces;
     lock.unlock();
-    const std::vector<IpAddress> addresses = state.options.look_up(name);
+    const std::vector<IpAddress> addresses =
+        interfaces.empty() ? state.options.look_up(name) : look_up_host_on_links(name, interfaces);
     lock.lock();
     const auto entry = state.hosts.find(name);
     if (state.is_stopping || entry == state.hosts.end()) continue;

@@ -32,7 +32,8 @@ class DnsResolver {
   ~DnsResolver();
 
   // Replaces the set of hosts, and looks all of them up soon. The thread starts with the first host.
-  void set_hosts(const std::set<std::string>& hosts);
+  // `link_interfaces` are set while the default route is in the tunnel, and a failed lookup is repeated through them.
+  void set_hosts(const std::set<std::string>& hosts, std::vector<std::string> link_interfaces = {});
 
  private:
   struct State;

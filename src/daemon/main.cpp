@@ -57,7 +57,7 @@ int run_program(int argument_count, char** arguments) {
           ->description("Create the tunnel's interface and routes, which drop traffic until the daemon runs, and exit");
   const CLI::Option* remove_option =
       application.add_flag("--remove-interface")
-          ->description("Remove the interface and routes that a stopped daemon left, and exit")
+          ->description("Remove the interface, routes and filter that a stopped daemon left, and exit")
           ->excludes(create_option);
   application.set_version_flag("--version", "kestreld " KESTREL_VERSION);
   CLI11_PARSE(application, argument_count, arguments);
@@ -65,7 +65,7 @@ int run_program(int argument_count, char** arguments) {
   limit_resident_memory();
   start_logging();
   const kestrel::Result<> result = *create_option   ? create_interface(config_path)
-                                   : *remove_option ? kestrel::remove_unused_tunnels(config_path)
+                                   : *remove_option ? kestrel::remove_stopped_tunnel(config_path)
                                                     : kestrel::run_daemon(config_path);
   if (!result) spdlog::error("{}", result.error().message);
   const int exit_status = result ? EXIT_SUCCESS : EXIT_FAILURE;

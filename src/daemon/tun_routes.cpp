@@ -1,7 +1,9 @@
 #include "daemon/tun_routes.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "daemon/overlay_filter.hpp"
 #include "platform/interface_monitor.hpp"
-#include "platform/route_socket.hpp"
 
 namespace kestrel {
 namespace {
@@ -9,16 +11,13 @@ namespace {
 // Above the metrics of connected, DHCP and router-advertised routes, so that a local network stays local even if a peer
 // serves the same prefix.
 constexpr std::uint32_t kRouteMetric = 2000;
-
-bool is_own_route(const Route& route) {
-  return route.metric == kRouteMetric && (route.table == Route::kMainTable || route.table == Route::kLocalTable);
-}
+constexpr std::string_view kAliasPrefix = "kestreld ";
 
 // Marks a device as that of one configuration file.
 std::string get_interface_alias(const std::filesystem::path& config_path) {
   constexpr std::size_t kMaxPathSize = 240;  // An alias has at most 255 bytes.
   const std::string path = std::filesystem::absolute(config_path).lexically_normal();
-  return "kestreld " + path.substr(path.size() - std::min(path.size(), kMaxPathSize));
+  return std::string(kAliasPrefix) + path.substr(path.size() - std::min(path.size(), kMaxPathSize));
 }
 
 std::vector<IpPrefix> list_addresses(const std::string& interface_name) {
@@ -49,10 +48,18 @@ std::set<IpPrefix> list_routed_prefixes(const EngineSettings& settings) {
   return prefixes;
 }
 
+bool is_tunnel_route(const Route& route) {
+  return route.metric == kRouteMetric && (route.table == Route::kMainTable || route.table == Route::kLocalTable);
+}
+
 Result<std::unique_ptr<TunDevice>> open_tunnel(const Config& config, const std::filesystem::path& config_path) {
   auto tun = TunDevice::open_device(config.node.interface, config.node.mtu);
   if (!tun) return tun;
   const int index = (*tun)->get_interface_index();
+  // The links must also work with a kernel that lacks nftables.
+  if (const Result<> result = OverlayFilter().update_rules(config); !result) {
+    spdlog::error("hosts on the links can reach and forge overlay addresses: {}", result.error().message);
+  }
   return RouteSocket()
       .set_interface_alias(index, get_interface_alias(config_path))
       .and_then([&] { return configure_tunnel(index, config, list_addresses(config.node.interface)); })
@@ -67,7 +74,19 @@ Result<> remove_unused_tunnels(const std::filesystem::path& config_path) {
     if (interface.alias != alias || interface.has_carrier) continue;
     if (Result<> result = route_socket.remove_interface(interface.index); !result) return result;
   }
-  return {};
+  return OverlayFilter().remove_unused_filters();
+}
+
+Result<> remove_stopped_tunnel(const std::filesystem::path& config_path) {
+  std::vector<InterfaceInfo> tunnels = RouteSocket().list_interfaces();
+  std::erase_if(tunnels, [](const InterfaceInfo& interface) { return !interface.alias.starts_with(kAliasPrefix); });
+  const auto own = std::ranges::find(tunnels, get_interface_alias(config_path), &InterfaceInfo::alias);
+  if (own == tunnels.end() && !tunnels.empty()) {
+    return make_error("{} has no interface, and {} belongs to {}; pass that file with --config", config_path.native(),
+                      tunnels.front().name, tunnels.front().alias.substr(kAliasPrefix.size()));
+  }
+  if (own != tunnels.end() && own->has_carrier) return make_error("{} is in use; stop its daemon first", own->name);
+  return remove_unused_tunnels(config_path);
 }
 
 Result<> configure_tunnel(int interface_index, const Config& config, std::span<const IpPrefix> obsolete_addresses) {
@@ -95,7 +114,7 @@ Result<> configure_tunnel(int interface_index, const Config& config, std::span<c
   std::set<IpPrefix> missing_prefixes = list_routed_prefixes(config.engine);
   std::vector<Route> obsolete_routes;
   for (const Route& route : route_socket.list_routes(interface_index)) {
-    if (is_own_route(route) && missing_prefixes.erase(route.destination) == 0) obsolete_routes.push_back(route);
+    if (is_tunnel_route(route) && missing_prefixes.erase(route.destination) == 0) obsolete_routes.push_back(route);
   }
   for (const IpPrefix& prefix : missing_prefixes) {
     // IPv6 looks up a multicast destination in the local table, where every interface has a route to ff00::/8.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "config/config.hpp"
+#include "platform/route_socket.hpp"
 #include "platform/tun_device.hpp"
 
 namespace kestrel {
@@ -12,12 +13,18 @@ namespace kestrel {
 // precedence over the host's own default route without replacing it.
 std::set<IpPrefix> list_routed_prefixes(const EngineSettings& settings);
 
-// Opens the TUN device of `config`, with its addresses and routes. Removes the devices that the file at `config_path`
-// named earlier.
+// Whether configure_tunnel adds routes of this kind.
+bool is_tunnel_route(const Route& route);
+
+// Opens the TUN device of `config`, with its addresses, routes and packet filter. Removes the devices that the file at
+// `config_path` named earlier.
 Result<std::unique_ptr<TunDevice>> open_tunnel(const Config& config, const std::filesystem::path& config_path);
 
-// Removes the devices that were opened for the file at `config_path`, except those that are in use.
+// Removes the devices that were opened for the file at `config_path`, and their filters, unless they are in use.
 Result<> remove_unused_tunnels(const std::filesystem::path& config_path);
+
+// The same, but fails if the file's device is in use, or if it has none and another file has one.
+Result<> remove_stopped_tunnel(const std::filesystem::path& config_path);
 
 // Adds the addresses and routes of `config` that the device lacks, and removes the routes that `config` lacks. Of the
 // device's other addresses, it removes `obsolete_addresses`. Continues after a failure, and returns the first.

@@ -7,6 +7,7 @@
 #include <net/if.h>
 
 #include <map>
+#include <thread>
 
 #include "base/file_descriptor.hpp"
 
@@ -149,8 +150,25 @@ Result<> RouteSocket::change_address(Change change, int interface_index, const I
                                              : begin_request(RTM_DELADDR, 0, header);
   put_address(request, IFA_LOCAL, address.address);
   put_address(request, IFA_ADDRESS, address.address);
-  if (send_change(change, request)) return {};
-  return make_system_error("cannot {} the address {}", get_verb(change), format_prefix(address));
+  if (!send_change(change, request)) {
+    return make_system_error("cannot {} the address {}", get_verb(change), format_prefix(address));
+  }
+  if (change == Change::kAdd && address.address.is_ipv6) wait_for_local_route(address.address);
+  return {};
+}
+
+// A kernel worker installs the local route of an IPv6 address after the request has been acknowledged. It never does if
+// the interface has just been set down, so the wait is bounded.
+void RouteSocket::wait_for_local_route(const IpAddress& address) {
+  constexpr int kMaxAttemptCount = 1000;
+  bool is_local = false;
+  for (int count = 0; !is_local && count < kMaxAttemptCount; ++count) {
+    if (count > 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    nlmsghdr* request = begin_request(RTM_GETROUTE, 0, rtmsg{.rtm_family = AF_INET6, .rtm_dst_len = 128});
+    put_address(request, RTA_DST, address);
+    send_request(request,
+                 [&](const nlmsghdr* message) { is_local = DumpEntry<rtmsg>(message).header.rtm_type == RTN_LOCAL; });
+  }
 }
 
 Result<> RouteSocket::change_route(Change change, const Route& route) {
@@ -198,17 +216,18 @@ std::vector<InterfaceInfo> RouteSocket::list_interfaces() {
   return interfaces;
 }
 
-std::vector<Route> RouteSocket::list_routes(int interface_index) {
+std::vector<Route> RouteSocket::list_routes(std::optional<int> interface_index) {
   std::vector<Route> routes;
   for (const bool is_ipv6 : {false, true}) {
     const rtmsg header{.rtm_family = get_family(is_ipv6)};
     send_request(begin_request(RTM_GETROUTE, NLM_F_DUMP, header), [&](const nlmsghdr* message) {
       const DumpEntry<rtmsg> entry(message);
       if (entry.header.rtm_family != header.rtm_family) return;  // A kernel without IPv6 dumps every family.
-      if (std::cmp_not_equal(entry.get_integer(RTA_OIF), interface_index)) return;
+      const auto index = static_cast<int>(entry.get_integer(RTA_OIF));
+      if (interface_index && index != *interface_index) return;
       routes.push_back({.destination = {entry.get_address(RTA_DST).value_or(IpAddress{.is_ipv6 = is_ipv6}),
                                         entry.header.rtm_dst_len},
-                        .interface_index = interface_index,
+                        .interface_index = index,
                         .table = entry.get_integer(RTA_TABLE),
                         .metric = entry.get_integer(RTA_PRIORITY)});
     });

@@ -56,13 +56,14 @@ class RouteSocket {
   Result<> remove_queueing_discipline(int interface_index);
   // Stops the router solicitations of an interface that is still down. Does nothing in a kernel without IPv6.
   void disable_link_local_address(int interface_index);
+  // An address that has been added receives packets at once.
   Result<> change_address(Change change, int interface_index, const IpPrefix& address);
   Result<> change_route(Change change, const Route& route);
   Result<> change_rule(Change change, const RoutingRule& rule);
 
   std::vector<InterfaceInfo> list_interfaces();
-  // Of all tables. `gateway` is not read.
-  std::vector<Route> list_routes(int interface_index);
+  // Of all tables, and by default of all interfaces. `gateway` is not read.
+  std::vector<Route> list_routes(std::optional<int> interface_index = std::nullopt);
   std::vector<RoutingRule> list_rules(std::uint32_t table);
 
  private:
@@ -71,6 +72,7 @@ class RouteSocket {
   // Both return false and set errno on failure. `handle_message` gets each entry of a dump.
   bool send_request(nlmsghdr* request, std::function<void(const nlmsghdr*)> handle_message = {});
   bool send_change(Change change, nlmsghdr* request);
+  void wait_for_local_route(const IpAddress& address);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
   Bytes buffer_;

@@ -73,5 +73,26 @@ TEST_F(TunRoutesTest, OutlivesTheDaemonAndReplacesWhatAnEarlierOneLeft) {
   EXPECT_THAT(run_command("ip route get 10.6.0.1"), HasSubstr("dev wan"));
 }
 
+TEST_F(TunRoutesTest, ARemovalThatLeavesTheInterfaceFails) {
+  auto tun = open_tunnel({.node = {.addresses = parse_prefixes({"10.99.0.7/16"})}}, "/a.toml").value();
+  EXPECT_THAT(remove_stopped_tunnel("/a.toml").error().message, HasSubstr("in use"));
+  tun.reset();
+  EXPECT_THAT(remove_stopped_tunnel("/b.toml").error().message, HasSubstr("kestrel0 belongs to /a.toml"));
+  for (int count = 0; count < 2; ++count) EXPECT_TRUE(remove_stopped_tunnel("/a.toml"));
+  EXPECT_THAT(run_command("ip link"), Not(HasSubstr("kestrel0")));
+}
+
+TEST_F(TunRoutesTest, AnIpv6AddressIsLocalAsSoonAsItIsAdded) {
+  const auto tun = TunDevice::open_device("tun0", 1400).value();
+  RouteSocket route_socket;
+  for (int host = 1; host <= 200; ++host) {
+    const IpPrefix address = *parse_prefix("fd99::" + std::to_string(host));
+    ASSERT_TRUE(route_socket.change_address(Change::kAdd, tun->get_interface_index(), address));
+    EXPECT_TRUE(std::ranges::any_of(route_socket.list_routes(), [&](const Route& route) {
+      return route.table == Route::kLocalTable && route.destination == address;
+    }));
+  }
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -1,0 +1,202 @@
+#include "daemon/overlay_filter.hpp"
+
+#include <net/if.h>
+
+#include <algorithm>
+#include <set>
+
+#include "daemon/tun_routes.hpp"
+#include "platform/route_socket.hpp"
+
+namespace kestrel {
+namespace {
+
+using Field = FilterRule::Field;
+using Verdict = FilterRule::Verdict;
+// For each network, whether its addresses are members. The longest prefix decides, as in a routing table.
+using PrefixMap = std::map<IpPrefix, bool>;
+
+constexpr std::string_view kTablePrefix = "kestrel-overlay-";
+
+IpPrefix get_network(const IpPrefix& prefix) { return {prefix.get_network_address(), prefix.length}; }
+
+IpPrefix get_host_prefix(const IpAddress& address) {
+  return {address, static_cast<std::uint8_t>(address.get_bytes().size() * 8)};
+}
+
+// VPN programs write a default route as its two halves.
+bool is_default_route(const IpPrefix& prefix) { return prefix.length <= 1; }
+
+// Returns the first address after `network`, unless it ends the address space.
+std::optional<IpAddress> get_end_address(const IpPrefix& network) {
+  IpAddress address = network.address;
+  for (int bit = network.length - 1; bit >= 0; --bit) {
+    const std::uint8_t mask = 0x80 >> (bit % 8);
+    address.bytes[bit / 8] ^= mask;
+    if ((address.bytes[bit / 8] & mask) != 0) return address;
+  }
+  return std::nullopt;
+}
+
+AddressRanges get_ranges(const PrefixMap& networks) {
+  std::set<IpAddress> boundaries;
+  std::set<std::uint8_t, std::greater<>> lengths;
+  for (const auto& [network, is_member] : networks) {
+    lengths.insert(network.length);
+    boundaries.insert(network.address);
+    if (const std::optional<IpAddress> end = get_end_address(network)) boundaries.insert(*end);
+  }
+  const auto is_member = [&](const IpAddress& address) {
+    for (const std::uint8_t length : lengths) {
+      if (length > get_host_prefix(address).length) continue;
+      if (const auto entry = networks.find(get_network({address, length})); entry != networks.end()) {
+        return entry->second;
+      }
+    }
+    return false;
+  };
+  AddressRanges ranges;
+  for (const IpAddress& address : boundaries) {
+    std::vector<IpAddress>& changes = ranges[address.is_ipv6];
+    if (is_member(address) != (changes.size() % 2 == 1)) changes.push_back(address);
+  }
+  return ranges;
+}
+
+// `routes` are those of the host's other interfaces.
+std::map<std::string, AddressRanges> make_sets(const Config& config, const std::vector<Route>& routes) {
+  const auto is_in_overlay_subnet = [&](const IpPrefix& prefix) {
+    return std::ranges::any_of(config.node.addresses, [&](const IpPrefix& subnet) {
+      return prefix.length >= subnet.length && subnet.contains_address(prefix.address);
+    });
+  };
+  PrefixMap overlay;
+  PrefixMap own;
+  for (const IpPrefix& address : config.node.addresses) {
+    if (!is_default_route(address)) overlay[get_network(address)] = true;
+    own[get_host_prefix(address.address)] = true;
+  }
+  PrefixMap nodes = own;
+  for (const PeerSettings& peer : config.engine.peers) {
+    for (const IpPrefix& prefix : peer.allowed_ips) {
+      if (!is_default_route(prefix)) overlay[get_network(prefix)] = true;
+      if (prefix == get_host_prefix(prefix.address) && is_in_overlay_subnet(prefix)) nodes[prefix] = true;
+    }
+  }
+  overlay.insert(nodes.begin(), nodes.end());
+  // A local network stays local, as in the routing table. But no route, which a link's DHCP server can add, exempts a
+  // node's address.
+  for (const Route& route : routes) {
+    const IpPrefix network = get_network(route.destination);
+    if (!overlay.contains(network) || !is_in_overlay_subnet(network)) overlay[network] = false;
+  }
+  PrefixMap groups;
+  for (const GroupSettings& group : config.engine.groups) groups[get_host_prefix(group.address)] = true;
+  return {{"overlay", get_ranges(overlay)},
+          {"nodes", get_ranges(nodes)},
+          {"own", get_ranges(own)},
+          {"groups", get_ranges(groups)}};
+}
+
+// Interface names with their roles.
+struct InterfaceRoles {
+  std::set<std::string> links;
+  std::set<std::string> uplinks;  // Links, and interfaces with a default route.
+  bool has_unbound_link = false;
+};
+
+InterfaceRoles get_interface_roles(const Config& config, const std::vector<Route>& routes) {
+  InterfaceRoles roles;
+  for (const Route& route : routes) {
+    std::array<char, IF_NAMESIZE> name{};
+    if (is_default_route(route.destination) && if_indextoname(route.interface_index, name.data()) != nullptr) {
+      roles.uplinks.insert(name.data());
+    }
+  }
+  for (const LinkConfig& link : config.links) {
+    if (link.type != LinkType::kUdp) continue;
+    if (link.interface.empty()) {
+      roles.has_unbound_link = true;
+    } else {
+      roles.links.insert(link.interface);
+      roles.uplinks.insert(link.interface);
+    }
+  }
+  if (roles.has_unbound_link) roles.links = roles.uplinks;
+  roles.links.erase(config.node.lan_interface);
+  return roles;
+}
+
+// The two directions mirror each other. The remote address is the source of an inbound packet.
+void add_chains(const Config& config, const InterfaceRoles& roles, bool is_input, FilterTable& table) {
+  const Field interface = is_input ? Field::kInputInterface : Field::kOutputInterface;
+  const Field remote_address = is_input ? Field::kSource : Field::kDestination;
+  const Field local_address = is_input ? Field::kDestination : Field::kSource;
+  const std::string base_name = is_input ? FilterTable::kInputChain : FilterTable::kOutputChain;
+  const auto make_drop = [](Field field, const std::string& set) {
+    return FilterRule{.field = field, .value = set, .verdict = Verdict::kDrop};
+  };
+  const auto make_goto = [&](Field field, const std::string& value, const std::string& suffix) {
+    return FilterRule{
+        .field = field, .value = value, .verdict = Verdict::kGoToChain, .target_chain = base_name + suffix};
+  };
+  // A peer's endpoint may lie in its allowed_ips, and the daemon authenticates what these ports receive.
+  const auto add_port_rules = [&](std::vector<FilterRule>& rules) {
+    for (const LinkConfig& link : config.links) {
+      if (link.type != LinkType::kUdp) continue;
+      for (const std::uint16_t port : {link.port, get_alternate_port(link.port)}) {
+        const FilterRule rule{.field = is_input ? Field::kUdpDestinationPort : Field::kUdpSourcePort, .port = port};
+        if (std::ranges::count(rules, rule) == 0) rules.push_back(rule);
+      }
+    }
+  };
+
+  std::vector<FilterRule>& base = table.chains[base_name];
+  base = {{.field = interface, .value = config.node.interface}, {.field = interface, .value = "lo"}};
+  for (const std::string& name : roles.uplinks) {
+    base.push_back(make_goto(interface, name, roles.links.contains(name) ? "_link" : "_uplink"));
+  }
+  base.push_back(make_drop(remote_address, "nodes"));
+  if (roles.has_unbound_link) {
+    if (!config.node.lan_interface.empty()) base.push_back({.field = interface, .value = config.node.lan_interface});
+    base.push_back(make_drop(local_address, "own"));
+  }
+
+  std::vector<FilterRule>& link = table.chains[base_name + "_link"];
+  link = {make_drop(local_address, "overlay")};
+  add_port_rules(link);
+  link.push_back(make_drop(Field::kDestination, "groups"));
+  link.push_back(make_drop(remote_address, "overlay"));
+
+  std::vector<FilterRule>& uplink = table.chains[base_name + "_uplink"];
+  add_port_rules(uplink);
+  uplink.push_back(make_drop(remote_address, "overlay"));
+}
+
+}  // namespace
+
+Result<> OverlayFilter::update_rules(const Config& config) {
+  if (!socket_) return tl::unexpected(socket_.error());
+  const auto tunnel_index = static_cast<int>(if_nametoindex(config.node.interface.c_str()));
+  std::vector<Route> routes = RouteSocket().list_routes();
+  std::erase_if(routes,
+                [&](const Route& route) { return route.interface_index == tunnel_index || is_tunnel_route(route); });
+  const InterfaceRoles roles = get_interface_roles(config, routes);
+  std::erase_if(routes, [](const Route& route) { return is_default_route(route.destination); });
+
+  FilterTable table{.name = std::string(kTablePrefix) + config.node.interface, .sets = make_sets(config, routes)};
+  for (const bool is_input : {true, false}) add_chains(config, roles, is_input, table);
+  if (table == table_ && socket_->has_table(table)) return {};
+  return socket_->replace_table(table).map([&] { table_ = std::move(table); });
+}
+
+Result<> OverlayFilter::remove_unused_filters() {
+  if (!socket_) return {};
+  for (const std::string& name : socket_->list_table_names()) {
+    if (!name.starts_with(kTablePrefix) || if_nametoindex(name.substr(kTablePrefix.size()).c_str()) != 0) continue;
+    if (Result<> result = socket_->remove_table(name); !result) return result;
+  }
+  return {};
+}
+
+}  // namespace kestrel

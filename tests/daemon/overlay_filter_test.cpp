@@ -1,0 +1,193 @@
+#include "daemon/overlay_filter.hpp"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "../platform/network_namespace.hpp"
+#include "daemon/tun_routes.hpp"
+
+namespace kestrel {
+namespace {
+
+// The addresses of one family. The node has the interfaces mesh0, wan0 and lan0, which all lead to one other host.
+struct Addresses {
+  std::string prefix;     // Of every address.
+  std::string separator;  // Before the host part.
+  int subnet_length = 0;
+
+  [[nodiscard]] std::string get_address(int subnet, int host) const {
+    return fmt::format("{}{}{}{}", prefix, subnet, separator, host);
+  }
+  [[nodiscard]] std::string get_prefix(int subnet, int host = 0) const {
+    return fmt::format("{}/{}", get_address(subnet, host), subnet_length);
+  }
+};
+
+constexpr int kMesh = 1;
+constexpr int kWan = 2;
+constexpr int kLan = 3;
+constexpr int kPeerLan = 4;
+constexpr int kOverlay = 99;
+
+class OverlayFilterTest : public NetworkNamespaceTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    NetworkNamespaceTest::SetUp();
+    if (IsSkipped()) return;
+    other_namespace_ = open_current_namespace();
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    node_namespace_ = open_current_namespace();
+    run_command("ip link set lo up");
+    for (const auto& [name, subnet] : {std::pair("mesh0", kMesh), {"wan0", kWan}, {"lan0", kLan}}) {
+      run_command(fmt::format("ip link add {0} type veth peer name {0} netns /proc/self/fd/{1}", name,
+                              other_namespace_.get_number()));
+    }
+    configure_host(other_namespace_, 2);
+    for (const int subnet : {kOverlay, kPeerLan}) add_address("lo", get_address(subnet, 2));
+    run_command(fmt::format("ip route add {} via {}", get_address(kOverlay, 1), get_address(kMesh, 1)));
+    configure_host(node_namespace_, 1);
+    run_command("ip route add default via " + get_address(kWan, 2));
+
+    config_.node.addresses = {*parse_prefix(addresses_.get_prefix(kOverlay, 1))};
+    config_.links = {{.interface = "mesh0"}};
+    config_.engine.peers = {
+        {.allowed_ips = {*parse_prefix(get_address(kOverlay, 2)), *parse_prefix(addresses_.get_prefix(kPeerLan))}}};
+  }
+
+  void configure_host(const FileDescriptor& host_namespace, int host) {
+    setns(host_namespace.get_number(), CLONE_NEWNET);
+    for (const auto& [name, subnet] : {std::pair("mesh0", kMesh), {"wan0", kWan}, {"lan0", kLan}}) {
+      run_command(
+          fmt::format("echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter /proc/sys/net/ipv6/conf/{0}/accept_dad;"
+                      "ip link set {0} up",
+                      name));
+      add_address(name, addresses_.get_prefix(subnet, host));
+    }
+  }
+
+  static void add_address(const std::string& interface, const std::string& address) {
+    run_command(fmt::format("ip address add {} dev {}", address, interface));
+    ASSERT_TRUE(wait_for_local_route(address.substr(0, address.find('/'))));
+  }
+
+  [[nodiscard]] std::string get_address(int subnet, int host) const { return addresses_.get_address(subnet, host); }
+
+  [[nodiscard]] TestSocket open_socket(int host, const std::string& address, std::uint16_t port) const {
+    setns((host == 1 ? node_namespace_ : other_namespace_).get_number(), CLONE_NEWNET);
+    TestSocket socket(format_endpoint({*parse_address(address), port}));
+    setns(node_namespace_.get_number(), CLONE_NEWNET);
+    return socket;
+  }
+
+  // Sends from the address of `host` in `source_subnet` to that of the other host in `destination_subnet`.
+  [[nodiscard]] bool send_datagram(int host, int source_subnet, int destination_subnet, Duration timeout,
+                                   std::uint16_t port) const {
+    const Endpoint destination{*parse_address(get_address(destination_subnet, 3 - host)), port};
+    const TestSocket receiver = open_socket(3 - host, format_address(destination.address), port);
+    const TestSocket sender = open_socket(host, get_address(source_subnet, host), port);
+    const SocketAddress address = to_socket_address(destination);
+    return sendto(sender.get_descriptor().get_number(), "x", 1, 0, &address.generic, sizeof address) == 1 &&
+           receiver.receive_datagram(timeout).has_value();
+  }
+  [[nodiscard]] bool is_delivered(int host, int source, int destination, std::uint16_t port = 14550) const {
+    return send_datagram(host, source, destination, kTestTimeout, port);
+  }
+  [[nodiscard]] bool is_blocked(int host, int source, int destination, std::uint16_t port = 14550) const {
+    return !send_datagram(host, source, destination, 50ms, port);
+  }
+
+  void expect_local_traffic() const {
+    for (const int host : {1, 2}) {
+      for (const int subnet : {kMesh, kWan, kLan}) EXPECT_TRUE(is_delivered(host, subnet, subnet)) << subnet;
+    }
+  }
+
+  void route_overlay_address(int subnet) const {
+    setns(other_namespace_.get_number(), CLONE_NEWNET);
+    run_command(fmt::format("ip route replace {} via {}", get_address(kOverlay, 1), get_address(subnet, 1)));
+    setns(node_namespace_.get_number(), CLONE_NEWNET);
+  }
+
+  Addresses addresses_ = GetParam() ? Addresses{"fd00:", "::", 64} : Addresses{"10.", ".0.", 24};
+  FileDescriptor node_namespace_;
+  FileDescriptor other_namespace_;
+  Config config_;
+};
+
+TEST_P(OverlayFilterTest, DropsOverlayAddressesFromALinkWhileTheDaemonIsStopped) {
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  expect_local_traffic();
+  EXPECT_TRUE(is_blocked(2, kMesh, kOverlay));
+  EXPECT_TRUE(is_blocked(2, kMesh, kOverlay, kDefaultUdpPort));
+  for (const int destination : {kOverlay, kMesh, kWan}) {
+    for (const int source : {kOverlay, kPeerLan}) EXPECT_TRUE(is_blocked(2, source, destination)) << destination;
+  }
+  EXPECT_TRUE(is_blocked(2, kOverlay, kLan));
+  route_overlay_address(kLan);
+  EXPECT_TRUE(is_delivered(2, kLan, kOverlay));
+  EXPECT_TRUE(is_delivered(1, kOverlay, kLan));
+}
+
+TEST_P(OverlayFilterTest, SendsNoOverlayAddressWithoutTheTunnelsRoutes) {
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  expect_local_traffic();
+  EXPECT_TRUE(is_blocked(1, kOverlay, kMesh));
+  for (const std::string command : {"ip link set kestrel0 down", "ip link delete kestrel0"}) {
+    run_command(command);
+    for (const int destination : {kOverlay, kPeerLan}) EXPECT_TRUE(is_blocked(1, kWan, destination)) << command;
+  }
+  ASSERT_TRUE(remove_unused_tunnels("/a.toml"));
+  EXPECT_TRUE(is_delivered(1, kWan, kPeerLan));
+}
+
+TEST_P(OverlayFilterTest, ARouteOnALinkDoesNotExemptANode) {
+  run_command(fmt::format("ip route add {} via {}", get_address(kOverlay, 2), get_address(kMesh, 2)));
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  expect_local_traffic();
+  EXPECT_TRUE(is_blocked(1, kMesh, kOverlay));
+}
+
+TEST_P(OverlayFilterTest, KeepsLocalNetworksAndEndpointsInsideAPeersPrefix) {
+  for (const std::string prefix : {"0.0.0.0/0", "::/0", "10.0.0.0/8", "fd00::/8", "255.255.255.254/31"}) {
+    config_.engine.peers[0].allowed_ips.push_back(*parse_prefix(prefix));
+  }
+  config_.engine.peers[0].allowed_ips.push_back(*parse_prefix(addresses_.get_prefix(kLan)));
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  expect_local_traffic();
+  EXPECT_TRUE(is_blocked(2, kPeerLan, kMesh));
+  EXPECT_TRUE(is_delivered(2, kPeerLan, kMesh, kDefaultUdpPort));
+  EXPECT_TRUE(is_delivered(2, kPeerLan, kMesh, get_alternate_port(kDefaultUdpPort)));
+}
+
+TEST_P(OverlayFilterTest, ALinkWithoutAnInterfaceExposesTheNodeOnlyToItsLan) {
+  config_.links = {{}};
+  config_.node.lan_interface = "lan0";
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  expect_local_traffic();
+  for (const int subnet : {kMesh, kWan, kLan}) {
+    route_overlay_address(subnet);
+    EXPECT_TRUE(subnet == kLan ? is_delivered(2, subnet, kOverlay) : is_blocked(2, subnet, kOverlay)) << subnet;
+  }
+}
+
+TEST_P(OverlayFilterTest, RestoresItsTableWithThousandsOfPrefixes) {
+  for (int index = 0; index < 3000; ++index) {
+    config_.engine.peers[0].allowed_ips.push_back(*parse_prefix(fmt::format("fc00:{}::/64", index)));
+  }
+  OverlayFilter filter;
+  ASSERT_TRUE(filter.update_rules(config_));
+  filter.discard_notifications();
+  ASSERT_TRUE(filter.update_rules(config_));
+  EXPECT_FALSE(wait_until_readable(filter.get_descriptor(), 0ms));
+
+  ASSERT_TRUE(NftablesSocket::open_socket()->remove_table("kestrel-overlay-kestrel0"));
+  EXPECT_TRUE(wait_until_readable(filter.get_descriptor()));
+  EXPECT_TRUE(is_delivered(2, kPeerLan, kMesh));
+  ASSERT_TRUE(filter.update_rules(config_));
+  EXPECT_TRUE(is_blocked(2, kPeerLan, kMesh));
+}
+
+INSTANTIATE_TEST_SUITE_P(Families, OverlayFilterTest, testing::Bool());
+
+}  // namespace
+}  // namespace kestrel
