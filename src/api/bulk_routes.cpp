@@ -146,7 +146,7 @@ BulkRoutes::BulkRoutes(BulkService* bulk, std::shared_ptr<TaskQueue> task_queue)
 }
 
 void BulkRoutes::add_routes(Router& router) {
-  add_operation(router, "POST", "/v1/outbox/{peer}/{stream}", prepare_post);
+  add_operation(router, "POST", "/v1/outbox/{peer}/{stream}", prepare_post, BodyUse::kAccepted);
   add_operation(router, "GET", "/v1/outbox/{peer}/{stream}/{id}", prepare_message_lookup);
   router.add_route("GET", "/v1/inbox/{peer}/{stream}?timeout_ms&allow_repeats", [this](const RouteRequest& request) {
     check_service();
@@ -162,19 +162,22 @@ void BulkRoutes::add_routes(Router& router) {
 }
 
 void BulkRoutes::add_operation(Router& router, std::string method, std::string_view pattern,
-                               Operation (*prepare_operation)(const RouteRequest&)) {
-  router.add_route(std::move(method), pattern, [this, prepare_operation](const RouteRequest& request) {
-    check_service();
-    pool_.submit_job(
-        *request.exchange,
-        [&bulk = *bulk_, operation = prepare_operation(request), exchange = std::weak_ptr(request.exchange)]() -> Task {
-          auto result = operation(bulk);
-          return
-              [exchange, response = result ? std::move(*result) : make_bulk_error_response(result.error())]() mutable {
-                send_response(exchange, std::move(response));
-              };
-        });
-  });
+                               Operation (*prepare_operation)(const RouteRequest&), BodyUse body_use) {
+  router.add_route(
+      std::move(method), pattern,
+      [this, prepare_operation](const RouteRequest& request) {
+        check_service();
+        pool_.submit_job(*request.exchange,
+                         [&bulk = *bulk_, operation = prepare_operation(request),
+                          exchange = std::weak_ptr(request.exchange)]() -> Task {
+                           auto result = operation(bulk);
+                           return [exchange, response = result ? std::move(*result)
+                                                               : make_bulk_error_response(result.error())]() mutable {
+                             send_response(exchange, std::move(response));
+                           };
+                         });
+      },
+      body_use);
 }
 
 void BulkRoutes::check_service() const {

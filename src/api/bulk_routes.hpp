@@ -50,7 +50,7 @@ class BulkRoutes {
   using Operation = std::function<BulkResult<HttpResponse>(BulkService&)>;
 
   void add_operation(Router& router, std::string method, std::string_view pattern,
-                     Operation (*prepare_operation)(const RouteRequest&));
+                     Operation (*prepare_operation)(const RouteRequest&), BodyUse body_use = BodyUse::kRefused);
   void check_service() const;
 
   BulkService* bulk_;

@@ -68,8 +68,8 @@ std::optional<std::size_t> RouteRequest::get_choice(std::string_view name,
   return match - choices.begin();
 }
 
-void Router::add_route(std::string method, std::string_view pattern, Handler handler) {
-  routes_.push_back({std::move(method), parse_target(pattern).value(), std::move(handler)});
+void Router::add_route(std::string method, std::string_view pattern, Handler handler, BodyUse body_use) {
+  routes_.push_back({std::move(method), parse_target(pattern).value(), std::move(handler), body_use});
 }
 
 void Router::route_request(const std::shared_ptr<HttpExchange>& exchange) const try {
@@ -82,6 +82,9 @@ void Router::route_request(const std::shared_ptr<HttpExchange>& exchange) const 
     if (!arguments) continue;
     if (route.method == request.method || (route.method == "GET" && request.method == "HEAD")) {
       add_parameters(route.pattern, *target, *arguments);
+      if (route.body_use == BodyUse::kRefused && !request.body.empty()) {
+        throw RequestError{400, "this route takes no body; put its parameters in the query"};
+      }
       return route.handler({exchange, std::move(*arguments)});
     }
     allowed_methods.push_back(route.method);

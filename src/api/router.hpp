@@ -26,13 +26,15 @@ struct RouteRequest {
                                                       std::span<const std::string_view> choices) const;
 };
 
+enum class BodyUse : std::uint8_t { kRefused, kAccepted };
+
 class Router {
  public:
   using Handler = std::function<void(const RouteRequest&)>;
 
   // `pattern` names the variable segments and every allowed query parameter: "/v1/inbox/{peer}/{stream}?timeout_ms".
-  // A GET route also serves HEAD.
-  void add_route(std::string method, std::string_view pattern, Handler handler);
+  // A GET route also serves HEAD. A request with a body gets 400 unless `body_use` is kAccepted.
+  void add_route(std::string method, std::string_view pattern, Handler handler, BodyUse body_use = BodyUse::kRefused);
   void route_request(const std::shared_ptr<HttpExchange>& exchange) const;
 
  private:
@@ -40,6 +42,7 @@ class Router {
     std::string method;
     HttpTarget pattern;
     Handler handler;
+    BodyUse body_use;
   };
 
   std::vector<Route> routes_;

@@ -51,11 +51,14 @@ BulkErrorCode get_error_code(int http_status) {
 }  // namespace
 
 void add_file_routes(FileChannel& channel, Router& router, const std::shared_ptr<TaskQueue>& task_queue) {
-  router.add_route("POST", "/v1/peers/{peer}/file-requests", [&channel, task_queue](const RouteRequest& request) {
-    const BulkResult<> result = open_session(channel, task_queue, request)
-                                    .transport->post_request(std::move(request.exchange->get_request().body));
-    request.exchange->send_response(result ? HttpResponse{204} : make_bulk_error_response(result.error()));
-  });
+  router.add_route(
+      "POST", "/v1/peers/{peer}/file-requests",
+      [&channel, task_queue](const RouteRequest& request) {
+        const BulkResult<> result = open_session(channel, task_queue, request)
+                                        .transport->post_request(std::move(request.exchange->get_request().body));
+        request.exchange->send_response(result ? HttpResponse{204} : make_bulk_error_response(result.error()));
+      },
+      BodyUse::kAccepted);
   router.add_route("GET", "/v1/peers/{peer}/file-requests?timeout_ms",
                    [&channel, task_queue](const RouteRequest& request) {
                      const Duration timeout = request.get_milliseconds("timeout_ms", 0s, 0s);

@@ -80,8 +80,9 @@ TEST_F(NodeRoutesTest, StatusCallbackMayOutliveServer) {
 }
 
 TEST_F(NodeRoutesTest, PingReportsEachOutcome) {
-  EXPECT_EQ(client.request_json("POST", "/v1/peers/drone-1/ping?class=video&link=satellite&timeout_ms=60000").value(),
-            Json({{"round_trip_ms", 23}, {"link", "satellite"}}));
+  EXPECT_EQ(
+      client.request_json("POST", "/v1/peers/drone-1/ping?class=position&link=satellite&timeout_ms=60000").value(),
+      Json({{"round_trip_ms", 22}, {"link", "satellite"}}));
   EXPECT_EQ(send_request("POST", "/v1/peers/drone-1/ping?link=lte&timeout_ms=10").status, 504);
   EXPECT_EQ(send_request("POST", "/v1/peers/engine-7/ping").status, 503);
   EXPECT_EQ(send_request("POST", "/v1/peers/drone-1/ping?link=absent").status, 404);

@@ -35,6 +35,14 @@ TEST_F(RequestGuardTest, RefusesEveryTransferCodingButChunked) {
   EXPECT_EQ(count_messages(), 0);
 }
 
+TEST_F(RequestGuardTest, RefusesBodyOnRoutesThatTakeNone) {
+  send_request("POST", "/v1/outbox/drone-1/logs", "record");
+  for (const char* target : {"/v1/bulk/purge?state=any", "/v1/bulk/retry", "/v1/peers/drone-1/ping"}) {
+    EXPECT_EQ(send_request("POST", target, "stream=scratch").status, 400) << target;
+  }
+  EXPECT_EQ(count_messages(), 1);
+}
+
 TEST_F(RequestGuardTest, SurvivesTrailerOfAnySize) {
   for (const std::size_t size : {100, 9000, 65'535, 70'000, 120'000, 300'000}) {
     EXPECT_THAT(exchange_header("GET /v1/status HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nX-Note: " +
