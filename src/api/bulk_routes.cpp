@@ -167,15 +167,18 @@ void BulkRoutes::add_operation(Router& router, std::string method, std::string_v
       std::move(method), pattern,
       [this, prepare_operation](const RouteRequest& request) {
         check_service();
-        pool_.submit_job(*request.exchange,
-                         [&bulk = *bulk_, operation = prepare_operation(request),
-                          exchange = std::weak_ptr(request.exchange)]() -> Task {
-                           auto result = operation(bulk);
-                           return [exchange, response = result ? std::move(*result)
-                                                               : make_bulk_error_response(result.error())]() mutable {
-                             send_response(exchange, std::move(response));
-                           };
-                         });
+        const std::size_t body_size = request.exchange->get_request().body.size();
+        pool_.submit_job(
+            *request.exchange,
+            [&bulk = *bulk_, operation = prepare_operation(request),
+             exchange = std::weak_ptr(request.exchange)]() -> Task {
+              auto result = operation(bulk);
+              return [exchange,
+                      response = result ? std::move(*result) : make_bulk_error_response(result.error())]() mutable {
+                send_response(exchange, std::move(response));
+              };
+            },
+            body_size);
       },
       body_use);
 }

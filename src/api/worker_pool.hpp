@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "api/http_server.hpp"
+#include "api/memory_budget.hpp"
 
 namespace kestrel {
 
@@ -20,13 +21,21 @@ class WorkerPool {
   explicit WorkerPool(std::shared_ptr<TaskQueue> task_queue) : task_queue_(std::move(task_queue)) {}
   ~WorkerPool();
 
-  // If `exchange` is destroyed before a worker is free, so is `job`.
-  void submit_job(HttpExchange& exchange, Job job);
+  // If `exchange` is destroyed before a worker is free, so is `job`. It holds `held_size` bytes, which count against
+  // the pool's budget until it ends, even if its client has gone.
+  void submit_job(HttpExchange& exchange, Job job, std::size_t held_size = 0);
 
  private:
+  // Two budgets of BodyStorage, which is all that clients can hold at once.
+  static constexpr std::size_t kBudgetBytes = std::size_t{16} << 20;
+
+  void queue_job(HttpExchange& exchange, Job job);
   void run_jobs();
 
   std::shared_ptr<TaskQueue> task_queue_;
+  // Both are for the server's thread. No reservation may be destroyed on a worker.
+  MemoryBudget budget_{kBudgetBytes};
+  std::list<std::shared_ptr<MemoryBudget::Reservation>> reservations_;
   std::vector<std::thread> threads_;
   std::mutex mutex_;
   std::condition_variable condition_;

@@ -1,6 +1,9 @@
 // A request that is not fully understood is refused, and none can end the process.
 #include <gtest/gtest.h>
 
+#include <future>
+
+#include "../support/wait_until.hpp"
 #include "api/router.hpp"
 #include "api/worker_pool.hpp"
 #include "raw_connection.hpp"
@@ -66,6 +69,44 @@ TEST_F(RequestGuardTest, HeadOfStreamHasNoBody) {
   connection.send_text("HEAD /v1/peers/drone-1/video-rate HTTP/1.1\r\n\r\nGET /absent HTTP/1.1\r\n\r\n");
   EXPECT_THAT(connection.read_header(), HasSubstr("application/x-ndjson"));
   EXPECT_THAT(connection.read_until("\n"), StartsWith("HTTP/1.1 404"));
+}
+
+TEST_F(RequestGuardTest, JobsOfDepartedClientsHoldBoundedMemory) {
+  std::optional<WorkerPool> pool;
+  std::promise<void> disk_recovery;
+  std::atomic<int> request_count = 0;
+  std::atomic<int> closed_count = 0;
+  std::atomic<int> started_count = 0;
+  const auto run_job = [&, recovery = disk_recovery.get_future().share()]() -> Task {
+    ++started_count;
+    recovery.wait();
+    return [] {};
+  };
+  const auto add_routes = [&](Router& router, const std::shared_ptr<TaskQueue>& task_queue) {
+    pool.emplace(task_queue);
+    router.add_route("GET", "/job", [&](const RouteRequest& request) {
+      pool->submit_job(*request.exchange, run_job, kMaxMessageBytes);
+      request.exchange->add_cleanup([&] { ++closed_count; });
+      ++request_count;
+    });
+  };
+  server.reset();
+  server = ApiServer::start({.control_socket = socket_path, .add_routes = add_routes}, node, node, nullptr).value();
+  constexpr int kMaxJobCount = 4;
+  for (int count = 1; count <= 20; ++count) {
+    std::optional<RawConnection> connection(socket_path);
+    connection->send_text("GET /job HTTP/1.1\r\n\r\n");
+    EXPECT_TRUE(wait_until([&] { return request_count == count && started_count >= std::min(count, kMaxJobCount); }));
+    connection.reset();
+    EXPECT_TRUE(wait_until([&] { return closed_count == count; }));
+  }
+  RawConnection connection(socket_path);
+  connection.send_text("GET /job HTTP/1.1\r\n\r\n");
+  EXPECT_EQ(started_count, kMaxJobCount);
+  disk_recovery.set_value();
+  EXPECT_TRUE(wait_until([&] { return started_count == kMaxJobCount + 1; }));
+  server.reset();
+  pool.reset();
 }
 
 TEST_F(RequestGuardTest, ExceptionEndsOnlyItsRequest) {
