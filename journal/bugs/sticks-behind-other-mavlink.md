@@ -13,7 +13,9 @@ go in `position` or `default`. An autopilot does not count sequence gaps as a gr
 frame is never split, because a whole frame between the halves of another corrupts it; the earlier rule for large uploads had that
 fault.
 
-**Attempts and cost.** A signed or unaligned flow cannot be split, and keeps the fault.
+**Attempts and cost.** The first fix sent events in `default`, as 0.1.0 does for most. A second tester showed that none then
+arrives while video is shed (`operator-mavlink-requests-starve-beside-sticks`), so they go in `position`. A signed or unaligned
+flow cannot be split, and keeps the fault.
 
 **Test.** `MavlinkFlowTest.KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput`; the cases
 `deadline-sticks-lost-during-mission-upload` and `deadline-sticks-lost-beside-routed-telemetry`.

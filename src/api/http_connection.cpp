@@ -174,6 +174,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!has_supported_transfer_coding(parser_->get())) {
       return refuse_request(400, "Transfer-Encoding must be chunked or absent");
     }
+    // In HTTP/1.0 such a body would end with the connection, and Beast reports none.
+    if (parser_->get().version() < 11 && parser_->get().method() == http::verb::post && !parser_->content_length() &&
+        !parser_->chunked()) {
+      return refuse_request(411, "an HTTP/1.0 POST needs Content-Length");
+    }
     // The parser later adds a trailer's fields, which must not count as headers.
     headers_.clear();
     for (const auto& field : parser_->get()) headers_.emplace_back(field.name_string(), field.value());

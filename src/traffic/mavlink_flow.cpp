@@ -71,7 +71,7 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
 TrafficClass MavlinkFlow::get_datagram_class(std::size_t size) const {
   if (traffic_class_ != TrafficClass::kCommand || has_command() || !may_be_overtaken_) return *traffic_class_;
   if (has_control_stream_ && !has_failsafe_frame_) {
-    return highest_kind_ == MavlinkKind::kState ? TrafficClass::kPosition : TrafficClass::kDefault;
+    return highest_kind_ == MavlinkKind::kTransfer ? TrafficClass::kDefault : TrafficClass::kPosition;
   }
   // A slow radio cannot carry an upload or a correction within the command deadline.
   return !has_vehicle() && size > kMaxCommandDatagramSize ? TrafficClass::kDefault : TrafficClass::kCommand;
@@ -80,7 +80,8 @@ TrafficClass MavlinkFlow::get_datagram_class(std::size_t size) const {
 PacketTraits MavlinkFlow::get_traits(TrafficClass traffic_class) const {
   const bool is_command_class = traffic_class == TrafficClass::kCommand;
   if (highest_kind_ == MavlinkKind::kControl) return {.is_urgent = has_urgent_frame_};
-  if (has_urgent_frame_) return {.is_urgent = true, .is_deferrable = is_command_class && !has_command()};
+  if (has_urgent_frame_)
+    return {.is_urgent = true, .is_deferrable = (is_command_class || has_control_stream_) && !has_command()};
   // A key guarantees state a turn under overload, which would delay stick input.
   return {.supersession_key = has_control_stream_ ? 0 : first_state_key_,
           .is_deferrable = is_command_class || first_state_key_ == 0};

@@ -35,6 +35,7 @@ TEST_F(RequestGuardTest, RefusesEveryTransferCodingButChunked) {
         StartsWith("HTTP/1.1 400"))
         << coding;
   }
+  EXPECT_THAT(exchange_header("POST /v1/outbox/drone-1/logs HTTP/1.0\r\n\r\nrecord"), StartsWith("HTTP/1.1 411"));
   EXPECT_EQ(count_messages(), 0);
 }
 

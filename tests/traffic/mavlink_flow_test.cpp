@@ -92,8 +92,9 @@ TEST_F(MavlinkFlowTest, KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput) {
   for (const auto id : {kManualControl, kHeartbeat, kCommandLong, kCommandAck}) {
     EXPECT_EQ(get_class(id, kGroundStation), kCommand) << "message " << id;
   }
-  EXPECT_EQ(get_class(kMissionItemInt, kGroundStation), kDefault);
-  EXPECT_EQ(get_class(kParamRequestList, kGroundStation), kDefault);
+  EXPECT_EQ(get_class(kMissionItemInt, kGroundStation), kPosition);
+  EXPECT_EQ(get_class(kParamRequestList, kGroundStation), kPosition);
+  EXPECT_EQ(get_class(kLogData, kGroundStation), kDefault);
   EXPECT_EQ(get_class(kAttitude, {.system_id = 2}), kPosition);  // From a router.
   EXPECT_EQ(get_class(kManualControl, kGroundStation), kCommand);
 
