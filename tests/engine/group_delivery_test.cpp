@@ -100,6 +100,91 @@ TEST(GroupDeliveryTest, TheNewestPositionOfABurstArrives) {
   }
 }
 
+// A TAK event of about 500 bytes from node 0 to the group.
+Bytes make_event(std::string_view uid, std::string_view type, int number) {
+  UdpTemplate flow = TestFlow{}.make_template();
+  flow.key.destination = get_group_address();
+  flow.key.destination_port = 6969;
+  const std::string event = fmt::format(
+      R"(<event version="2.0" uid="{}" type="{}"><point lat="{}" lon="8"/>{:400}</event>)", uid, type, number, "");
+  return make_udp_packet(flow, Bytes(event.begin(), event.end()));
+}
+
+void start_without_broadcasts(EngineNetwork& network) {
+  for (std::size_t index = 0; index < network.get_host_count(); ++index) {
+    network.get_host(index).settings.groups = {{get_group_address()}};
+    network.get_host(index).settings.relays_traffic = false;
+  }
+  network.start_engines(6s);
+}
+
+std::uint64_t count_deliveries(EngineNetwork& network, std::size_t host, TrafficClass traffic_class) {
+  return network.get_host(host).get_peer_status(0).classes[to_index(traffic_class)].delivered_packets;
+}
+
+TEST(GroupDeliveryTest, AChatMessageDoesNotDiscardTheEventsThatItOvertakes) {
+  for (const TestMedium& medium : {make_radio(), make_lte()}) {
+    EngineNetwork network(2, {medium});
+    start_without_broadcasts(network);
+    for (int number = 0; number < 10; ++number) {
+      for (const char* type : {"a-f-G", "b-m-p-s-m", "b-t-f"}) network.send_packet(0, make_event(type, type, number));
+      network.run_for(1s);
+    }
+    EXPECT_EQ(count_deliveries(network, 1, TrafficClass::kPosition), 30) << medium.name;
+  }
+}
+
+TEST(GroupDeliveryTest, BurstsReachEveryMemberOnIdleLinks) {
+  for (const auto& [member_count, burst_size] : {std::pair(3, 50), {12, 12}, {24, 8}}) {
+    EngineNetwork network(1 + member_count, {make_mesh()});
+    start_without_broadcasts(network);
+    UdpTemplate flow = TestFlow{.traffic_class = TrafficClass::kDefault}.make_template();
+    flow.key.destination = get_group_address();
+    for (int number = 0; number < 4; ++number) {
+      for (int index = 0; index < burst_size; ++index) {
+        network.send_packet(0, make_event(std::to_string(index), "a-f-G", number));
+      }
+      network.run_for(1500ms);
+      network.send_packet(0, make_event("alert", "b-a-o-tbl", number));
+      for (int index = 0; index < burst_size; ++index) {
+        network.send_packet(0, make_udp_packet(flow, network.make_payload(1000)));
+      }
+      network.run_for(1500ms);
+    }
+    for (int member = 1; member <= member_count; ++member) {
+      EXPECT_EQ(count_deliveries(network, member, TrafficClass::kPosition), 4 * (burst_size + 1)) << member_count;
+      EXPECT_EQ(count_deliveries(network, member, TrafficClass::kDefault), 4 * burst_size) << member_count;
+    }
+  }
+}
+
+TEST(GroupDeliveryTest, VoiceContinuesAfterTheLinksDelayRises) {
+  for (const auto& [delay, jitter] : {std::pair(35ms, 24ms), {30ms, 20ms}, {45ms, 14ms}, {30ms, 10ms}, {50ms, 3ms}}) {
+    EngineNetwork network(2, {{.name = "mesh", .delay = 12ms, .jitter = 3ms}});
+    network.enable_multicast(0);
+    network.start_engines(4s);
+    const auto send_voice = [&](int count) {
+      const std::uint64_t previous_count = count_deliveries(network, 1, TrafficClass::kVoice);
+      UdpTemplate flow = TestFlow{.traffic_class = TrafficClass::kVoice}.make_template();
+      flow.key.destination = get_group_address();
+      for (int index = 0; index < count; ++index) {
+        network.send_packet(0, make_udp_packet(flow, network.make_payload(80)));
+        if (index % 5 == 0) {
+          network.send_packet(0, make_event("track", "a-f-G", static_cast<int>(network.get_time() / 1ms)));
+        }
+        network.run_for(20ms);
+      }
+      return count_deliveries(network, 1, TrafficClass::kVoice) - previous_count;
+    };
+    send_voice(250);
+    network.media[0].delay = delay;
+    network.media[0].jitter = jitter;
+    // The sender learns that the delay is not its own queue by going to its minimum rate for under a second.
+    EXPECT_GE(send_voice(400), 350);
+    EXPECT_GE(send_voice(1000), 998) << delay / 1ms << " + " << jitter / 1ms << " ms";
+  }
+}
+
 // Nodes 1 and 2 are on one LAN, and each forwards the same packets.
 TEST(GroupDeliveryTest, DeliversOnceWhatTwoNodesOfALanForward) {
   for (const std::uint16_t port : {FieldNetwork::kVoicePort, FieldNetwork::kDefaultPort}) {

@@ -13,6 +13,8 @@ constexpr double kDirectedChannelRate = 27'000;
 constexpr double kInitialDirectedRate = 320'000;
 // For the rate beyond one channel.
 constexpr Duration kTargetQueueDelay = 12ms;
+// Two other talkers at the minimum rate, and the beacons.
+constexpr double kMaxIdleMediumRate = 2.5 * kMinRate;
 constexpr Duration kPacerCredit = 10ms;
 // In bytes: the airtime of a unicast frame's turn.
 constexpr std::size_t kTurnCost = 300;
@@ -127,6 +129,8 @@ void Broadcaster::update_rate() {
           ? HUGE_VAL
           : std::max({2 * kChannelRate, kMaxRateGrowth * offered_bytes_.get_rate(node_.now),
                       node_.now < burst_end_ ? burst_rate_ : 0, kMaxRateGrowth * proven_bytes_.get_rate(node_.now)}));
+  // Other nodes' directed frames are not heard.
+  controller_.set_medium_idle(!is_directed_ && received_bytes_.get_rate(node_.now) < kMaxIdleMediumRate);
   if (const std::optional<Duration> queue_delay = prober_.take_sample()) {
     controller_.add_sample(*queue_delay, sent_bytes_.get_rate(node_.now), node_.now - limit_time_ < kRecentLimit,
                            node_.now);

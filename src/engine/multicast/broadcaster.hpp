@@ -28,6 +28,8 @@ class Broadcaster {
   // A frame of another node has arrived on this link after `lost_count` lost ones. Radios retry unicast frames and not
   // broadcasts, so the members' paths can understate the loss.
   void add_loss_sample(int lost_count);
+  // Call for each group frame of another node on this link, under any key.
+  void count_received_frame(std::size_t size) { received_bytes_.add_value(static_cast<double>(size), node_.now); }
   // Sets how many nodes share the link's budget for idle beacons. 0 stops them.
   void set_node_count(std::size_t node_count);
   // A member has just got the keys, and uses broadcasts once it hears one.
@@ -74,6 +76,7 @@ class Broadcaster {
   Pacer pacer_;
   DecayingSum offered_bytes_{200ms};  // For one endpoint, without repeats.
   DecayingSum sent_bytes_{100ms};
+  DecayingSum received_bytes_{1s};
   DecayingSum proven_bytes_{500ms};
   double burst_rate_ = 0;  // What the last burst needs for its repeats.
   TimePoint burst_end_ = kDistantPast;

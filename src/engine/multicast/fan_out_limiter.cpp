@@ -19,15 +19,34 @@ constexpr Duration kKeyframeHoldDuration = 2s;
 constexpr Duration kPeakPeriod = 2500ms;
 constexpr Duration kOverloadDelay = 50ms;
 constexpr double kMinOverloadShare = 0.2;
+// Above the rate, while the members' paths have no queue: twelve TAK events to each of 52 members.
+constexpr double kMaxBurstBytes = 600'000;
 
 }  // namespace
 
-std::size_t FanOutLimiter::admit_copies(TrafficClass traffic_class, std::size_t size, std::size_t member_count,
-                                        TimePoint now) {
-  if (member_count < 2) return member_count;
-  // The demand excludes this packet, so a sparse flow reaches every member. Speech is a stream from its first packet.
+std::size_t FanOutLimiter::admit_copies(TrafficClass traffic_class, std::size_t size, bool is_urgent,
+                                        std::size_t member_count, TimePoint now) {
+  // The members' own controllers bound a few copies of these classes, as they do for a program that sends to each.
+  if (member_count <= (traffic_class >= TrafficClass::kVideo ? kMaxIndependentCount : 1)) {
+    queue_delays_.clear();
+    return member_count;
+  }
   const double overhead = member_count > kMaxIndependentCount ? kSharedPacketOverhead : kPacketOverhead;
   const double cost = static_cast<double>(size) + overhead;
+  std::size_t copy_count = apply_rate(traffic_class, cost, member_count, now);
+  // A part of a stream of speech or video is of no use to a member.
+  if (traffic_class == TrafficClass::kVoice || traffic_class == TrafficClass::kVideo) return copy_count;
+  excess_bytes_ =
+      std::max(0.0, excess_bytes_ - controller_.get_rate() * to_seconds(now - std::exchange(excess_time_, now)));
+  const double max_excess = is_urgent ? 2 * kMaxBurstBytes : (median_delay_ > kOverloadDelay ? 0 : kMaxBurstBytes);
+  if (excess_bytes_ + cost * static_cast<double>(member_count) <= max_excess) copy_count = member_count;
+  excess_bytes_ = std::min(2 * kMaxBurstBytes, excess_bytes_ + cost * static_cast<double>(copy_count));
+  return copy_count;
+}
+
+std::size_t FanOutLimiter::apply_rate(TrafficClass traffic_class, double cost, std::size_t member_count,
+                                      TimePoint now) {
+  // The demand excludes this packet, so a sparse flow reaches every member. Speech is a stream from its first packet.
   const double current_rate =
       std::max(demand_.get_rate(now), traffic_class == TrafficClass::kVoice ? cost * kVoicePacketRate : 0);
   if (now - period_start_ >= kPeakPeriod) {

@@ -23,6 +23,9 @@ constexpr bool is_broadcast_class(TrafficClass traffic_class) {
   return traffic_class == TrafficClass::kVoice || traffic_class == TrafficClass::kPosition;
 }
 
+// A flow's alerts and chat messages are a second stream, with an odd id, so that they can overtake its other packets.
+constexpr bool is_urgent_stream(std::uint64_t stream_id) { return stream_id % 2 == 1; }
+
 // One IP packet of a stream, which is a sender's flow to a group.
 struct GroupPacket {
   // What a repeater knows about the first hop. The delays are ages counted from `ingress_time`.

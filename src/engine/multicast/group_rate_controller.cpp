@@ -24,6 +24,13 @@ constexpr Duration kDrainDuration = 150ms;
 constexpr Duration kDecreaseInterval = 80ms;
 constexpr double kMinDecreaseFactor = 0.5;
 constexpr Duration kMaxSampleWeight = 200ms;
+// The sender's own queue drains within this time at the minimum rate.
+constexpr Duration kForeignDelayPeriod = 800ms;
+constexpr double kNearMinimumFactor = 2;
+// No voice packet would be in time behind a longer one.
+constexpr Duration kMaxForeignDelay = 120ms;
+// A full buffer also has a constant delay, so the rate then stays within this multiple of the protected rate.
+constexpr double kMaxRateWithForeignDelay = 2;
 
 }  // namespace
 
@@ -32,8 +39,33 @@ void GroupRateController::set_initial_rate(double rate) {
   if (!is_measured_) rate_ = rate;
 }
 
+// A path whose delay or jitter has risen reports a queue that no decrease removes.
+void GroupRateController::update_foreign_delay(Duration delay, TimePoint now) {
+  const auto is_near_minimum = [&] { return rate_ <= kNearMinimumFactor * min_rate_ && is_medium_idle_; };
+  const bool has_ended = now - period_start_ >= kForeignDelayPeriod;
+  // A slow link also keeps the rate near the minimum, but its queue is mostly below the target.
+  if (has_ended && is_period_limited_ && period_excess_count_ > 0 && period_max_delay_ <= kMaxForeignDelay) {
+    foreign_delay_ = period_max_delay_;
+    rate_ = std::max(rate_, protected_rate_);
+  } else if (has_ended) {
+    // Slowly, because one period may miss the top of the jitter.
+    foreign_delay_ -= std::max(0us, foreign_delay_ - period_max_delay_) / 4;
+  }
+  if (has_ended || (is_near_minimum() && !is_period_limited_)) {
+    period_start_ = now;
+    period_max_delay_ = {};
+    period_excess_count_ = 0;
+  }
+  is_period_limited_ = is_near_minimum();
+  period_max_delay_ = std::max(period_max_delay_, delay);
+  period_excess_count_ += delay - foreign_delay_ > target_delay_ ? 1 : -2;
+  if (foreign_delay_ > target_delay_) rate_ = std::min(rate_, kMaxRateWithForeignDelay * protected_rate_);
+}
+
 void GroupRateController::add_sample(Duration queue_delay, double send_rate, bool is_limited, TimePoint now) {
   const double weight = to_seconds(std::min(kMaxSampleWeight, now - std::exchange(sample_time_, now)));
+  update_foreign_delay(queue_delay, now);
+  queue_delay = std::max(0us, queue_delay - foreign_delay_);
   // One sample may have met a keyframe, or one member's own queue.
   const Duration delay = std::min(queue_delay, std::exchange(previous_delay_, queue_delay));
   if (queue_delay < kDrainedDelay) drain_time_ = now;

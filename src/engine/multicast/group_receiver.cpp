@@ -212,6 +212,9 @@ void GroupReceiver::handle_broadcast_frame(const ReceivedFrame& received) {
   if (members_.is_own_key_set(key_set_id)) return;
   if (received.bytes[0] == kGroupFrameType) {
     members_.handle_broadcast();
+    if (Broadcaster* broadcaster = members_.find_broadcaster(received.link.get_id())) {
+      broadcaster->count_received_frame(received.bytes.size());
+    }
     broadcast_receive_time_ = node_.now;
     silence_timer_.schedule(node_.now + kMaxMediumSilence);
   }

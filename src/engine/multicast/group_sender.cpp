@@ -26,15 +26,15 @@ GroupPacket replace_bytes(GroupPacket packet, ByteView bytes) {
 
 }  // namespace
 
-GroupSender::Stream& GroupSender::find_stream(FlowKey key, TrafficClass traffic_class) {
+GroupSender::Stream& GroupSender::find_stream(FlowKey key, TrafficClass traffic_class, bool is_urgent) {
   if (node_.now >= retire_time_) {
     retire_time_ = node_.now + kIdleStreamLifetime / 4;
     std::erase_if(streams_,
                   [&](const auto& entry) { return node_.now - entry.second.offer_time > kIdleStreamLifetime; });
   }
-  if (streams_.size() >= kMaxStreamCount && !streams_.contains({key, traffic_class})) key = {};
-  const auto [entry, is_new] = streams_.try_emplace({key, traffic_class});
-  if (is_new) entry->second.id = stream_count_++;
+  if (streams_.size() >= kMaxStreamCount && !streams_.contains({key, traffic_class, is_urgent})) key = {};
+  const auto [entry, is_new] = streams_.try_emplace({key, traffic_class, is_urgent});
+  if (is_new) entry->second.id = 2 * stream_count_++ + (is_urgent ? 1 : 0);
   entry->second.offer_time = node_.now;
   return entry->second;
 }
@@ -83,12 +83,13 @@ std::vector<PeerId> GroupSender::broadcast_packet(const GroupPacket& packet, con
   return unreached_members;
 }
 
-void GroupSender::limit_copies(std::vector<PeerId>& members, TrafficClass traffic_class, std::size_t size) {
+void GroupSender::limit_copies(std::vector<PeerId>& members, TrafficClass traffic_class, std::size_t size,
+                               bool is_urgent) {
   FanOutLimiter& limiter = limiters_[to_index(traffic_class)];
   // An unreachable member's copy only waits in its queue, so it takes no share of the rate.
   const auto is_reachable = [&](PeerId member) { return members_.is_reachable(member); };
   const auto reachable_count = static_cast<std::size_t>(std::ranges::count_if(members, is_reachable));
-  std::size_t remaining_count = limiter.admit_copies(traffic_class, size, reachable_count, node_.now);
+  std::size_t remaining_count = limiter.admit_copies(traffic_class, size, is_urgent, reachable_count, node_.now);
   std::vector<PeerId> admitted_members;
   for (const PeerId member : members) {
     Connection& connection = get_connection(member);
@@ -119,7 +120,10 @@ void GroupSender::send_copies(std::vector<PeerId> members, const GroupPacket& pa
   const std::size_t prefix_size = packet.origin ? 0 : get_prefix_size(packet);
   const Policy policy =
       members.size() > kMaxDuplicatedCount ? Policy::kBest : node_.get_class(packet.traffic_class).policy;
-  if (!packet.requests_repeat) limit_copies(members, packet.traffic_class, packet.bytes.size());
+  if (!packet.requests_repeat) {
+    limit_copies(members, packet.traffic_class, packet.bytes.size(),
+                 traits.is_urgent || is_urgent_stream(packet.stream_id));
+  }
   for (const PeerId member : members) {
     peers_[to_index(member)]->offer_service_packet({.service = Service::kGroupPacket,
                                                     .traffic_class = packet.traffic_class,
@@ -159,15 +163,14 @@ std::optional<DropReason> GroupSender::offer_packet(ByteView packet, const Packe
   }
 
   // All shards use one stream, because a member may also hear the copy that another shard's repeater broadcasts.
-  Stream& stream = find_stream(key, traffic_class);
+  Stream& stream = find_stream(key, traffic_class, classification.is_urgent && classification.is_unordered);
   GroupPacket header{traffic_class, stream.id, stream.next_sequence++};
   header.udp_template = extract_udp_template(packet, info);
-  header.supersession_key =
-      classification.is_unordered && !classification.is_urgent ? classification.supersession_key : 0;
-  // A member discards a packet that another has overtaken, which is worth it only for an alert.
-  const PacketTraits traits{classification.supersession_key, classification.is_urgent, false,
-                            classification.is_urgent && classification.is_unordered,
-                            !classification.is_urgent && classification.is_unordered};
+  // A member discards a packet that another of its stream has overtaken, so each stream stays in order.
+  const PacketTraits traits{.supersession_key = classification.supersession_key,
+                            .is_urgent = classification.is_urgent,
+                            .replaces_queued_state = classification.is_unordered && !classification.is_urgent};
+  if (traits.replaces_queued_state) header.supersession_key = traits.supersession_key;
   send_on_all_shards(traffic_class, header.udp_template ? info.payload : packet,
                      [=](GroupSender& sender, ByteView bytes) {
                        sender.send_group_packet(replace_bytes(header, bytes), key.destination, traits, ingress_time);
@@ -181,7 +184,7 @@ void GroupSender::send_unicast_packet(ByteView packet, const PacketInfo& info, c
   if (audiences == nullptr) return;
   std::vector<PeerId> members;
   for (const auto& [link, audience] : *audiences) std::ranges::copy(audience, std::back_inserter(members));
-  limit_copies(members, classification.traffic_class, packet.size());
+  limit_copies(members, classification.traffic_class, packet.size(), classification.is_urgent);
   for (const PeerId member : members) {
     if (classification.traffic_class == TrafficClass::kVideo && members.size() > 1) {
       for (const auto& path : get_connection(member).get_state().paths) path->link.shared_queue.mark_fan_out(node_.now);

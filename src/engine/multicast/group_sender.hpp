@@ -10,7 +10,7 @@ namespace kestrel {
 class GroupSender {
  public:
   GroupSender(NodeContext& node, const PeerList& peers, MemberTable& members)
-      : node_(node), peers_(peers), members_(members), stream_count_(node.random.draw_integer() % (1 << 22)) {}
+      : node_(node), peers_(peers), members_(members), stream_count_(node.random.draw_integer() % (1 << 21)) {}
 
   // Returns kNoRoute if the group has no member. Counts the copies that it drops.
   std::optional<DropReason> offer_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
@@ -34,7 +34,7 @@ class GroupSender {
   void send_group_packet(GroupPacket packet, const IpAddress& group, PacketTraits traits, TimePoint ingress_time);
   void send_repeated_packet(const GroupPacket& packet, const IpAddress& group, const MemberTable::Audience& targets);
 
-  Stream& find_stream(FlowKey key, TrafficClass traffic_class);
+  Stream& find_stream(FlowKey key, TrafficClass traffic_class, bool is_urgent);
   // Sends `packet` in directed frames on each link with many of `members`, and removes those members.
   void send_directed(const GroupPacket& packet, const IpAddress& group, TimePoint ingress_time,
                      std::vector<PeerId>& members);
@@ -42,7 +42,7 @@ class GroupSender {
   std::vector<PeerId> broadcast_packet(const GroupPacket& packet, const IpAddress& group, TimePoint ingress_time,
                                        const std::function<bool(PeerId)>& is_target);
   // Removes from `members` those that must not get a copy of `size` bytes, and counts the drops.
-  void limit_copies(std::vector<PeerId>& members, TrafficClass traffic_class, std::size_t size);
+  void limit_copies(std::vector<PeerId>& members, TrafficClass traffic_class, std::size_t size, bool is_urgent);
   void send_copies(std::vector<PeerId> members, const GroupPacket& packet, TimePoint ingress_time, PacketTraits traits);
   [[nodiscard]] Connection& get_connection(PeerId member) const { return *peers_[to_index(member)]->get_connection(); }
 
@@ -50,7 +50,7 @@ class GroupSender {
   const PeerList& peers_;
   MemberTable& members_;
   std::array<FanOutLimiter, kClassCount> limiters_;
-  std::map<std::pair<FlowKey, TrafficClass>, Stream> streams_;
+  std::map<std::tuple<FlowKey, TrafficClass, bool>, Stream> streams_;
   std::uint64_t stream_count_;  // Starts at random, so that members tell the streams of two processes apart.
   TimePoint retire_time_ = kDistantPast;
 };

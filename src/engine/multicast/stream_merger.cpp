@@ -55,7 +55,7 @@ void StreamMerger::add_packet(const GroupPacket& packet, Delivery delivery, bool
 bool StreamMerger::claim_flow(std::uint64_t stream_id, const Delivery& delivery) {
   const std::optional<PacketInfo> info = parse_ip_packet(delivery.bytes);
   if (!info || info->is_later_fragment()) return true;
-  const std::pair key(info->key, delivery.traffic_class);
+  const std::tuple key(info->key, delivery.traffic_class, is_urgent_stream(stream_id));
   if (flow_owners_.size() >= kMaxStreamCount && !flow_owners_.contains(key)) return true;
   FlowOwner& owner = flow_owners_.try_emplace(key, FlowOwner{stream_id, node_.now}).first->second;
   if (owner.stream_id != stream_id) {

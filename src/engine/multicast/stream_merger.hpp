@@ -45,7 +45,7 @@ class StreamMerger {
   std::function<void(const Delivery&)> deliver_;
   std::function<void()> handle_loss_;
   std::map<std::uint64_t, Stream> streams_;
-  std::map<std::pair<FlowKey, TrafficClass>, FlowOwner> flow_owners_;
+  std::map<std::tuple<FlowKey, TrafficClass, bool>, FlowOwner> flow_owners_;
   std::size_t held_count_ = 0;
   Timer timer_;
   TimePoint retire_time_ = kDistantPast;
