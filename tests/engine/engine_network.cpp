@@ -172,7 +172,7 @@ void EngineNetwork::transmit_frame(WireFrame frame) {
   const bool is_reverse = frame.destination < frame.source;
   Duration& busy_time = busy_times_[{frame.medium, frame.source}];
   if (!filter_frame(frame) || !medium.is_up[is_reverse ? 1 : 0]) return;
-  if (busy_time > time_ + 200ms) {
+  if (busy_time > time_ + medium.buffer_duration) {
     arrival_logs_[{frame.medium, frame.source, frame.destination}].has_overflowed = true;
     return;
   }

@@ -15,7 +15,7 @@ struct TestMedium {
   std::string name;
   Duration delay = 10ms;
   double loss = 0;
-  double rate_kbit = 50'000;  // Of each sender, whose buffer holds 200 ms.
+  double rate_kbit = 50'000;  // Of each sender.
   LinkType type = LinkType::kUdp;
   double asymmetry = 1;  // Multiplies the delay toward a node of lower index.
   Duration jitter{};     // Reorders datagrams.
@@ -26,6 +26,7 @@ struct TestMedium {
   // Index 0 is the direction toward a node of higher index.
   std::array<bool, 2> is_up = {true, true};
   Duration hold_end{};  // Nothing arrives before this time.
+  Duration buffer_duration = 200ms;  // Of each sender.
 };
 
 inline TestMedium make_radio(double loss = 0) { return {"radio", 10ms, loss, 64, LinkType::kSerial}; }

@@ -137,7 +137,12 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
     context_.selector.protect_command_paths();
   }
   if (flow.media_parser) return offer_video_packet(flow, info, offered);
-  queue_packet(flow, offered, classification);
+  PacketTraits traits = classification;
+  // In the flow that all further flows share, a report replaces only one with the same addresses and ports.
+  if (traits.supersession_key != 0 && flow.key.flow != info.key) {
+    traits.supersession_key = std::max<std::uint64_t>(1, traits.supersession_key ^ FlowKeyHash()(info.key));
+  }
+  queue_packet(flow, offered, traits);
   if (classification.accepts_radio_status) {
     deliver_feedback(state_.node.classifier.build_radio_status(info.key, flow.queue.get_fill_ratio(now), now));
   }
