@@ -13,6 +13,9 @@ constexpr std::size_t kSipHashKeySize = 16;
 constexpr std::size_t kSipHashSize = 16;
 // Arithmetic on a peer's clock or generation cannot overflow below this bound.
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 60;
+constexpr std::size_t kUptimeSize = 2;
+// Fits that size in milliseconds, and exceeds the lifetime of a packet that waits for a handshake.
+constexpr Duration kMaxUptime = 60s;
 
 }  // namespace
 
@@ -20,10 +23,11 @@ Bytes encode_handshake_payload(const HandshakePayload& payload) {
   Bytes bytes(kMaxPayloadSize);
   ByteWriter writer(bytes);
   writer.write_byte(kProtocolVersion);
-  writer.write_integer(payload.incarnation, sizeof payload.incarnation);
+  writer.write_integer(payload.incarnation, kIncarnationSize);
   writer.write_integer(payload.index, kSessionIndexSize);
   writer.write_varint(payload.clock.time_since_epoch().count());
   writer.write_varint(payload.generation);
+  writer.write_integer(std::clamp(payload.uptime, 0us, kMaxUptime) / 1ms, kUptimeSize);
   bytes.resize(writer.get_size());
   return bytes;
 }
@@ -32,10 +36,11 @@ std::optional<HandshakePayload> decode_handshake_payload(ByteView bytes) {
   ByteReader reader(bytes);
   if (reader.read_byte() != kProtocolVersion) return std::nullopt;
   HandshakePayload payload;
-  payload.incarnation = reader.read_integer(sizeof payload.incarnation);
+  payload.incarnation = reader.read_integer(kIncarnationSize);
   payload.index = reader.read_integer(kSessionIndexSize);
   payload.clock = TimePoint(Duration(reader.read_varint(kMaxCounter)));
   payload.generation = reader.read_varint(kMaxCounter);
+  payload.uptime = 1ms * static_cast<std::int64_t>(reader.read_integer(kUptimeSize));
   if (!reader.is_valid()) return std::nullopt;
   return payload;
 }

@@ -14,6 +14,7 @@ inline constexpr std::uint8_t kProtocolVersion = 2;
 inline constexpr std::uint8_t kInitiationType = 0xf1;
 inline constexpr std::uint8_t kResponseType = 0xf2;
 inline constexpr std::size_t kSessionIndexSize = 3;
+inline constexpr std::size_t kIncarnationSize = 6;
 
 constexpr bool is_handshake_message(std::uint8_t first_byte) {
   return first_byte == kInitiationType || first_byte == kResponseType;
@@ -25,6 +26,7 @@ struct HandshakePayload {
   std::uint32_t index = 0;
   TimePoint clock;
   std::uint64_t generation = 0;  // See SessionRank. A response repeats the initiation's.
+  Duration uptime{};             // The sender has run for at least this long.
 };
 
 Bytes encode_handshake_payload(const HandshakePayload& payload);

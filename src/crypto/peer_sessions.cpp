@@ -9,9 +9,10 @@ namespace {
 // Applies separately to pending sessions and to initiator sessions that the peer has not used yet.
 constexpr std::ptrdiff_t kMaxUnconfirmedCount = 4;
 constexpr std::size_t kMaxGenerationFloorCount = 1024;
+constexpr std::size_t kMaxReplacedCount = 256;
 
 bool has_same_incarnation(const Session& first, const Session& second) {
-  return first.get_peer_incarnation() == second.get_peer_incarnation();
+  return first.get_incarnations() == second.get_incarnations();
 }
 
 }  // namespace
@@ -65,6 +66,19 @@ void PeerSessions::discard_sessions() {
   destroy_sessions([](const RankedSession&) { return true; });
 }
 
+bool PeerSessions::may_revive_connection(const Session& session) const {
+  if (send_session_ && has_same_incarnation(session, *send_session_)) return false;
+  return replaced_incarnations_.size() >= kMaxReplacedCount ||
+         std::ranges::count(replaced_incarnations_, session.get_incarnations()) > 0;
+}
+
+void PeerSessions::handle_new_local_incarnation() {
+  replaced_incarnations_.clear();
+  destroy_sessions(
+      [&](const RankedSession& other) { return !send_session_ || !has_same_incarnation(other, *send_session_); });
+  update_receive_order();
+}
+
 RankedSession& PeerSessions::insert_session(std::unique_ptr<RankedSession> session) {
   directory_.by_index.emplace(session->get_local_index(), session.get());
   if (!session->is_initiator()) directory_.by_initiation.emplace(session->initiation, session.get());
@@ -86,7 +100,10 @@ void PeerSessions::set_send_session(RankedSession& session) {
   if (!send_session_ || !has_same_incarnation(session, *send_session_)) {
     // Pending sessions of a third incarnation are destroyed too, because it may be older. Any later session then proves
     // that its incarnation was alive after this point, so a delayed message cannot bring back an earlier one.
-    if (send_session_) raise_generation_floor(*send_session_);
+    if (send_session_) {
+      raise_generation_floor(*send_session_);
+      replaced_incarnations_.push_back(send_session_->get_incarnations());
+    }
     receive_session_ = nullptr;
     destroy_sessions([&](const RankedSession& other) { return !has_same_incarnation(other, session); });
   }

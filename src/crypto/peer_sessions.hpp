@@ -49,6 +49,11 @@ class PeerSessions {
   // True if an initiation with these values is known to be obsolete.
   [[nodiscard]] bool is_superseded(std::uint64_t incarnation, SessionRank rank) const;
 
+  // True if the peer of `session` may still hold a connection under its incarnations, which this node has replaced.
+  [[nodiscard]] bool may_revive_connection(const Session& session) const;
+  // Destroys every session that does not belong to the current connection.
+  void handle_new_local_incarnation();
+
   // Returns false if `session` was evicted at once.
   bool add_pending_session(std::unique_ptr<RankedSession> session);
   // `session` becomes the send session. Its initiation must be newer than the last change of the send session.
@@ -79,6 +84,7 @@ class PeerSessions {
   RankedSession* receive_session_ = nullptr;
   std::vector<Session*> receive_order_;
   std::vector<GenerationFloor> generation_floors_;  // Least recently raised first.
+  std::vector<IncarnationPair> replaced_incarnations_;
 };
 
 }  // namespace kestrel

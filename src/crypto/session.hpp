@@ -17,11 +17,20 @@ struct FrameNonce {
 // GCM and 1 KiB under CCM (RFC 9001, appendix B). A rekey starts before it is reached.
 inline constexpr std::uint64_t kMaxFramesPerKey = std::uint64_t{1} << 27;
 
+// The sessions with one pair of incarnations share packet numbers and flows.
+struct IncarnationPair {
+  std::uint64_t local = 0;
+  std::uint64_t peer = 0;
+
+  bool operator==(const IncarnationPair&) const = default;
+};
+
 struct SessionParameters {
   PeerId peer{};
   std::uint32_t local_index = 0;
   std::uint32_t remote_index = 0;
-  std::uint64_t peer_incarnation = 0;
+  IncarnationPair incarnations;
+  TimePoint peer_start_time;
   Duration clock_offset_hint{};
   TimePoint creation_time;
   bool is_initiator = false;
@@ -37,7 +46,10 @@ class Session {
   // Indexes have 24 bits. Frames to the peer carry the remote index, and frames from it the local one.
   [[nodiscard]] std::uint32_t get_local_index() const { return parameters_.local_index; }
   [[nodiscard]] std::uint32_t get_remote_index() const { return parameters_.remote_index; }
-  [[nodiscard]] std::uint64_t get_peer_incarnation() const { return parameters_.peer_incarnation; }
+  [[nodiscard]] std::uint64_t get_peer_incarnation() const { return parameters_.incarnations.peer; }
+  [[nodiscard]] IncarnationPair get_incarnations() const { return parameters_.incarnations; }
+  // On the peer's clock, and no earlier than the true start of its daemon.
+  [[nodiscard]] TimePoint get_peer_start_time() const { return parameters_.peer_start_time; }
   // The peer's clock in its handshake message minus the local clock when that message was handled. It is below the true
   // offset by the age of the message, retransmissions included: at most SessionTable::kInitiationLifetime.
   [[nodiscard]] Duration get_clock_offset_hint() const { return parameters_.clock_offset_hint; }

@@ -62,8 +62,9 @@ struct Peer {
 }  // namespace
 
 struct SessionTable::State {
-  State(const Key& private_key, RandomSource& random_source, ShardId shard_id, PeerLookup peer_lookup)
+  State(const Key& private_key, RandomSource& random_source, ShardId shard_id, PeerLookup peer_lookup, TimePoint start)
       : random(random_source),
+        start_time(start),
         shard(shard_id),
         find_peer(std::move(peer_lookup)),
         static_key(private_key),
@@ -94,6 +95,14 @@ struct SessionTable::State {
     }
   }
 
+  std::uint64_t draw_incarnation() { return random.draw_integer() % (std::uint64_t{1} << 8 * kIncarnationSize); }
+
+  void renew_incarnation(Peer& peer) {
+    peer.local_incarnation = draw_incarnation();
+    cancel_initiations(peer);
+    peer.sessions.handle_new_local_incarnation();
+  }
+
   [[nodiscard]] SessionRank get_rank(const Peer& peer, std::uint64_t generation, bool is_initiator) const {
     return {generation, (static_key.get_public_key() < peer.public_key) == is_initiator};
   }
@@ -102,20 +111,23 @@ struct SessionTable::State {
                                                             const HandshakePayload& remote,
                                                             const TransportSecrets& secrets, bool is_initiator,
                                                             TimePoint now) const {
-    auto session = std::make_unique<RankedSession>(SessionParameters{.peer = peer.id,
-                                                                     .local_index = local.index,
-                                                                     .remote_index = remote.index,
-                                                                     .peer_incarnation = remote.incarnation,
-                                                                     .clock_offset_hint = remote.clock - now,
-                                                                     .creation_time = now,
-                                                                     .is_initiator = is_initiator},
-                                                   secrets.send, secrets.receive);
+    auto session =
+        std::make_unique<RankedSession>(SessionParameters{.peer = peer.id,
+                                                          .local_index = local.index,
+                                                          .remote_index = remote.index,
+                                                          .incarnations = {local.incarnation, remote.incarnation},
+                                                          .peer_start_time = remote.clock - remote.uptime,
+                                                          .clock_offset_hint = remote.clock - now,
+                                                          .creation_time = now,
+                                                          .is_initiator = is_initiator},
+                                        secrets.send, secrets.receive);
     session->rank = get_rank(peer, local.generation, is_initiator);
     return session;
   }
 
   ByteView create_initiation(Peer& peer, TimePoint now) {
-    const HandshakePayload payload{peer.local_incarnation, draw_unused_index(), now, ++peer.max_generation};
+    const HandshakePayload payload{peer.local_incarnation, draw_unused_index(), now, ++peer.max_generation,
+                                   now - start_time};
     NoiseInitiator noise(to_bytes(kPrologue), static_key, generate_ephemeral_key(), peer.public_key);
     const std::optional<Bytes> noise_message = noise.write_initiation(encode_handshake_payload(payload));
     if (!noise_message) return {};
@@ -160,7 +172,8 @@ struct SessionTable::State {
     }
 
     budget.charge_multiplications(3);
-    const HandshakePayload local{peer.local_incarnation, draw_unused_index(), now, remote->generation};
+    const HandshakePayload local{peer.local_incarnation, draw_unused_index(), now, remote->generation,
+                                 now - start_time};
     const auto response = noise.write_response(generate_ephemeral_key(), encode_handshake_payload(local));
     if (!response) return {Kind::kForged};
     Bytes reply = encode_handshake_message({kResponseType, remote->index, response->message}, peer.public_key);
@@ -190,12 +203,17 @@ struct SessionTable::State {
     const std::optional<HandshakePayload> remote = decode_handshake_payload(response->payload);
     if (!remote) return {Kind::kMalformed};
     auto session = make_session(peer, initiation.payload, *remote, response->secrets, /*is_initiator=*/true, now);
+    if (peer.sessions.may_revive_connection(*session)) {
+      renew_incarnation(peer);
+      return {Kind::kIgnored};
+    }
     cancel_initiations(peer);
     peer.sessions.add_established_session(std::move(session));
     return {.kind = Kind::kEstablished, .peer = peer.id, .session = peer.sessions.get_send_session()};
   }
 
   RandomSource& random;
+  TimePoint start_time;
   ShardId shard;
   PeerLookup find_peer;
   KeyPair static_key;
@@ -210,14 +228,15 @@ struct SessionTable::State {
   std::unordered_map<std::uint32_t, Peer*> initiating_peers;  // By the index of each outstanding initiation.
 };
 
-SessionTable::SessionTable(const Key& private_key, RandomSource& random, ShardId shard, PeerLookup find_peer)
-    : state_(std::make_unique<State>(private_key, random, shard, std::move(find_peer))) {}
+SessionTable::SessionTable(const Key& private_key, RandomSource& random, ShardId shard, PeerLookup find_peer,
+                           TimePoint start_time)
+    : state_(std::make_unique<State>(private_key, random, shard, std::move(find_peer), start_time)) {}
 
 SessionTable::~SessionTable() = default;
 
 void SessionTable::add_peer(PeerId peer, const Key& public_key) {
   const auto [entry, is_inserted] =
-      state_->peers.try_emplace(peer, peer, public_key, state_->random.draw_integer(), state_->directory);
+      state_->peers.try_emplace(peer, peer, public_key, state_->draw_incarnation(), state_->directory);
   KESTREL_CHECK(is_inserted && state_->peers_by_key.emplace(public_key, &entry->second).second);
 }
 
@@ -264,6 +283,16 @@ Session* SessionTable::get_send_session(PeerId peer) { return state_->get_peer(p
 
 std::span<Session* const> SessionTable::list_receive_sessions(PeerId peer) {
   return state_->get_peer(peer).sessions.list_receive_sessions();
+}
+
+void SessionTable::renew_incarnation(PeerId peer) { state_->renew_incarnation(state_->get_peer(peer)); }
+
+bool SessionTable::admit_session(Session& session) {
+  if (static_cast<RankedSession&>(session).is_confirmed) return true;
+  Peer& peer = state_->get_peer(session.get_peer());
+  if (!peer.sessions.may_revive_connection(session)) return true;
+  state_->renew_incarnation(peer);
+  return false;
 }
 
 bool SessionTable::confirm_session(Session& session) {

@@ -32,9 +32,9 @@ struct HandshakeResult {
   std::size_t shard = 0;              // Set for kOtherShard.
 };
 
-// handle_message, confirm_session, discard_sessions and remove_peer may destroy sessions of the peer concerned, and
-// invalidate its list_receive_sessions. The send session survives until a call reports that it changed, and
-// confirm_session never destroys its argument.
+// handle_message, renew_incarnation, admit_session, confirm_session, discard_sessions and remove_peer may destroy
+// sessions of the peer concerned, and invalidate its list_receive_sessions. The send session survives until a call
+// reports that it changed, and confirm_session never destroys its argument.
 class SessionTable {
  public:
   // get_initiation returns the same bytes for this long.
@@ -45,7 +45,8 @@ class SessionTable {
   using PeerLookup = std::function<std::optional<PeerId>(const Key& public_key)>;
 
   // `random` must outlive the table. Every local index belongs to `shard`. `find_peer` knows the peers of all shards.
-  SessionTable(const Key& private_key, RandomSource& random, ShardId shard = {}, PeerLookup find_peer = {});
+  SessionTable(const Key& private_key, RandomSource& random, ShardId shard = {}, PeerLookup find_peer = {},
+               TimePoint start_time = {});
   ~SessionTable();
 
   // Draws this node's incarnation toward `peer`. Neither `peer` nor `public_key` may be in the table. The other
@@ -75,6 +76,11 @@ class SessionTable {
   // Returns every session of `peer`, the most likely to open the next frame first.
   std::span<Session* const> list_receive_sessions(PeerId peer);
 
+  // Draws a new incarnation toward `peer`, so that both ends start a new connection at the next handshake.
+  void renew_incarnation(PeerId peer);
+  // Call for every authenticated frame, before confirm_session. Returns false and destroys `session` if its peer is a
+  // process that another one with the same key had replaced. That process would continue a connection that is gone.
+  bool admit_session(Session& session);
   // Call for every authenticated frame. Returns true if `session` became the send session. After the call, `session`
   // always has the send session's peer incarnation.
   bool confirm_session(Session& session);

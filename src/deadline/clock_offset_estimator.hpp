@@ -24,6 +24,14 @@ class ClockOffsetEstimator {
   void add_inbound_sample(Duration raw_delay, TimePoint time) { inbound_.add_sample(raw_delay, time); }
   void add_outbound_sample(Duration raw_delay, TimePoint time) { outbound_.add_sample(raw_delay, time); }
 
+  // Each returns true if the sample would make the round trip negative. One of the clocks has then stopped or jumped.
+  [[nodiscard]] bool contradicts_inbound_sample(Duration raw_delay, TimePoint time) const {
+    return outbound_.has_value() && raw_delay + outbound_.get_value(time) < -kMaxSampleError;
+  }
+  [[nodiscard]] bool contradicts_outbound_sample(Duration raw_delay, TimePoint time) const {
+    return inbound_.has_value() && raw_delay + inbound_.get_value(time) < -kMaxSampleError;
+  }
+
   // Synchronized wall clocks say that the offset in inbound raw delays is within `error` of `offset`.
   void set_wall_clock_offset(Duration offset, Duration error, TimePoint now) {
     wall_inbound_.reset_value(error + offset, now);
@@ -54,6 +62,9 @@ class ClockOffsetEstimator {
   }
 
  private:
+  // Several times the rounding of the timestamps and of an acknowledgement's delay.
+  static constexpr Duration kMaxSampleError = 10ms;
+
   [[nodiscard]] bool has_samples() const { return inbound_.has_value() && outbound_.has_value(); }
 
   DriftingMinimum inbound_{kMaxClockDrift};

@@ -25,7 +25,7 @@ struct TestMedium {
   bool is_ipv6 = false;
   // Index 0 is the direction toward a node of higher index.
   std::array<bool, 2> is_up = {true, true};
-  Duration hold_end{};  // Nothing arrives before this time.
+  Duration hold_end{};               // Nothing arrives before this time.
   Duration buffer_duration = 200ms;  // Of each sender.
 };
 

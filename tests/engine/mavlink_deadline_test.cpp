@@ -122,8 +122,9 @@ TEST_F(MavlinkDeadlineTest, HeartbeatInALargeDatagramCrossesARadio) {
   header.key.destination_port = kMavlinkPort;
   for (int step = 0; step < 20; ++step, network_->run_for(250ms)) {
     Bytes datagram = make_mavlink_frame(kHeartbeat, {}, network_->make_payload(9));
-    while (datagram.size() < 600)
+    while (datagram.size() < 600) {
       datagram = concatenate_bytes({datagram, make_mavlink_frame(kAttitude, {}, Bytes(28))});
+    }
     network_->send_packet(0, make_udp_packet(header, datagram));
   }
   EXPECT_EQ(network_->get_host(1).get_peer_status(0).classes[to_index(kPosition)].delivered_packets, 20U);

@@ -24,9 +24,9 @@ TEST_P(SteadyLinkTest, DeliversEveryClass) {
   EngineNetwork network(2, {medium}, GetParam());
   for (const std::size_t index : {0, 1}) network.get_host(index).settings.links[0].is_metered = is_metered;
   if (has_other_settings) network.get_host(0).settings.classes[to_index(TrafficClass::kCommand)].deadline = 500ms;
-  std::vector<TestFlow> flows;
+  std::vector<TestFlow> flows(kRealTimeClassCount);
   for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
-    flows.push_back({0, 1, static_cast<TrafficClass>(index)});
+    flows[index].traffic_class = static_cast<TrafficClass>(index);
   }
   network.start_engines(4s);
   network.run_traffic(flows, 30, 20ms, 5s);

@@ -27,6 +27,7 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   void stop_engine();
   void pause_engine() { is_paused_ = true; }
   void resume_engine();
+  void step_clock(Duration step) { clock_offset_ += step; }
   void reload_settings();
   // Removes the link and its paths from the settings, and reloads them.
   void remove_link(const std::string& name);

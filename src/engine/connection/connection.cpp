@@ -37,7 +37,7 @@ bool implies_backlog(const Record& record) {
 
 Connection::Connection(NodeContext& node, Session& session, const std::string& peer_name,
                        std::array<ClassCounters, kClassCount>& counters)
-    : peer_incarnation_(session.get_peer_incarnation()),
+    : incarnations_(session.get_incarnations()),
       state_{node, session.get_peer(), peer_name, counters, node.now, &session},
       writer_(state_, *this),
       selector_(state_, writer_),
@@ -88,6 +88,8 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
       estimate_peer_time(*state_.session) - header.timestamp > kMaxFrameAge) {
     return FrameError::kReplayed;
   }
+  has_clock_step_ |= state_.clock.contradicts_inbound_sample(frame.receive_time - header.timestamp, frame.receive_time);
+  if (has_clock_step_) return FrameError::kReplayed;
   std::vector<Record>& records = state_.node.records;
   if (!parse_records(plaintext, records)) return FrameError::kMalformed;
   if (std::exchange(resume_time_, state_.node.resume_time) != state_.node.resume_time) {
@@ -228,6 +230,8 @@ void Connection::handle_contact(const Link& link) {
 void Connection::handle_ack(const AckRecord& ack, const FrameHeader& header, TimePoint receive_time) {
   PeerPath* path = state_.find_path(ack.path_id);
   if (path == nullptr || !path->model.handle_ack(ack, header.timestamp, receive_time, state_.get_now())) return;
+  has_clock_step_ |= state_.clock.contradicts_outbound_sample(path->model.get_latest_delay(),
+                                                              path->model.get_acknowledged_send_time());
   state_.clock.add_outbound_sample(path->model.get_latest_delay(), path->model.get_acknowledged_send_time());
   path->link.handle_lease(state_.peer, ack.lease);
   if (path->model.was_backlogged()) {

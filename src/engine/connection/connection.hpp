@@ -24,7 +24,13 @@ class Connection final : private FrameWriter::Piggyback {
   Connection(NodeContext& node, Session& session, const std::string& peer_name,
              std::array<ClassCounters, kClassCount>& counters);
 
-  [[nodiscard]] std::uint64_t get_peer_incarnation() const { return peer_incarnation_; }
+  [[nodiscard]] bool owns_session(const Session& session) const { return session.get_incarnations() == incarnations_; }
+  // True once a clock has stopped or jumped. No age can be judged, so the connection drops every frame.
+  [[nodiscard]] bool has_clock_step() const { return has_clock_step_; }
+  // Returns a local time at which the peer's daemon had certainly started.
+  [[nodiscard]] TimePoint estimate_peer_start_time() const {
+    return state_.session->get_peer_start_time() + inbound_delay_.get_value(state_.get_now());
+  }
   [[nodiscard]] const ConnectionState& get_state() const { return state_; }
   [[nodiscard]] PathTable& get_path_table() { return path_table_; }
   [[nodiscard]] OutboundFlows& get_outbound_flows() { return outbound_; }
@@ -59,7 +65,7 @@ class Connection final : private FrameWriter::Piggyback {
   void handle_ack(const AckRecord& ack, const FrameHeader& header, TimePoint receive_time);
   void log_command_warning();
 
-  const std::uint64_t peer_incarnation_;
+  const IncarnationPair incarnations_;
   ConnectionState state_;
   FrameWriter writer_;
   PathSelector selector_;
@@ -75,6 +81,7 @@ class Connection final : private FrameWriter::Piggyback {
   TimePoint resume_time_ = kDistantPast;
   TimePoint warning_check_time_ = kDistantPast;
   bool has_command_warning_ = false;
+  bool has_clock_step_ = false;
 };
 
 }  // namespace kestrel

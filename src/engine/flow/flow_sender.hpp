@@ -64,6 +64,7 @@ class FlowSender {
   [[nodiscard]] const FlowDescription& get_description() const { return description_; }
   [[nodiscard]] TrafficClass get_class() const { return get_flow_class(description_.id); }
   [[nodiscard]] bool is_idle() const { return packets_.empty() && unconfirmed_.empty(); }
+  [[nodiscard]] std::uint64_t get_oldest_sequence() const { return packets_.get_begin(); }
   [[nodiscard]] std::uint64_t get_next_sequence() const { return packets_.get_end(); }
   [[nodiscard]] bool has_unsent_packets() const { return !packets_.empty() && packets_[packets_.get_end() - 1].is_new; }
   // More unsent packets would only wait for the next frame.

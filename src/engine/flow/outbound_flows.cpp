@@ -9,6 +9,7 @@ namespace {
 // By class. Further flows share one flow, and so one order. The sum is a third of what InboundFlows accepts.
 constexpr std::array<std::size_t, kClassCount> kMaxFlowCounts = {192, 64, 96, 256, 896, 1};
 constexpr Duration kIdleFlowLifetime = 20s;
+constexpr Duration kPredecessorCheckInterval = 2ms;
 constexpr std::size_t kMaxFlowBytes = std::size_t{12} << 20;
 // By class: it may add a packet while all classes together hold less. So none can use up the memory of a higher one.
 constexpr std::array<std::size_t, kClassCount> kMaxHeldMebibytes = {30, 28, 26, 24, 16, 16};
@@ -58,6 +59,29 @@ OutboundFlows::Flow& OutboundFlows::create_flow(const Key& key, Policy policy, F
     flow.media_parser = std::make_unique<MediaParser>();
   }
   return flow;
+}
+
+void OutboundFlows::find_predecessor(Flow& flow) {
+  for (const std::vector<Flow*>& flows : active_flows_) {
+    for (const Flow* other : flows) {
+      if (other->key.flow != flow.key.flow || other->key.service || other->rule_version == flow.rule_version) continue;
+      flow.predecessor = {other->sender->get_description().id,
+                          other->sender->get_next_sequence() + other->queue.size()};
+    }
+  }
+}
+
+bool OutboundFlows::waits_for_predecessor(Flow& flow) {
+  if (!flow.predecessor) return false;
+  const auto other = flows_.find(flow.predecessor->first);
+  if (other != flows_.end() && other->second.is_active &&
+      other->second.sender->get_oldest_sequence() < flow.predecessor->second) {
+    // Its acknowledgement may be handled after this flow's turn in the pass.
+    state_.schedule_wakeup(state_.get_now() + kPredecessorCheckInterval);
+    return true;
+  }
+  flow.predecessor.reset();
+  return false;
 }
 
 void OutboundFlows::unregister_flow(const Flow& flow) {
@@ -117,6 +141,10 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
   const TimePoint now = state_.get_now();
   const std::optional<UdpTemplate> udp_template = extract_udp_template(packet, info);
   Flow& flow = get_ip_flow(info, classification, udp_template);
+  if (std::exchange(flow.rule_version, state_.node.rule_version) != state_.node.rule_version && !flow.is_active &&
+      flow.key.flow == info.key) {
+    find_predecessor(flow);
+  }
   const bool is_compressed = udp_template && udp_template == flow.udp_template;
   // A pure TCP acknowledgement is cumulative: it need not wait for older ones, and it replaces those still queued.
   const bool is_cumulative = info.is_pure_tcp_ack && flow.key.flow == info.key;
@@ -334,8 +362,10 @@ void OutboundFlows::send_class(TrafficClass traffic_class) {
     std::ptrdiff_t blocked_count = 0;
     for (auto current = first; blocked_count < last - first;) {
       FlowSender& sender = *(*current)->sender;
-      const bool has_sent = sender.send_next() || (*current == channel_ ? !sender.has_unsent_packets() && read_channel()
-                                                                        : read_queue(**current));
+      const bool has_sent =
+          !waits_for_predecessor(**current) &&
+          (sender.send_next() ||
+           (*current == channel_ ? !sender.has_unsent_packets() && read_channel() : read_queue(**current)));
       if (++current == last) current = first;
       blocked_count = has_sent ? 0 : blocked_count + 1;
       if (has_sent) next = current;

@@ -87,6 +87,9 @@ class OutboundFlows final : public ItemListener {
     FlowQueue<QueuedPacket> queue;
     std::unique_ptr<MediaParser> media_parser;   // Only for video under the fec policy.
     std::optional<std::uint64_t> first_counter;  // Of a service flow whose packets have one.
+    std::uint64_t rule_version = 0;              // When its last packet was classified.
+    // The flow that carried its packets before a reload, and the sequence number up to which they go first.
+    std::optional<std::pair<FlowId, std::uint64_t>> predecessor;
 
     [[nodiscard]] Policy get_policy() const { return sender->get_description().policy; }
   };
@@ -95,6 +98,9 @@ class OutboundFlows final : public ItemListener {
   Flow& get_ip_flow(const PacketInfo& info, const Classification& classification,
                     const std::optional<UdpTemplate>& udp_template);
   Flow& create_flow(const Key& key, Policy policy, FlowKind kind, Bytes context);
+  void find_predecessor(Flow& flow);
+  // Returns true while packets that `flow` must not overtake are unacknowledged.
+  bool waits_for_predecessor(Flow& flow);
   void unregister_flow(const Flow& flow);
   // Returns true if the packet's deadline is the max_deadline of its class.
   bool may_defer_packet(const Classification& classification, std::size_t payload_size);

@@ -41,6 +41,7 @@ TimePoint Node::get_next_timeout() const {
 }
 
 void Node::apply_settings(const EngineSettings& settings) {
+  if (settings.rules != context_.settings.rules) ++context_.rule_version;
   context_.classifier.set_rules(settings.rules);
   context_.settings = settings;
   apply_links(settings.links);

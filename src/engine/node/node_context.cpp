@@ -13,7 +13,9 @@ NodeContext::NodeContext(const EngineSettings& initial_settings, EngineOutput& e
       random(random_source),
       jitter(random_source.draw_integer()),
       shards(shard, engine_output),
-      sessions(settings.private_key, random_source, shard, [this](const Key& key) { return directory.find_peer(key); }),
+      sessions(
+          settings.private_key, random_source, shard, [this](const Key& key) { return directory.find_peer(key); },
+          start_time),
       now(start_time) {}
 
 void NodeContext::log_event(std::string_view message) {

@@ -65,6 +65,7 @@ struct NodeContext {
   SessionTable sessions;
   TimerQueue timers;
   Classifier classifier{{}};
+  std::uint64_t rule_version = 0;  // Counts the reloads that changed the rules.
 
   TimePoint now;
   // Acknowledgements that arrived this recently may still wait in a socket, so they are not yet overdue.

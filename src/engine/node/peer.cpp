@@ -160,9 +160,11 @@ void Peer::hold_packet(HeldPacket packet) {
   held_packets_.erase(dropped);
 }
 
+// A packet from before the peer's start was for an earlier run of its daemon.
 void Peer::release_held_packets() {
   for (const HeldPacket& held : std::exchange(held_packets_, {})) {
-    if (is_expired(held)) {
+    if (is_expired(held) ||
+        (!held.has_reached_new_peer && held.ingress_time < connection_->estimate_peer_start_time())) {
       count_unsent_packet(held);
       continue;
     }
@@ -185,7 +187,7 @@ bool Peer::offer_service_packet(const ServicePacket& packet) {
 
 bool Peer::handle_frame(const ReceivedFrame& frame, const FrameHeader& header, Session& session) {
   prefetch_state();
-  const bool is_known = connection_ && connection_->get_peer_incarnation() == session.get_peer_incarnation();
+  const bool is_known = connection_ && connection_->owns_session(session);
   const CipherKind cipher = frame.link.get_cipher();
   const ByteView ciphertext = frame.bytes.subspan(header.get_size());
   const MutableByteView plaintext =
@@ -202,7 +204,12 @@ bool Peer::handle_frame(const ReceivedFrame& frame, const FrameHeader& header, S
       unconfirmed_packet_.reset();
       held_packets_.clear();
     }
+    if (!node_.sessions.admit_session(session)) {
+      request_handshake();
+      return true;
+    }
     if (node_.sessions.confirm_session(session)) adopt_session(session);
+    const bool had_clock_step = connection_->has_clock_step();
     if (const auto error = connection_->handle_frame(frame, expanded, plaintext)) {
       node_.count_rejected_frame(*error);
     } else if (frame.link.get_traits().is_byte_stream) {
@@ -210,6 +217,13 @@ bool Peer::handle_frame(const ReceivedFrame& frame, const FrameHeader& header, S
     } else {
       frame.link.ports.select_port(frame.source, frame.is_on_alternate_port);
     }
+    if (connection_->has_clock_step() && !had_clock_step) {
+      node_.log_event(
+          fmt::format("peer {}: its clock or this node's has stopped or jumped; reconnecting", settings_.name));
+      node_.sessions.renew_incarnation(id_);
+    }
+    // The frame's timestamp bounds the peer's start more closely than a repeated initiation does.
+    if (!is_known) release_held_packets();
     schedule_pass();
     return true;
   }
@@ -221,7 +235,9 @@ void Peer::handle_handshake_result(const HandshakeResult& result, const Received
   if (result.kind == HandshakeResult::Kind::kEstablished) {
     frame.link.get_overhead_budget().charge_connection();
     frame.link.ports.select_port(frame.source, frame.is_on_alternate_port);
+    const bool is_known = connection_ && connection_->owns_session(*result.session);
     adopt_session(*result.session);
+    if (!is_known) release_held_packets();
     // The responder waits for a frame, which needs a path.
     if (frame.link.get_settings().is_multipoint && find_path(frame.link) == nullptr) {
       connection_->get_path_table().add_path(frame.link);
@@ -251,7 +267,7 @@ void Peer::adopt_session(Session& session) {
   attempts_.clear();
   reply_count_ = 0;
   handshake_request_time_ = kDistantPast;
-  if (!connection_ || connection_->get_peer_incarnation() != session.get_peer_incarnation()) {
+  if (!connection_ || !connection_->owns_session(session)) {
     node_.log_event(fmt::format("peer {}: {}", settings_.name, connection_ ? "restarted" : "connected"));
     // Whatever was queued for the old incarnation is stale, and may have been delivered to it.
     connection_.reset();
@@ -261,7 +277,6 @@ void Peer::adopt_session(Session& session) {
     observer_.handle_connection(*this);
     if (node_.channel_handler != nullptr) node_.channel_handler->handle_channel_open(id_, node_.now);
     unconfirmed_packet_.reset();
-    release_held_packets();
   }
   connection_->set_session(session);
   observer_.handle_session_change(*this, std::exchange(remote_index_, session.get_remote_index()));
@@ -277,6 +292,7 @@ void Peer::request_handshake() {
     return !round_trip || node_.now - unconfirmed_packet_->ingress_time < *round_trip + kMinRestartDuration;
   };
   if (unconfirmed_packet_ && is_reachable() && std::ranges::all_of(connection_->get_state().paths, is_prompt)) {
+    unconfirmed_packet_->has_reached_new_peer = true;
     hold_packet(std::move(*unconfirmed_packet_));
   }
   unconfirmed_packet_.reset();
@@ -286,6 +302,7 @@ void Peer::request_handshake() {
 
 bool Peer::needs_handshake() const {
   if (!connection_ || node_.now - handshake_request_time_ < kHandshakeRequestLifetime) return true;
+  if (connection_->has_clock_step()) return true;
   const ConnectionState& state = connection_->get_state();
   // The responder waits longer, so that the two do not rekey at once.
   const double limit = state.session->is_initiator() ? 1 : 1.2;

@@ -74,6 +74,7 @@ class Peer {
     Bytes bytes;
     Classification classification;
     TimePoint ingress_time;
+    bool has_reached_new_peer = false;  // The peer answered it at once with a request for a handshake.
   };
 
   // The initiations that one link has carried since the last handshake.
