@@ -97,6 +97,7 @@ void NodeRoutes::handle_status(EngineStatus status) {
   Snapshot snapshot(std::move(status), fleet_.get_fleet_status());
   if (bulk_) snapshot.bulk = bulk_->get_status();
   snapshot.daemon = fleet_.get_daemon_status();
+  if (list_problems_) std::ranges::move(list_problems_(), std::back_inserter(snapshot.daemon.problems));
   if (dashboard_problem_) snapshot.daemon.problems.push_back(*dashboard_problem_);
   snapshot.uptime = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time_);
   const auto answer_requests = [&](WaitList& wait_list, std::string_view content_type, auto format_snapshot) {

@@ -18,6 +18,7 @@ class NodeRoutes {
   // The routes that change nothing and send nothing.
   void add_status_routes(Router& router);
   void add_peer_routes(Router& router);
+  void set_problem_source(std::function<std::vector<Problem>()> source) { list_problems_ = std::move(source); }
 
   void handle_ping_reply(const PingReply& reply);
   void set_dashboard_problem(std::optional<Problem> problem) { dashboard_problem_ = std::move(problem); }
@@ -47,6 +48,7 @@ class NodeRoutes {
   NodeBackend& backend_;
   FleetBackend& fleet_;
   BulkService* bulk_;
+  std::function<std::vector<Problem>()> list_problems_;
   std::shared_ptr<TaskQueue> task_queue_;
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   // Concurrent requests share one snapshot, so clients cannot multiply the engine's work.

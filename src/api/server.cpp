@@ -33,10 +33,11 @@ class RoutingApiServer final : public ApiServer {
         http_server_(HttpServer::create(settings.temporary_directory)),
         node_routes_(backend, fleet, bulk, task_queue_),
         bulk_routes_(bulk, task_queue_) {
+    if (settings.add_routes) settings.add_routes(control_router_, task_queue_);
+    node_routes_.set_problem_source(settings.list_problems);
     bulk_routes_.add_routes(control_router_);
     node_routes_.add_status_routes(control_router_);
     node_routes_.add_peer_routes(control_router_);
-    if (settings.add_routes) settings.add_routes(control_router_, task_queue_);
     node_routes_.add_status_routes(dashboard_router_);
     add_dashboard_routes(dashboard_router_);
   }

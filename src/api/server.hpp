@@ -19,6 +19,7 @@ namespace kestrel {
 class BulkService;
 class Router;
 class TaskQueue;
+struct Problem;
 
 struct PingRequest {
   std::uint64_t request_id = 0;  // For Engine::send_ping.
@@ -64,8 +65,10 @@ struct ApiSettings {
   std::function<void(const StreamAddress&)> inbox_listener;
   // Takes the bodies that do not fit in memory.
   std::filesystem::path temporary_directory = "/var/tmp";
-  // If set, adds further routes to the control socket. Their handlers run on the queue's thread.
+  // If set, adds routes to the control socket, ahead of the server's own. Their handlers run on the queue's thread.
   std::function<void(Router&, const std::shared_ptr<TaskQueue>&)> add_routes;
+  // If set, returns further problems for the status. It must not block.
+  std::function<std::vector<Problem>()> list_problems;
 };
 
 // Its threads inherit the signal mask and the scheduling policy of the caller of start.

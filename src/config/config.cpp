@@ -118,8 +118,14 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
       table.find_value("congestion_control").get_boolean().value_or(engine.controls_congestion);
 }
 
+// As written, or through the symbolic links that exist now.
 bool contains_path(const std::filesystem::path& directory, const std::filesystem::path& path) {
-  return (path / "").native().starts_with((directory / "").native());
+  const auto has_prefix = [](const std::filesystem::path& whole, const std::filesystem::path& prefix) {
+    return !prefix.empty() && (whole / "").native().starts_with((prefix / "").native());
+  };
+  std::error_code error;  // A path that cannot be resolved is empty.
+  return has_prefix(path, directory) || has_prefix(std::filesystem::weakly_canonical(path, error),
+                                                   std::filesystem::weakly_canonical(directory, error));
 }
 
 // A directory of user files must not hold the daemon's own files, nor lie inside the store.

@@ -14,7 +14,6 @@
 #include "daemon/link_manager.hpp"
 #include "daemon/overlay_filter.hpp"
 #include "daemon/tun_routes.hpp"
-#include "files/api_transport.hpp"
 #include "files/service.hpp"
 #include "platform/file_lock.hpp"
 
@@ -139,10 +138,11 @@ Result<> Daemon::start() {
 
   files_.emplace(file_channel_, *bulk_, get_file_settings(config_),
                  [](std::string_view text) { spdlog::info("files: {}", text); });
-  auto api = ApiServer::start({config_.node.control_socket, config_.node.dashboard,
-                               std::bind_front(&FileService::handle_readable_stream, &*files_),
-                               config_.node.state_directory, std::bind_front(add_file_routes, std::ref(file_channel_))},
-                              data_plane_, fleet_, bulk_.get());
+  auto api = ApiServer::start(
+      {config_.node.control_socket, config_.node.dashboard,
+       std::bind_front(&FileService::handle_readable_stream, &*files_), config_.node.state_directory,
+       std::bind_front(&FileService::add_routes, &*files_), std::bind_front(&FileService::list_problems, &*files_)},
+      data_plane_, fleet_, bulk_.get());
   if (!api) return tl::unexpected(api.error());
   api_ = std::move(*api);
   sd_notify(0, "READY=1");

@@ -55,6 +55,12 @@ struct stat read_file_status(const FileDescriptor& file) {
   return status;
 }
 
+std::int64_t read_birth_time_ns(const FileDescriptor& file) {
+  struct statx status{};
+  check_file_operation(statx(file.get_number(), "", AT_EMPTY_PATH, STATX_BTIME, &status), "read a file's status");
+  return (status.stx_mask & STATX_BTIME) == 0 ? 0 : to_nanoseconds({status.stx_btime.tv_sec, status.stx_btime.tv_nsec});
+}
+
 std::optional<struct stat> find_entry(const FileDescriptor& directory, const std::string& name) {
   struct stat status{};
   const int result = fstatat(directory.get_number(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW);

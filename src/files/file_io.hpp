@@ -44,6 +44,8 @@ inline std::uint64_t get_allocated_bytes(const struct stat& status) {
   return static_cast<std::uint64_t>(status.st_blocks) * S_BLKSIZE;
 }
 struct stat read_file_status(const FileDescriptor& file);
+// Returns 0 if the file system does not record it.
+std::int64_t read_birth_time_ns(const FileDescriptor& file);
 // Does not follow a symbolic link. Returns nothing if the entry does not exist.
 std::optional<struct stat> find_entry(const FileDescriptor& directory, const std::string& name);
 

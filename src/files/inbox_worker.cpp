@@ -28,6 +28,17 @@ void InboxWorker::update_settings(FileSettings settings) {
   });
 }
 
+std::future<void> InboxWorker::submit_stored_request(StoredRequest request) {
+  const auto completion = std::make_shared<std::promise<void>>();
+  std::future<void> result = completion->get_future();
+  loop_.post_task([this, completion, request = std::move(request)]() mutable {
+    if (!receiver_) receiver_.emplace(settings_.inbox_directory, thread_.get_stop_token());
+    apply_stored_request(*receiver_, std::move(request));
+    completion->set_value();
+  });
+  return result;
+}
+
 TimePoint InboxWorker::run_step(const std::stop_token& stop_token) {
   const std::optional<FileChannel::Requester> requester = channel_.select_requester();
   if (!requester) return kNever;

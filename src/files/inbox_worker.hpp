@@ -2,8 +2,7 @@
 #pragma once
 
 #include "files/file_channel.hpp"
-#include "files/receiver.hpp"
-#include "files/worker.hpp"
+#include "files/store_migration.hpp"
 
 namespace kestrel {
 
@@ -14,6 +13,8 @@ class InboxWorker {
 
   // Thread-safe, and does not block.
   void update_settings(FileSettings settings);
+  // Likewise. It is a StoreMigration::RequestHandler.
+  std::future<void> submit_stored_request(StoredRequest request);
 
  private:
   TimePoint run_step(const std::stop_token& stop_token);

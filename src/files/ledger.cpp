@@ -65,6 +65,13 @@ void FileLedger::record_progress(std::string_view peer, std::span<const LedgerEn
   for (const auto& [key, size] : sizes) save_partial_size(key.first, key.second, size);
   for (const LedgerEntry& entry : entries) {
     save_partial_size(peer, entry.id, 0);
+    if (entry.is_moved) {
+      FileId last_id = entry.id;
+      std::fill(last_id.begin() + kNameIdBytes, last_id.end(), 0xff);
+      database_.execute_statement("DELETE FROM files WHERE peer = ? AND id BETWEEN ? AND ? AND substr(id, 1, ?) != ?",
+                                  peer, ByteView(entry.id).first(kNameIdBytes), ByteView(last_id), kSourceIdBytes,
+                                  ByteView(entry.id).first(kSourceIdBytes));
+    }
     database_.execute_statement("REPLACE INTO files VALUES (?, ?, ?, ?, ?)", peer, ByteView(entry.id), ++sequence,
                                 ByteView(entry.hash), std::string_view(entry.name));
   }

@@ -13,7 +13,8 @@ namespace kestrel {
 struct LedgerEntry {
   FileId id{};
   FileHash hash{};
-  std::string name;  // The last component in the inbox, if it is not the sender's.
+  std::string name;       // The last component in the inbox, if it is not the sender's.
+  bool is_moved = false;  // Not stored. It supersedes the unreleased entries of other files with its name.
 };
 
 // By peer and file.

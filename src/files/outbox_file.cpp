@@ -136,6 +136,11 @@ bool finish_removal(const FileDescriptor& directory, const std::string& staged_n
                     const std::stop_token& stop_token) {
   const auto status = find_entry(directory, staged_name);
   if (!status) return true;
+  // A change belongs to the other link, where it stays.
+  if (sent.version && status->st_ino == sent.version->inode && status->st_nlink > 1) {
+    remove_entry(directory, staged_name);
+    return true;
+  }
   if (S_ISREG(status->st_mode) &&
       (!sent.version || get_file_version(*status).has_same_size_and_modification_time(*sent.version))) {
     const FileDescriptor file = open_outbox_file(directory, staged_name);

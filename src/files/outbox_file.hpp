@@ -41,8 +41,8 @@ struct SentFile {
   std::optional<FileVersion> version;
 };
 
-// Deletes the staged entry if it is the sent file and has no writer. If it has changed, renames it to `sent.name`, or
-// to recovered-HASH if that name is empty or in use. Returns false if the file still exists.
+// Deletes the staged entry if it is the sent file and has no writer, or another link. If it has changed, renames it to
+// `sent.name`, or to recovered-HASH if that name is empty or in use. Returns false if the file still exists.
 bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, const SentFile& sent,
                     const std::stop_token& stop_token = {});
 

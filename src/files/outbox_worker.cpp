@@ -69,7 +69,9 @@ void OutboxWorker::publish_status() {
   OutboxStatus status{error_, unknown_names_};
   for (const auto& [peer, outbox] : outboxes_) {
     PeerOutboxStatus peer_status = outbox.get_status();
-    if (peer_status.file_count + peer_status.problem_count > 0) status.peers.push_back(std::move(peer_status));
+    if (peer_status.file_count + peer_status.problem_count > 0 || !peer_status.wait_reason.empty()) {
+      status.peers.push_back(std::move(peer_status));
+    }
   }
   for (const auto& callback : std::exchange(status_callbacks_, {})) callback(status);
   status_time_ = read_clock() + kStatusInterval;

@@ -25,11 +25,7 @@ PeerOutbox::PeerOutbox(const OutboxContext& context, std::string peer)
     : context_(context),
       peer_(std::move(peer)),
       transport_(context.open_transport(peer_)),
-      sender_(*transport_, {.open_file =
-                                [this](const OutgoingFile& file) {
-                                  return open_outbox_file(open_parent_directory(file.name),
-                                                          split_last_component(file.name).second);
-                                },
+      sender_(*transport_, {.open_file = std::bind_front(&PeerOutbox::open_source_file, this),
                             .report_outcome = std::bind_front(&PeerOutbox::handle_outcome, this),
                             .report_release = [this](const FileIds& ids) { released_ids_.push_back(ids); },
                             .stop_token = context.stop_token}) {}
@@ -57,7 +53,7 @@ void PeerOutbox::refresh_status() {
 PeerOutboxStatus PeerOutbox::get_status() const {
   PeerOutboxStatus status{.peer = peer_,
                           .file_count = names_.size() - (removals_.size() - recovered_count_) + unsettled_count_,
-                          .wait_reason = names_.empty() ? unsettled_reason_ : sender_.get_progress().wait_reason,
+                          .wait_reason = names_.empty() ? writer_reason_ : sender_.get_progress().wait_reason,
                           .problem_count = failures_.size() + sender_.get_deferred_count()};
   if (!sync_error_.empty()) status.wait_reason = sync_error_;
   const auto add_problem = [&](const std::string& name, const std::string& reason) {
@@ -83,7 +79,7 @@ void PeerOutbox::scan_files() {
   scan_time_ = kNever;
   is_scan_truncated_ = false;
   unsettled_count_ = 0;
-  unsettled_reason_.clear();
+  writer_reason_.clear();
   scan_entry(context_.root, peer_, "");
   min_scan_time_ = context_.read_time() + kScanPauseFactor * (context_.read_time() - start_time);
   request_scan(std::exchange(scan_time_, kNever));
@@ -150,8 +146,8 @@ void PeerOutbox::scan_file(const FileDescriptor& directory, const std::string& e
   const FileDescriptor file = open_outbox_file(directory, entry_name);
   const std::optional<Duration> settle_time = get_settle_time(file, context_.read_wall_time());
   if (settle_time != Duration{}) {
-    ++unsettled_count_;
-    if (!settle_time) unsettled_reason_ = fmt::format("{:?} is open for writing", name);
+    if (settle_time) ++unsettled_count_;
+    if (!settle_time) writer_reason_ = fmt::format("{:?} is open for writing", name);
     // A writer's close causes a scan, unless it opened the file by another hard link.
     return request_scan(context_.read_time() + settle_time.value_or(kRetryInterval));
   }
@@ -159,7 +155,7 @@ void PeerOutbox::scan_file(const FileDescriptor& directory, const std::string& e
     failure->second.scan_number = scan_number_;
   }
   names_.insert(name);
-  OutgoingFile outgoing{.name = name, .is_moved = true};
+  OutgoingFile outgoing{.name = name, .birth_time_ns = read_birth_time_ns(file), .is_moved = true};
   outgoing.set_status(read_file_status(file));
   sender_.add_file(std::move(outgoing));
   send_time_ = kDistantPast;
@@ -190,6 +186,13 @@ void PeerOutbox::retry_failures() {
 
 FileDescriptor PeerOutbox::open_parent_directory(const std::string& name) const {
   return open_directory_beneath(context_.root, peer_ + "/" + split_last_component(name).first);
+}
+
+FileDescriptor PeerOutbox::open_source_file(const OutgoingFile& file) const {
+  FileDescriptor descriptor =
+      open_outbox_file(open_parent_directory(file.name), split_last_component(file.name).second);
+  if (read_birth_time_ns(descriptor) != file.birth_time_ns) throw FileChangedError();
+  return descriptor;
 }
 
 void PeerOutbox::handle_outcome(const FileOutcome& outcome) try {
@@ -246,21 +249,33 @@ void PeerOutbox::release_staged_files() try {
 }
 
 void PeerOutbox::unlink_staged_files() {
-  for (; !released_ids_.empty() && removals_.at(released_ids_.front()).unlink_time <= context_.read_time();
-       released_ids_.pop_front()) {
-    const Removal removal = take_removal(released_ids_.front());
-    try {
-      finish_removal(open_parent_directory(removal.staged_name), split_last_component(removal.staged_name).second,
-                     removal.sent, context_.stop_token);
-      failures_.erase(removal.staged_name);
-    } catch (const FileError& error) {
-      skip_until_retry(removal.staged_name, error);
+  while (!released_ids_.empty() && removals_.at(released_ids_.front()).unlink_time <= context_.read_time()) {
+    const FileIds ids = released_ids_.front();
+    released_ids_.pop_front();
+    if (try_finish_removal(removals_.at(ids))) {
+      end_removal(ids);
+    } else {
+      removals_.at(ids).unlink_time = context_.read_time() + kRemovalDelay;
+      released_ids_.push_back(ids);
     }
   }
 }
 
-PeerOutbox::Removal PeerOutbox::take_removal(const FileIds& ids) {
-  Removal removal = std::move(removals_.extract(ids).mapped());
+// Returns false while a writer may still change the file, and the file could get its name back.
+bool PeerOutbox::try_finish_removal(const Removal& removal) try {
+  const FileDescriptor directory = open_parent_directory(removal.staged_name);
+  const std::string entry_name = split_last_component(removal.staged_name).second;
+  const bool is_deleted = finish_removal(directory, entry_name, removal.sent, context_.stop_token);
+  failures_.erase(removal.staged_name);
+  return is_deleted || removal.sent.name.empty() || !find_entry(directory, entry_name) ||
+         find_entry(directory, removal.sent.name);
+} catch (const FileError& error) {
+  skip_until_retry(removal.staged_name, error);
+  return true;
+}
+
+void PeerOutbox::end_removal(const FileIds& ids) {
+  const Removal removal = std::move(removals_.extract(ids).mapped());
   names_.erase(removal.staged_name);
   if (removal.sent.name.empty()) {
     --recovered_count_;
@@ -269,7 +284,6 @@ PeerOutbox::Removal PeerOutbox::take_removal(const FileIds& ids) {
   }
   // Scans have skipped the file's name.
   request_scan(context_.read_time() + kRescanDelay);
-  return removal;
 }
 
 PeerOutbox::Failure& PeerOutbox::record_failure(const std::string& name, const std::string& reason) {

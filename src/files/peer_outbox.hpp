@@ -66,11 +66,13 @@ class PeerOutbox {
   void retry_failures();
 
   [[nodiscard]] FileDescriptor open_parent_directory(const std::string& name) const;
+  [[nodiscard]] FileDescriptor open_source_file(const OutgoingFile& file) const;
   void handle_outcome(const FileOutcome& outcome);
   void start_removal(const FileIds& ids, Removal removal);
   void release_staged_files();
   void unlink_staged_files();
-  Removal take_removal(const FileIds& ids);
+  [[nodiscard]] bool try_finish_removal(const Removal& removal);
+  void end_removal(const FileIds& ids);
 
   Failure& record_failure(const std::string& name, const std::string& reason);
   void skip_until_retry(const std::string& name, const FileError& error);
@@ -94,7 +96,7 @@ class PeerOutbox {
   std::uint64_t scan_number_ = 0;
   bool is_scan_truncated_ = false;
   std::uint64_t unsettled_count_ = 0;  // Of the last scan's files that could not start yet.
-  std::string unsettled_reason_;
+  std::string writer_reason_;  // Names a file that is open for writing. It is not yet handed over, and not counted.
   std::string last_problem_;
   TimePoint scan_time_ = kDistantPast;
   TimePoint min_scan_time_ = kDistantPast;

@@ -42,22 +42,56 @@ void read_array(ByteReader& reader, MutableByteView output) {
 bool has_version_id(RecordType type) { return type == RecordType::kQuery || type == RecordType::kRelease; }
 bool has_name(RecordType type) { return type <= RecordType::kDirectory; }
 
-FileRecord read_record(ByteReader& reader) {
-  FileRecord record{.type = static_cast<RecordType>(reader.read_varint(to_index(RecordType::kRelease)))};
+FileRecord read_record(ByteReader& reader, std::uint8_t version) {
+  const bool is_current = version == kFormatVersion;
+  FileRecord record{.type = static_cast<RecordType>(
+                        reader.read_varint(to_index(is_current ? RecordType::kRelease : RecordType::kDiscard)))};
   if (record.type != RecordType::kDirectory) read_array(reader, record.id);
-  if (has_version_id(record.type)) read_array(reader, record.version_id);
+  if (is_current && has_version_id(record.type)) read_array(reader, record.version_id);
   if (record.type == RecordType::kQuery || record.type == RecordType::kData) {
     record.size = reader.read_varint(INT64_MAX);
-    record.hole_size = reader.read_varint(record.size);
+    if (is_current) record.hole_size = reader.read_varint(record.size);
   }
-  if (has_name(record.type)) record.name = read_text(reader, kMaxFileNameBytes);
+  if (has_name(record.type) && (is_current || record.type != RecordType::kQuery)) {
+    record.name = read_text(reader, kMaxFileNameBytes);
+  }
   if (record.type != RecordType::kData) return record;
   record.modification_time_ns = static_cast<std::int64_t>(reader.read_varint());
-  record.is_moved = reader.read_varint(1) == 1;
+  record.is_moved = is_current && reader.read_varint(1) == 1;
   record.offset = reader.read_varint(record.size);
   record.data = reader.read_bytes(reader.read_varint(record.size - record.offset));
   if (record.is_last()) read_array(reader, record.hash);
   return record;
+}
+
+Result<FileRequest> decode_request_version(ByteView body, std::uint8_t version) {
+  ByteReader reader(body);
+  FileRequest request{.id = reader.read_varint()};
+  while (reader.get_remaining_size() > 0) {
+    if (request.records.size() == kMaxRecordCount) return make_error("more than {} records", kMaxRecordCount);
+    request.records.push_back(read_record(reader, version));
+  }
+  if (!reader.is_valid()) return make_error("a record is truncated or has a field out of range");
+  return request;
+}
+
+Result<Bytes> unpack_body_version(Bytes payload, std::uint8_t version) {
+  if (payload.size() < kTrailerBytes || payload.back() != version) {
+    return make_error("the message is not in format version {}", version);
+  }
+  const auto compression = static_cast<Compression>(payload[payload.size() - kTrailerBytes]);
+  payload.resize(payload.size() - kTrailerBytes);
+  if (compression == Compression::kNone) return payload;
+  // The library's two error values also exceed the limit.
+  const std::uint64_t size = ZSTD_getFrameContentSize(payload.data(), payload.size());
+  if (compression != Compression::kZstd || size > kMaxBodyBytes) {
+    return make_error("the body's size is unknown or exceeds {} bytes", kMaxBodyBytes);
+  }
+  Bytes body(size);
+  if (ZSTD_decompress(body.data(), body.size(), payload.data(), payload.size()) != size) {
+    return make_error("the body is not a valid zstd frame");
+  }
+  return body;
 }
 
 bool has_hash(RecordStatus status) { return status == RecordStatus::kComplete || status == RecordStatus::kDuplicate; }
@@ -107,16 +141,8 @@ void append_record(Bytes& body, const FileRecord& record) {
   if (record.is_last()) append_bytes(body, record.hash);
 }
 
-Result<FileRequest> decode_request(ByteView body) {
-  ByteReader reader(body);
-  FileRequest request{.id = reader.read_varint()};
-  while (reader.get_remaining_size() > 0) {
-    if (request.records.size() == kMaxRecordCount) return make_error("more than {} records", kMaxRecordCount);
-    request.records.push_back(read_record(reader));
-  }
-  if (!reader.is_valid()) return make_error("a record is truncated or has a field out of range");
-  return request;
-}
+Result<FileRequest> decode_request(ByteView body) { return decode_request_version(body, kFormatVersion); }
+Result<FileRequest> decode_version_1_request(ByteView body) { return decode_request_version(body, 1); }
 
 Bytes encode_reply(const FileReply& reply) {
   Bytes body;
@@ -185,23 +211,7 @@ Bytes pack_body(Bytes body) {
   return body;
 }
 
-Result<Bytes> unpack_body(Bytes payload) {
-  if (payload.size() < kTrailerBytes || payload.back() != kFormatVersion) {
-    return make_error("the message is not in format version {}", kFormatVersion);
-  }
-  const auto compression = static_cast<Compression>(payload[payload.size() - kTrailerBytes]);
-  payload.resize(payload.size() - kTrailerBytes);
-  if (compression == Compression::kNone) return payload;
-  // The library's two error values also exceed the limit.
-  const std::uint64_t size = ZSTD_getFrameContentSize(payload.data(), payload.size());
-  if (compression != Compression::kZstd || size > kMaxBodyBytes) {
-    return make_error("the body's size is unknown or exceeds {} bytes", kMaxBodyBytes);
-  }
-  Bytes body(size);
-  if (ZSTD_decompress(body.data(), body.size(), payload.data(), payload.size()) != size) {
-    return make_error("the body is not a valid zstd frame");
-  }
-  return body;
-}
+Result<Bytes> unpack_body(Bytes payload) { return unpack_body_version(std::move(payload), kFormatVersion); }
+Result<Bytes> unpack_version_1_body(Bytes payload) { return unpack_body_version(std::move(payload), 1); }
 
 }  // namespace kestrel

@@ -26,6 +26,10 @@ inline constexpr std::size_t kMaxSenderCount = 128;
 inline constexpr std::size_t kMinPeerWindowBytes = std::size_t{128} << 10;
 
 using FileId = std::array<std::uint8_t, 16>;
+// The first bytes of a moved file's id depend only on its name, and the last ones are 0 unless its contents have chosen
+// another id.
+inline constexpr std::size_t kNameIdBytes = 6;
+inline constexpr std::size_t kSourceIdBytes = 12;
 using FileHash = std::array<std::uint8_t, 32>;  // SHA-256
 
 // A valid name is a relative path with no empty, "." or ".." component.
@@ -37,7 +41,7 @@ enum class RecordType : std::uint8_t { kQuery, kData, kDirectory, kDiscard, kRel
 struct FileRecord {
   RecordType type{};
   FileId id{};  // Not kDirectory.
-  // kQuery and kRelease. It also depends on the change time. Version 0.1 used it as the id.
+  // kQuery and kRelease. It depends on the change time, and differs from `id` only for a moved file.
   FileId version_id{};
   std::string_view name;  // kData and kDirectory. kQuery: its directory part, which may be empty. Not validated.
   // kQuery and kData.
@@ -111,5 +115,9 @@ Result<TransportState> decode_transport_state(ByteView bytes);
 // Convert between a body and its payload, which may be compressed.
 Bytes pack_body(Bytes body);
 Result<Bytes> unpack_body(Bytes payload);
+
+// For the requests that version 0.1 has left in a bulk store.
+Result<Bytes> unpack_version_1_body(Bytes payload);
+Result<FileRequest> decode_version_1_request(ByteView body);
 
 }  // namespace kestrel

@@ -174,7 +174,9 @@ class FileReceiver::Batch {
       return {.status = RecordStatus::kComplete, .hash = entry->hash, .text = entry->name};
     }
     if (record.type == RecordType::kQuery) {
-      if (!partial && is_known_file(record.version_id)) return {RecordStatus::kUseVersionId};
+      if (!partial && record.version_id != record.id && is_known_file(record.version_id)) {
+        return {RecordStatus::kUseVersionId};
+      }
       // A file that could not be published must not cross the links.
       if (record.name != checked_path_) check_destination(inbox_.root, peer_ + "/" + std::string(record.name));
       checked_path_ = record.name;
@@ -256,7 +258,7 @@ class FileReceiver::Batch {
     fchmod(file.get_number(), file_mode_);  // Fails where there are no modes.
     set_modification_time(file, record.modification_time_ns);
     completed_ids_.insert(record.id);
-    verified_entries_.push_back({record.id, record.hash});
+    verified_entries_.push_back({.id = record.id, .hash = record.hash, .is_moved = record.is_moved});
     return {.status = RecordStatus::kComplete, .hash = record.hash};
   }
 

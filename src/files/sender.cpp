@@ -26,11 +26,19 @@ FileId derive_file_id(ByteView identity) {
   return id;
 }
 
-// The id omits the change time, which every new or deleted hard link sets. The version id must stay as in version 0.1.
+// The version id must stay as in version 0.1. A moved file's id has the birth time in place of the change time, which
+// the deletion of each other hard link sets.
 FileIds make_file_ids(const OutgoingFile& file, std::uint64_t salt) {
-  const std::string prefix = fmt::format("{} {} {}", salt, file.version.size, file.version.modification_time_ns);
-  return {derive_file_id(to_bytes(fmt::format("{} {} {}", prefix, file.is_moved ? "move" : "copy", file.name))),
-          derive_file_id(to_bytes(fmt::format("{} {} {}", prefix, file.version.change_time_ns, file.name)))};
+  const auto derive_id = [&](std::int64_t time_ns) {
+    return derive_file_id(to_bytes(
+        fmt::format("{} {} {} {} {}", salt, file.version.size, file.version.modification_time_ns, time_ns, file.name)));
+  };
+  const FileId version_id = derive_id(file.version.change_time_ns);
+  if (!file.is_moved) return {version_id, version_id};
+  FileId id{};
+  std::copy_n(derive_id(file.birth_time_ns).begin(), kSourceIdBytes, id.begin());
+  std::copy_n(derive_file_id(to_bytes(file.name)).begin(), kNameIdBytes, id.begin());
+  return {id, version_id};
 }
 
 bool is_transient(BulkErrorCode code) {
@@ -212,10 +220,15 @@ void FileSender::handle_completion(TransferKey key, const RecordResult& result) 
   if (!is_directory && content.hash != result.hash) {
     if (transfer.reader.get_hash() == result.hash) throw FileChangedError();
     // The receiver has other contents under this id. The next id is the same in every run.
-    Bytes identity(transfer.ids.id.begin(), transfer.ids.id.end());
+    FileIds& ids = transfer.ids;
+    Bytes identity(ids.id.begin(), ids.id.end());
     std::ranges::copy(content.hash, std::back_inserter(identity));
-    if (transfer.ids.version_id == transfer.ids.id) transfer.ids.version_id = derive_file_id(identity);
-    transfer.ids.id = derive_file_id(identity);
+    const FileId next_id = derive_file_id(identity);
+    if (ids.id == ids.version_id) {
+      ids = {next_id, next_id};
+    } else {
+      std::copy(next_id.begin() + kSourceIdBytes, next_id.end(), ids.id.begin() + kSourceIdBytes);
+    }
     transfer.reader.require_hash(content.hash);
     return handle_mismatch(key);
   }

@@ -15,8 +15,8 @@ inline constexpr std::array<std::string_view, 4> kFileStateNames = {"delivered",
                                                                     "failed"};
 
 struct FileIds {
-  FileId id{};          // From the name, the size and the modification time.
-  FileId version_id{};  // From the change time too.
+  FileId id{};          // Equals version_id unless the file is moved.
+  FileId version_id{};  // From the name, the size, the modification time and the change time.
 
   auto operator<=>(const FileIds&) const = default;
 };

@@ -2,6 +2,7 @@
 
 #include "api/json.hpp"
 #include "files/api_transport.hpp"
+#include "fleet/status.hpp"
 
 namespace kestrel {
 namespace {
@@ -38,8 +39,45 @@ Json encode_file_status(OutboxStatus outbox, std::map<std::string, std::size_t> 
 
 }  // namespace
 
+std::vector<Problem> FileService::list_problems() const {
+  const OutboxStatus outbox = outbox_worker_.get_status();
+  std::vector<Problem> problems;
+  const auto add_problem = [&](std::string message, std::string_view remedy) {
+    problems.push_back(
+        {.topic = Topic::kBulk, .severity = Severity::kWarning, .message = std::move(message), .remedy = remedy});
+  };
+  if (!outbox.error.empty()) {
+    add_problem(outbox.error, "repair outbox_directory; `kestrel doctor` checks its permissions");
+  }
+  if (!outbox.unknown_names.empty()) {
+    add_problem(fmt::format("{:?} in the outbox is not the name of a peer", outbox.unknown_names.front()),
+                "put files in OUTBOX/PEER/");
+  }
+  for (const PeerOutboxStatus& peer : outbox.peers) {
+    if (peer.problems.empty()) continue;
+    const OutboxProblem& first = peer.problems.front();
+    add_problem(
+        fmt::format("{:?}{} in the outbox cannot be sent: {:?}", peer.peer + "/" + first.name,
+                    peer.problem_count > 1 ? fmt::format(" and {} more", peer.problem_count - 1) : "", first.reason),
+        "correct or remove each entry; GET /v1/files and the daemon's log name the others");
+  }
+  return problems;
+}
+
 void FileService::add_routes(Router& router, const std::shared_ptr<TaskQueue>& task_queue) {
   add_file_routes(channel_, router, task_queue);
+  // A command of version 0.1 that ran through the upgrade would wait for a reply without end.
+  for (const std::string_view prefix : {kOldRequestStreamPrefix, kOldReplyStreamPrefix}) {
+    for (unsigned number = 0; number < kOldStreamCount; ++number) {
+      router.add_route(
+          "POST", fmt::format("/v1/outbox/{{peer}}/{}{}", prefix, number),
+          [](const RouteRequest&) {
+            throw RequestError{
+                400, "the stream's name is reserved; if `kestrel send` ran through an upgrade, run it again to resume"};
+          },
+          BodyUse::kAccepted);
+    }
+  }
   router.add_route("GET", "/v1/files", [this, task_queue](const RouteRequest& request) {
     outbox_worker_.request_status([this, task_queue,
                                    exchange = std::weak_ptr(request.exchange)](const OutboxStatus& outbox) {

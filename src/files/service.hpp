@@ -9,6 +9,7 @@ namespace kestrel {
 
 class Router;
 class TaskQueue;
+struct Problem;
 
 // Every method is thread-safe and does not block. `channel` and `bulk` must outlive the service.
 class FileService {
@@ -17,7 +18,7 @@ class FileService {
       : channel_(channel),
         inbox_worker_(channel, settings, log_event),
         outbox_worker_(channel, settings, log_event),
-        migration_(bulk) {}
+        migration_(bulk, std::bind_front(&InboxWorker::submit_stored_request, &inbox_worker_)) {}
 
   void update_settings(const FileSettings& settings) {
     inbox_worker_.update_settings(settings);
@@ -27,8 +28,10 @@ class FileService {
   // Must be called as the bulk service's inbox listener is.
   void handle_readable_stream(const StreamAddress& address) { migration_.handle_readable_stream(address); }
 
-  // For ApiSettings::add_routes. The service must outlive the server.
+  // For ApiSettings::add_routes. The service must outlive the server, and its routes must precede those of the store.
   void add_routes(Router& router, const std::shared_ptr<TaskQueue>& task_queue);
+  // For ApiSettings::list_problems.
+  [[nodiscard]] std::vector<Problem> list_problems() const;
 
  private:
   FileChannel& channel_;

@@ -10,9 +10,10 @@ struct OutgoingFile {
   std::string name;  // At the receiver.
   FileVersion version;
   std::uint64_t hole_size = 0;
-  bool is_directory = false;      // An empty one, with size 0.
-  bool is_moved = false;          // It is deleted once it has arrived.
-  std::optional<Bytes> snapshot;  // If set, the contents, and the file is not opened.
+  std::int64_t birth_time_ns = 0;  // Only of a moved file.
+  bool is_directory = false;       // An empty one, with size 0.
+  bool is_moved = false;           // It is deleted once it has arrived.
+  std::optional<Bytes> snapshot;   // If set, the contents, and the file is not opened.
 
   void set_status(const struct stat& status);
 };

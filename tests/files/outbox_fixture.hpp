@@ -98,6 +98,13 @@ inline void wait_for_new_change_time(const fs::path& path) {
   } while (read_change_time(directory.get_path() / "clock") <= read_change_time(path));
 }
 
+// As version 0.1 derives it.
+inline FileId make_old_id(const fs::path& directory, const std::string& name) {
+  const FileVersion version = get_file_version(read_file_status(open_path(directory / name, O_RDONLY)));
+  return parse_file_id(format_hexadecimal(compute_hash(to_bytes(
+      fmt::format("0 {} {} {} {}", version.size, version.modification_time_ns, version.change_time_ns, name)))));
+}
+
 // Keeps the size and the modification time, as a file system with coarse timestamps does.
 inline void replace_keeping_time(const fs::path& path, std::string_view content) {
   const fs::path temporary_path = path.parent_path() / ".replacement";

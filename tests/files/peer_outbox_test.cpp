@@ -26,13 +26,6 @@ class PeerOutboxTest : public testing::Test, public OutboxFixture {
     return size;
   }
 
-  // As version 0.1 derives it.
-  FileId make_old_id(const std::string& name) {
-    const FileVersion version = get_file_version(read_file_status(open_path(source / name, O_RDONLY)));
-    return parse_file_id(format_hexadecimal(compute_hash(to_bytes(
-        fmt::format("0 {} {} {} {}", version.size, version.modification_time_ns, version.change_time_ns, name)))));
-  }
-
   fs::path original_ = directory.get_path() / "original";
 };
 
@@ -81,6 +74,32 @@ TEST_F(PeerOutboxTest, SendsAReplacementWithTheSameSizeAndTime) {
   }
 }
 
+TEST_F(PeerOutboxTest, SendsAFileAgainThatAnotherHasReplacedBeforeItsConfirmation) {
+  for (const bool is_restarted : {false, true}) {
+    write_test_file(source / "plan", "A");
+    ASSERT_TRUE(run_until_arrival());
+    wait_for_new_change_time(source / "plan");
+    fs::rename(source / "plan", original_);
+    write_test_file(source / "plan", "BB");
+    if (is_restarted) restart_sender();
+    ASSERT_TRUE(drain_outbox());
+    EXPECT_EQ(consume_files().size(), 2U);
+    fs::rename(original_, source / "plan");
+    ASSERT_TRUE(drain_outbox());
+    EXPECT_EQ(consume_files(), (FileContents{{"plan", "A"}}));
+  }
+}
+
+TEST_F(PeerOutboxTest, DeletesALinkWhoseOriginalIsWrittenAfterTheConfirmation) {
+  write_test_file(original_, "first");
+  fs::create_hard_link(original_, source / "log");
+  ASSERT_TRUE(run_until([&] { return !fs::exists(source / "log"); }));
+  std::ofstream writer(original_, std::ios::app);
+  writer << " second" << std::flush;
+  ASSERT_TRUE(drain_outbox());
+  EXPECT_EQ(consume_files(), (FileContents{{"log", "first"}}));
+}
+
 // An O_PATH descriptor has resolved the name and has no write access yet, like an `open` that is preempted.
 TEST_F(PeerOutboxTest, KeepsTheBytesOfAWriterThatResolvedTheNameBeforeTheRename) {
   write_test_file(source / "log", "first");
@@ -88,7 +107,10 @@ TEST_F(PeerOutboxTest, KeepsTheBytesOfAWriterThatResolvedTheNameBeforeTheRename)
   ASSERT_TRUE(run_until([&] { return !fs::exists(source / "log"); }));
   const TimePoint rename_time = now;
   while (now + step_duration < rename_time + PeerOutbox::kRemovalDelay) run_step();
-  std::ofstream(fmt::format("/proc/self/fd/{}", resolved.get_number()), std::ios::app) << " second";
+  std::ofstream writer(fmt::format("/proc/self/fd/{}", resolved.get_number()), std::ios::app);
+  EXPECT_FALSE(drain_outbox(10s));
+  writer << " second";
+  writer.close();
   ASSERT_TRUE(drain_outbox());
   EXPECT_THAT(consume_files(), Contains(testing::Pair(testing::StartsWith("log."), "first second")));
 }
@@ -110,13 +132,14 @@ TEST_F(PeerOutboxTest, ResumesTheFilesOfVersion01) {
   const std::string large = make_random_text(400'000);
   write_test_file(source / "arrived", "x");
   write_test_file(source / "large", large);
-  write_test_file(inbox / ".kestrel/drone" / format_hexadecimal(make_old_id("large")), large.substr(0, 399'000));
+  write_test_file(inbox / ".kestrel/drone" / format_hexadecimal(make_old_id(source, "large")),
+                  large.substr(0, 399'000));
   Database(inbox / ".kestrel/.ledger.db", nullptr)
       .execute_script(fmt::format(
           "PRAGMA journal_mode = WAL; PRAGMA user_version = 1;"
           "CREATE TABLE files (peer TEXT, id BLOB, sequence INTEGER, hash BLOB, PRIMARY KEY (peer, id)) WITHOUT ROWID;"
           "CREATE INDEX files_by_age ON files (peer, sequence); INSERT INTO files VALUES ('drone', x'{}', 1, x'{}')",
-          format_hexadecimal(make_old_id("arrived")), format_hexadecimal(compute_hash(to_bytes("x")))));
+          format_hexadecimal(make_old_id(source, "arrived")), format_hexadecimal(compute_hash(to_bytes("x")))));
   ASSERT_TRUE(drain_outbox());
   EXPECT_TRUE(consume_files() == (FileContents{{"large", large}}));
   EXPECT_LE(transport->post_count, 5U);
@@ -179,15 +202,17 @@ TEST_F(PeerOutboxTest, LogsEachFailureOnce) {
   EXPECT_EQ(outbox->get_status().file_count, 4U);
 }
 
-TEST_F(PeerOutboxTest, CountsAFileFromItsCreationToItsDeletion) {
+TEST_F(PeerOutboxTest, CountsAFileFromItsCloseToItsDeletion) {
   advance_sender();
   outbox->refresh_status();
   EXPECT_EQ(outbox->get_status().file_count, 0U);
   std::ofstream writer(source / "log");
   outbox->refresh_status();
-  EXPECT_EQ(outbox->get_status().file_count, 1U);
+  EXPECT_EQ(outbox->get_status().file_count, 0U);
   EXPECT_THAT(outbox->get_status().wait_reason, HasSubstr("open for writing"));
   writer.close();
+  outbox->refresh_status();
+  EXPECT_EQ(outbox->get_status().file_count, 1U);
   ASSERT_TRUE(run_until([&] { return outbox->get_status().file_count != 1; }));
   EXPECT_EQ(outbox->get_status().file_count, 0U);
   EXPECT_TRUE(fs::is_empty(source));

@@ -72,9 +72,24 @@ TEST_F(SourceChangeTest, IgnoresANewLink) {
   fs::create_hard_link(path_, directory_.get_path() / "link");
   EXPECT_FALSE(run_steps(command, 1000));
   EXPECT_EQ(command.outcomes.at(0).state, FileState::kDelivered);
-  FakeCommand rerun(path_);
-  EXPECT_FALSE(run_steps(rerun, 1000));
-  EXPECT_EQ(rerun.outcomes.at(0).state, FileState::kAlreadyDelivered);
+}
+
+TEST_F(SourceChangeTest, SendsARestoredVersionAgain) {
+  const auto send_file = [&] {
+    FakeCommand command(path_);
+    EXPECT_FALSE(run_steps(command, 1000));
+    std::string content = read_test_file(received_ / "source");
+    fs::remove(received_ / "source");
+    return content;
+  };
+  write_test_file(path_, "A");
+  EXPECT_EQ(send_file(), "A");
+  wait_for_new_change_time(path_);
+  fs::rename(path_, directory_.get_path() / "backup");
+  write_test_file(path_, "B");
+  EXPECT_EQ(send_file(), "B");
+  fs::rename(directory_.get_path() / "backup", path_);
+  EXPECT_EQ(send_file(), "A");
 }
 
 TEST_F(SourceChangeTest, SendsNoSmallFileAgainInARerun) {

@@ -99,6 +99,26 @@ class OutboxTest(unittest.TestCase):
             wait_until(lambda: not any(names for _, _, names in os.walk(outbox)), "the outbox did not drain")
             self.assertEqual(compute_tree_hashes(fleet.inbox), expected_hashes)
 
+    def test_wait_covers_the_outbox_and_a_command(self):
+        with FileFleet() as fleet:
+            outbox, path = self.enable_outbox(fleet), fleet.files / "sent.bin"
+            wait_arguments = ("exec", SENDER, "kestrel", "wait", "--bulk", "--timeout", "120")
+            fleet.run_command(*wait_arguments)
+            write_random_file(outbox / "moved.bin", 1_000_000)
+            fleet.run_command(*wait_arguments)
+            self.assertEqual(list(outbox.iterdir()), [])
+            self.assertEqual(list(compute_tree_hashes(fleet.inbox)), ["moved.bin"])
+
+            write_random_file(path, 1_000_000)
+            fleet.set_links("cut")
+            process, events = fleet.start_send(path)
+            next(events)
+            self.assertEqual(fleet.run_command(*wait_arguments[:-1], "1", check=False).returncode, 1)
+            fleet.set_links("restore")
+            fleet.run_command(*wait_arguments)
+            self.assertEqual(compute_hash(fleet.inbox / path.name), compute_hash(path))
+            self.assertEqual(process.wait(), 0)
+
     def test_equal_lines_that_are_appended_all_arrive(self):
         with FileFleet() as fleet:
             path = self.enable_outbox(fleet) / "events.log"
