@@ -152,7 +152,7 @@ void NodeRoutes::start_ping(const RouteRequest& request) {
     if (!traffic_class) return exchange->send_response(make_error_response(503, traffic_class.error().message));
     send_ping(exchange, {ping.request_id, ping.peer_name, *traffic_class, ping.link_name}, timeout);
   });
-}
+}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the std::function owns the closure.
 
 void NodeRoutes::send_ping(const std::shared_ptr<HttpExchange>& exchange, const PingRequest& ping, Duration timeout) {
   respond_after(*exchange, timeout, 504, fmt::format("no reply within {} ms", timeout / 1ms));

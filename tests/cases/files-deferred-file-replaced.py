@@ -6,23 +6,31 @@ file of the same name. The sender repeats its query for the old size and never e
 is not sent, and `kestrel send` does not exit. With --control the small file is the first one with its name.
 """
 
+import os
 import time
 
-from lib.harness import run_test, wait_until
+from lib.harness import run_command, run_test, wait_until
 from lib_files import IS_CONTROL, MIB, SendCommand, get_inbox, get_outbox, print_log_lines, start_star, write_file
 
 TIMEOUT_S = 40
 
 
+def mount_inbox(fleet, sender, receiver):
+    inbox_directory = receiver.directory / "inbox"
+    inbox_directory.mkdir()
+    run_command("mount", "-t", "tmpfs", "-o", f"size={128 * MIB}", "tmpfs", inbox_directory)
+    receiver.bulk_options["inbox_directory"] = str(inbox_directory)
+
+
 def test_replacement_of_waiting_file():
-    with start_star(disk_mib=128) as (fleet, sender, receiver):
-        outbox_path, source_path = get_outbox(sender, receiver) / "flight.log", fleet.directory / "video.ts"
+    with start_star(disk_mib=512, prepare_nodes=mount_inbox) as (fleet, sender, receiver):
+        outbox_path, source_path = get_outbox(sender, receiver) / "flight.log", sender.disk / "video.ts"
         if IS_CONTROL:
             write_file(source_path, b"short clip\n")
         else:
             for path in (outbox_path, source_path):
-                with open(path, "wb") as sparse_file:
-                    sparse_file.truncate(200 * MIB)
+                with open(path, "wb") as large_file:
+                    os.posix_fallocate(large_file.fileno(), 0, 200 * MIB)  # A hole would need no space in the inbox.
         with SendCommand(sender, receiver, source_path) as command:
             if not IS_CONTROL:
                 wait_until(
