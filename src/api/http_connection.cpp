@@ -1,5 +1,6 @@
 #include "api/http_connection.hpp"
 
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <boost/asio/post.hpp>
@@ -68,8 +69,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       : socket_(std::move(socket)), timer_(socket_.get_executor()), context_(context) {}
 
   void start_serving() {
-    // Completes when the client closes the socket, but not when it only shuts down its sending side.
-    socket_.async_wait(StreamSocket::wait_error, [self = shared_from_this()](ErrorCode) { self->close_connection(); });
+    wait_for_hangup();
     ErrorCode error;
     if (check_success(socket_.non_blocking(true, error))) read_header();
   }
@@ -121,6 +121,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
     bool has_blocked = false;
     int unread_size = 0;  // In the socket's buffer.
   };
+
+  // The wait completes when the client closes the socket, but not when it only shuts down its sending side. It can also
+  // complete for an event of a closed socket, whose state Asio has given to this one.
+  void wait_for_hangup() {
+    socket_.async_wait(StreamSocket::wait_error, [self = shared_from_this()](ErrorCode error) {
+      if (!self->check_success(error)) return;
+      pollfd request{.fd = self->socket_.native_handle()};
+      poll(&request, 1, 0) == 1 ? self->close_connection() : self->wait_for_hangup();
+    });
+  }
 
   // An exception ends only this connection, with an answer if a request awaits one.
   void run_guarded(const Task& task) try { task(); } catch (const std::exception& error) {

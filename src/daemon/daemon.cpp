@@ -49,6 +49,7 @@ class Daemon {
   Result<> start_bulk_service();
   void handle_signal();
   Result<> reload_config();
+  void publish_daemon_status(bool is_reload_refused);
   void update_dns_hosts();
   void handle_dns_addresses(const std::string& host, const std::vector<IpAddress>& addresses);
   void schedule_network_update();
@@ -130,6 +131,7 @@ Result<> Daemon::start() {
   if (Result<> result = start_bulk_service(); !result) return result;
   published_config_ = std::make_shared<const Config>(resolve_config(config_, dns_addresses_));
   data_plane_.start(*published_config_, *bulk_, file_channel_);
+  publish_daemon_status(/*is_reload_refused=*/false);
   fleet_.start();
   link_manager_.update_config(config_);
   link_manager_.refresh_links();
@@ -188,7 +190,9 @@ void Daemon::handle_signal() {
     return;
   }
   sd_notify(0, "RELOADING=1");
-  if (const Result<> result = reload_config(); result) {
+  const Result<> result = reload_config();
+  publish_daemon_status(/*is_reload_refused=*/!result);
+  if (result) {
     spdlog::info("reloaded {}", config_path_.native());
   } else {
     spdlog::error("the reload failed, and the previous configuration remains in use:\n{}", result.error().message);
@@ -199,7 +203,8 @@ void Daemon::handle_signal() {
 Result<> Daemon::reload_config() {
   Result<Config> config = load_config(config_path_);
   if (!config) return tl::unexpected(config.error());
-  for (const std::string_view key : keep_restart_keys(config_, *config)) {
+  config->deferred_keys = keep_restart_keys(config_, *config);
+  for (const std::string_view key : config->deferred_keys) {
     spdlog::warn("{} keeps its previous value until the daemon restarts; the rest of the file is applied", key);
   }
   if (config->engine.private_key != config_.engine.private_key) {
@@ -217,6 +222,24 @@ Result<> Daemon::reload_config() {
   lan_manager_.update_config(config_);
   update_tunnel(previous_config.node.addresses);
   return {};
+}
+
+// The error of a reload can quote the file, so only the log has it.
+void Daemon::publish_daemon_status(bool is_reload_refused) {
+  DaemonStatus status{config_.digest};
+  if (is_reload_refused) {
+    status.problems.push_back(
+        {.topic = Topic::kDaemon,
+         .severity = Severity::kFailing,
+         .message = "the last reload was refused, so the previous configuration and its peers remain in force",
+         .remedy = "correct what `kestrel check` and the daemon's log report, and reload again"});
+  }
+  for (const std::string_view key : config_.deferred_keys) {
+    status.problems.push_back({.topic = Topic::kDaemon,
+                               .message = fmt::format("{} keeps its previous value", key),
+                               .remedy = "restart the daemon"});
+  }
+  fleet_.set_daemon_status(std::move(status));
 }
 
 void Daemon::update_dns_hosts() {

@@ -110,6 +110,22 @@ TEST_F(RequestGuardTest, JobsOfDepartedClientsHoldBoundedMemory) {
   pool.reset();
 }
 
+TEST_F(RequestGuardTest, DepartingClientsCloseNoOtherConnection) {
+  std::vector<std::jthread> clients(16);
+  std::atomic<int> failure_count = 0;
+  for (std::size_t index = 0; index < clients.size(); ++index) {
+    clients[index] = std::jthread([&, index] {
+      for (int count = 0; count < 500; ++count) {
+        RawConnection connection(socket_path);
+        connection.send_text("GET /absent HTTP/1.1\r\n\r\n");
+        if (index % 2 == 0 && !connection.read_until("\n").starts_with("HTTP/1.1 404")) ++failure_count;
+      }
+    });
+  }
+  clients.clear();
+  EXPECT_EQ(failure_count, 0);
+}
+
 TEST_F(RequestGuardTest, ExceptionEndsOnlyItsRequest) {
   std::optional<WorkerPool> pool;
   const auto add_routes = [&](Router& router, const std::shared_ptr<TaskQueue>& task_queue) {

@@ -218,12 +218,16 @@ TEST_F(KestreldPairTest, RefusesABadReloadAndAppliesAGoodOne) {
   write_config(1, "unknown_key = 1", "192.168.0.2:7470");
   sender_->send_signal(SIGHUP);
   ASSERT_TRUE(sender_->wait_for_log("unknown_key"));
+  const std::string status_command =
+      fmt::format("curl -sSf --unix-socket '{}/1.sock' http://localhost/v1/status", directory_);
+  EXPECT_THAT(run_command(status_command), HasSubstr("the last reload was refused"));
   EXPECT_TRUE(wait_for_delivery(2));
 
   write_config(1, kBoundLink, "192.168.0.2:7470", "\"10.5.0.0/24\"");
   sender_->send_signal(SIGHUP);
   ASSERT_TRUE(sender_->wait_for_log("reloaded"));
   EXPECT_THAT(run_command("ip route get 10.5.0.1"), HasSubstr("dev kestrel0"));
+  EXPECT_THAT(run_command(status_command), Not(HasSubstr("the last reload was refused")));
   EXPECT_TRUE(wait_for_delivery(3));
 }
 
@@ -235,7 +239,7 @@ TEST_F(KestreldPairTest, RevokesAPeerInAReloadThatAlsoNeedsARestart) {
   ASSERT_TRUE(sender_->wait_for_log("reloaded"));
   EXPECT_THAT(sender_->read_log(), HasSubstr("node.control_socket keeps its previous value"));
   EXPECT_THAT(run_command(fmt::format("curl -sSf --unix-socket '{}/1.sock' http://localhost/v1/status", directory_)),
-              AllOf(HasSubstr("node-3"), Not(HasSubstr("node-2"))));
+              AllOf(HasSubstr("node-3"), HasSubstr("node.control_socket keeps"), Not(HasSubstr("node-2"))));
 }
 
 TEST_F(KestreldPairTest, TakesANewPrivateKeyInAReload) {
