@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <utility>
 
 #include "crypto/kdf.hpp"
 #include "crypto/keys.hpp"
@@ -17,10 +18,14 @@ using Kind = HandshakeResult::Kind;
 constexpr std::string_view kPrologue = "kestrel";
 constexpr std::size_t kMaxInitiationCount = 2;
 
-// A token bucket that counts X25519 scalar multiplications. Accepting an initiation takes five, and a response two.
-class KeyAgreementBudget {
+// The data plane reads no frame while it multiplies, so a flood may take only about 15 ms at once.
+constexpr double kMaxFailureBurst = 300;
+constexpr double kMaxFailureRate = 1200;
+
+// Counts X25519 scalar multiplications. Accepting an initiation takes five, and a response two.
+class TokenBucket {
  public:
-  KeyAgreementBudget(double rate_per_second, double capacity)
+  TokenBucket(double rate_per_second, double capacity)
       : rate_per_second_(rate_per_second), capacity_(capacity), tokens_(capacity) {}
 
   // Returns true if a message may be processed. Its cost is charged as it is incurred, and may leave a small debt.
@@ -39,6 +44,19 @@ class KeyAgreementBudget {
   double capacity_;
   double tokens_;
   TimePoint refill_time_;
+};
+
+struct KeyAgreementBudget {
+  bool admit_message(TimePoint now) { return total.admit_message(now) && failures.admit_message(now); }
+
+  void charge_multiplications(int count) {
+    total.charge_multiplications(count);
+    message_cost += count;
+  }
+
+  TokenBucket total;
+  TokenBucket failures{kMaxFailureRate, kMaxFailureBurst};
+  int message_cost = 0;  // Of the message that is being handled.
 };
 
 struct Initiation {
@@ -220,8 +238,8 @@ struct SessionTable::State {
   HandshakeMac mac;
   SourceThrottle throttle;
   // Each capacity covers 1,000 peers that connect at once, since roaming peers arrive from unknown sources.
-  KeyAgreementBudget known_source_budget{8000, 8000};
-  KeyAgreementBudget unknown_source_budget{1200, 6000};
+  KeyAgreementBudget known_source_budget{{8000, 8000}};
+  KeyAgreementBudget unknown_source_budget{{1200, 6000}};
   SessionDirectory directory;  // Must outlive `peers`.
   std::unordered_map<PeerId, Peer> peers;
   std::map<Key, Peer*> peers_by_key;
@@ -262,13 +280,20 @@ HandshakeResult SessionTable::handle_message(ByteView message, bool is_known_sou
                                              const std::optional<Endpoint>& source) {
   const std::optional<HandshakeMessage> decoded = decode_handshake_message(message);
   if (!decoded) return {Kind::kMalformed};
-  const bool may_throttle = !is_known_source && source;
-  if (may_throttle && state_->throttle.is_throttled(*source, now)) return {Kind::kRateLimited};
+  // A link without addresses has one source for all of its peers.
+  const bool may_throttle = source && (!is_known_source || source->port != 0);
+  if (may_throttle && (is_known_source ? state_->throttle.is_endpoint_throttled(*source, now)
+                                       : state_->throttle.is_throttled(*source, now))) {
+    return {Kind::kRateLimited};
+  }
   if (!state_->mac.verify_message(message)) return {Kind::kForged};
   KeyAgreementBudget& budget = is_known_source ? state_->known_source_budget : state_->unknown_source_budget;
   HandshakeResult result = decoded->type == kInitiationType ? state_->handle_initiation(message, *decoded, budget, now)
                                                             : state_->handle_response(*decoded, budget, now);
-  if (may_throttle && result.kind == Kind::kForged) state_->throttle.add_failure(*source, now);
+  result.multiplication_count = std::exchange(budget.message_cost, 0);
+  if (!result.is_failure()) return result;
+  budget.failures.charge_multiplications(result.multiplication_count);
+  if (may_throttle) state_->throttle.add_failure(*source, now, result.multiplication_count);
   return result;
 }
 

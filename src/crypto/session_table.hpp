@@ -30,6 +30,12 @@ struct HandshakeResult {
   Session* session = nullptr;         // Set for kEstablished.
   std::uint8_t protocol_version = 0;  // Set for kOtherVersion.
   std::size_t shard = 0;              // Set for kOtherShard.
+  int multiplication_count = 0;       // Of X25519, that the message cost.
+
+  // True if the message cost a key agreement and started no session, as a forged or a replayed one does.
+  [[nodiscard]] bool is_failure() const {
+    return multiplication_count > 0 && kind != Kind::kReply && kind != Kind::kEstablished && kind != Kind::kOtherShard;
+  }
 };
 
 // handle_message, renew_incarnation, admit_session, confirm_session, discard_sessions and remove_peer may destroy
@@ -62,7 +68,8 @@ class SessionTable {
   void cancel_initiation(PeerId peer);
 
   // `is_known_source`: the message came from a configured or validated endpoint or from a serial port. Such messages
-  // have their own key agreement budget. Any other `source` is throttled if its key agreements keep failing.
+  // have their own key agreement budget. A `source` is throttled if its key agreements keep failing, and an unknown one
+  // also if those from its address do.
   HandshakeResult handle_message(ByteView message, bool is_known_source, TimePoint now,
                                  const std::optional<Endpoint>& source = std::nullopt);
 

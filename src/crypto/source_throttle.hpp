@@ -24,14 +24,20 @@ class SourceThrottle {
                                               refill_times_[get_index({source.address})]) >= now + kBurstDuration;
   }
 
-  void add_failure(const Endpoint& source, TimePoint now) {
+  // The same without the limit of its address.
+  [[nodiscard]] bool is_endpoint_throttled(const Endpoint& source, TimePoint now) const {
+    return !refill_times_.empty() && refill_times_[get_index(source)] >= now + kBurstDuration;
+  }
+
+  // `count` is the number of X25519 multiplications that the failure took.
+  void add_failure(const Endpoint& source, TimePoint now, int count = 1) {
     if (refill_times_.empty()) {
       hash_key_ = random_.draw_integer();
       refill_times_.assign(std::size_t{1} << kIndexBitCount, kDistantPast);
     }
     for (const auto& [key, rate_hz] : {std::pair(source, kEndpointRateHz), {{source.address}, kAddressRateHz}}) {
       TimePoint& time = refill_times_[get_index(key)];
-      time = std::max(time, now) + Duration(1s) / rate_hz;
+      time = std::max(time, now) + Duration(1s) * count / rate_hz;
     }
   }
 

@@ -232,9 +232,9 @@ TEST_F(SessionTableTest, UnknownSourcesHaveASeparateBudget) {
   };
   // A message with the wrong MAC is not charged.
   EXPECT_EQ(send_from_unknown_source(TestNode(3, 4).get_initiation()), Kind::kForged);
-  EXPECT_EQ(count_key_agreements(), 6000);
-  server_.now += 250ms;
   EXPECT_EQ(count_key_agreements(), 300);
+  server_.now += 125ms;
+  EXPECT_EQ(count_key_agreements(), 150);
 
   const Bytes initiation = client_.get_initiation();
   EXPECT_EQ(send_from_unknown_source(initiation), Kind::kRateLimited);
