@@ -29,6 +29,20 @@ class PolicerDetector {
     std::array<double, 2> lost_counts{};
   };
 
+  // The same comparison within each short interval, summed as in the Cochran-Mantel-Haenszel test. A sender's bursts
+  // grow with its loss, so across intervals the later frames are lost more often even on a radio.
+  struct StratifiedComparison {
+    void add_interval(const Comparison& interval);
+    void apply_decay(double factor);
+    [[nodiscard]] double get_score() const;
+
+    double excess_count = 0;  // Losses of later frames, less their expected number.
+    double variance = 0;
+  };
+
+  Comparison interval_;
+  StratifiedComparison recent_intervals_;
+  StratifiedComparison past_intervals_;
   Comparison recent_;
   Comparison history_;
   TimePoint decay_time_{};
