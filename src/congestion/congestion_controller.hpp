@@ -62,6 +62,7 @@ class CongestionController {
   // Returns the largest elastic frame that commands can wait for.
   [[nodiscard]] double get_max_elastic_frame_size(TimePoint now) const;
   [[nodiscard]] double get_elastic_rate() const { return elastic_.get_rate(); }
+  [[nodiscard]] bool has_elastic_backlog(TimePoint now) const { return elastic_.has_backlog(now); }
   // Returns the queue delay that a frame sent now is expected to meet.
   [[nodiscard]] Duration estimate_queue_delay(TimePoint now) const;
   // Returns the mean queue delay of the last second that this path's own bytes do not explain.

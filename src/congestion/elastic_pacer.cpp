@@ -21,6 +21,10 @@ constexpr Duration kMaxIdleContention = 500us;
 constexpr Duration kPolicerLifetime = 60s;
 // The time after an overload in which the ceiling doubles, along a cubic curve.
 constexpr double kPolicerDoublingSeconds = 35;
+// Each burst of radio loss that passes for a policer lowers its rate by more than this factor. Until another overload
+// confirms such a fall, the ceiling returns to the earlier rate with a shorter doubling time.
+constexpr double kMaxPolicedRateRatio = 1.4;
+constexpr double kUnconfirmedDoublingSeconds = 3;
 // For this long, the loss estimate still reflects an overload.
 constexpr Duration kOverloadLossLifetime = 1500ms;
 constexpr int kBacklogLifetimeInRounds = 4;
@@ -49,6 +53,10 @@ bool ElasticPacer::is_active(TimePoint now) const {
   return now - std::max(backlog_time_, send_time_) <= 1s + from_seconds(kPairBytes / get_rate());
 }
 
+bool ElasticPacer::has_backlog(TimePoint now) const {
+  return now - backlog_time_ <= 200ms + from_seconds(kPairBytes / get_rate());
+}
+
 double ElasticPacer::get_policed_rate(TimePoint now) const {
   return now - policed_time_ < kPolicerLifetime ? policed_rate_ : 0;
 }
@@ -64,8 +72,12 @@ double ElasticPacer::get_min_rate(const Conditions& conditions, TimePoint now) c
 double ElasticPacer::get_max_rate(const Conditions& conditions, TimePoint now) const {
   if (conditions.is_thin) return kMaxThinShare * conditions.bandwidth;
   if (get_policed_rate(now) == 0) return kMaxShare * conditions.bandwidth;
-  const double progress = to_seconds(now - policed_time_) / kPolicerDoublingSeconds;
-  return tuning.policed_rate_share * policed_rate_ * (1 + std::pow(progress, 3));
+  const auto get_ceiling = [&](double doubling_seconds) {
+    return policed_rate_ * (1 + std::pow(to_seconds(now - policed_time_) / doubling_seconds, 3));
+  };
+  return tuning.policed_rate_share *
+         std::max(get_ceiling(kPolicerDoublingSeconds),
+                  std::min(earlier_policed_rate_, get_ceiling(kUnconfirmedDoublingSeconds)));
 }
 
 // Returns the logarithm of the growth in one round.
@@ -131,8 +143,11 @@ void ElasticPacer::handle_fade(TimePoint now) {
 
 void ElasticPacer::handle_overload(double rate, bool is_policed, TimePoint now) {
   // The detector needs more losses than one overload gives to recognize the same policer again.
-  is_policed |= get_policed_rate(now) > 0;
+  const double known_rate = get_policed_rate(now);
+  is_policed |= known_rate > 0;
   if (is_policed) {
+    const bool is_confirmed = std::max(rate, known_rate) < kMaxPolicedRateRatio * std::min(rate, known_rate);
+    earlier_policed_rate_ = is_confirmed || known_rate == 0 ? 0 : std::max(earlier_policed_rate_, known_rate);
     policed_rate_ = rate;
     policed_time_ = now;
   }

@@ -48,6 +48,8 @@ class ElasticPacer {
   [[nodiscard]] bool is_starting() const { return reduction_time_ == kDistantPast; }
   // True if elastic data has waited or left recently.
   [[nodiscard]] bool is_active(TimePoint now) const;
+  // True if elastic data has waited recently.
+  [[nodiscard]] bool has_backlog(TimePoint now) const;
   // Returns the rate of a policer that has dropped frames recently, or 0.
   [[nodiscard]] double get_policed_rate(TimePoint now) const;
 
@@ -60,7 +62,8 @@ class ElasticPacer {
   Pacer pacer_{kInitialRate, 2ms};
   DecayingSum real_time_bytes_{1s};
   double policed_rate_ = 0;
-  double clear_round_count_ = 0;  // Of growth since the last reduction.
+  double earlier_policed_rate_ = 0;  // Before the falls that are not confirmed.
+  double clear_round_count_ = 0;     // Of growth since the last reduction.
   TimePoint policed_time_ = kDistantPast;
   TimePoint backlog_time_ = kDistantPast;
   TimePoint send_time_ = kDistantPast;

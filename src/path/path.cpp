@@ -166,15 +166,34 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
 
   // A rise that has outlasted a pause of the load is the link's own, long before `delay` takes it for a longer route.
   const Duration reference_excess = reference.get_value(now) - reference.get_jitter() - delay.get_forward_base(now);
-  const Duration rise = fixed_rate_ == 0 && reference_excess > kMinRise + delay.get_jitter() ? reference_excess : 0us;
-  confirmed_rise_ = rise;
+  Duration rise = fixed_rate_ == 0 && reference_excess > kMinRise + delay.get_jitter() ? reference_excess : 0us;
+  const Duration base = delay.get_forward_base(now);
+  Duration jitter = delay.get_jitter();
+  if (fixed_rate_ == 0) {
+    const double max_starved_rate = kMaxIdleShare * congestion.get_estimator().get_peak_bandwidth();
+    const bool is_probe =
+        envelope.add_sample({.send_time = frame.send_time,
+                             .delay = raw_delay,
+                             .transfer_time = serialization,
+                             .expected = {base + rise, base + rise + jitter},
+                             .is_ping_sized = frame.wire_size <= kMaxClearFrameSize && !frame.has_lower_tier(),
+                             .is_starved = congestion.has_elastic_backlog(now) && get_shared_capacity(now) == 0 &&
+                                           congestion.get_elastic_rate() < max_starved_rate},
+                            now);
+    // More samples would mean more reductions, for the senders that already have the least.
+    if (is_probe) return;
+  }
+  if (const auto range = envelope.get_range(now)) {
+    rise = std::max(rise, range->min - base);
+    jitter = std::max(jitter, range->max - base - rise);
+  }
+  confirmed_rise_ = rise + jitter - delay.get_jitter();
   congestion.add_sample(
-      {.frame = {frame.send_time, frame.cumulative_bytes, std::max(0us, raw_delay - delay.get_forward_base(now) - rise),
-                 delay.get_jitter()},
+      {.frame = {frame.send_time, frame.cumulative_bytes, std::max(0us, raw_delay - base - rise), jitter},
        .forecast = frame.forecast,
-       .queue_delay = std::max(0us, delay.get_latest_queue_delay() - rise),
+       .queue_delay = std::max(0us, delay.get_latest_queue_delay() - confirmed_rise_),
        .reference_excess = get_excess_delay(now) - serialization,
-       .round_trip = round_trip + delay.get_jitter() + rise,
+       .round_trip = round_trip + jitter + rise,
        .congestion_loss =
            policer_.get_excess_loss() + (loss.has_fades() ? 0 : 4) * std::max(0.0, loss.get_loss() - kMaxPlausibleLoss),
        .send_rate = get_send_rate(now)},

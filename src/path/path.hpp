@@ -2,6 +2,7 @@
 #pragma once
 
 #include "deadline/reference_delay.hpp"
+#include "path/delay_envelope.hpp"
 #include "path/delay_estimator.hpp"
 #include "path/liveness.hpp"
 #include "path/loss_estimator.hpp"
@@ -83,6 +84,7 @@ class Path : private SendLog::Observer {
 
   SendLog log;
   DelayEstimator delay;
+  DelayEnvelope envelope;
   ReferenceDelay reference;
   LossEstimator loss;
   Liveness liveness;

@@ -377,7 +377,16 @@ void PathProber::send_padding_probes(const Needs& needs) {
     if (path->is_alive() && mtu.get_probe_time() <= now) {
       writer_.send_padding(*path, mtu.start_probe(path->model.get_feedback_delay(), now), std::nullopt);
     }
-    if (path->is_alive()) state_.schedule_wakeup(mtu.get_probe_time());
+    DelayEnvelope& envelope = path->model.envelope;
+    if (path->is_alive() && envelope.get_probe_time() <= now) {
+      envelope.start_probe(now);
+      for (int count = 0; count < 2; ++count) {
+        writer_.reserve_space(*path, kMaxControlRecordSize);
+        writer_.append_ping(*path, {});
+        writer_.flush_frame(*path);
+      }
+    }
+    if (path->is_alive()) state_.schedule_wakeup(std::min(mtu.get_probe_time(), envelope.get_probe_time()));
     state_.schedule_wakeup(path->model.check_liveness(now - state_.node.backlog_age) + state_.node.backlog_age);
   }
   if (!state_.node.settings.controls_congestion) return;
