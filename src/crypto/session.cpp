@@ -28,12 +28,13 @@ Session::Session(const SessionParameters& parameters, const SecretKey& send_secr
       send_ciphers_(derive_ciphers(send_secret)),
       receive_ciphers_(derive_ciphers(receive_secret)) {}
 
-void Session::seal(CipherKind kind, FrameNonce nonce, ByteView associated_data, MutableByteView buffer) {
+bool Session::seal(CipherKind kind, FrameNonce nonce, ByteView associated_data, MutableByteView buffer) {
   if (++sealed_counts_[to_index(kind)] > parameters_.max_frames_per_key) {
     std::ranges::fill(buffer, 0);
-    return;
+    return false;
   }
   send_ciphers_[to_index(kind)].seal(encode_nonce(nonce), associated_data, buffer);
+  return true;
 }
 
 bool Session::open(CipherKind kind, FrameNonce nonce, ByteView associated_data, ByteView ciphertext_and_tag,

@@ -58,8 +58,8 @@ class Session {
   [[nodiscard]] std::uint64_t get_sealed_count() const { return sealed_counts_[0] + sealed_counts_[1]; }
 
   // See Aead::seal and Aead::open for the buffers. Once the key of `kind` has sealed max_frames_per_key frames, seal
-  // fills `buffer` with zeros, which the peer rejects.
-  void seal(CipherKind kind, FrameNonce nonce, ByteView associated_data, MutableByteView buffer);
+  // erases `buffer` and returns false.
+  bool seal(CipherKind kind, FrameNonce nonce, ByteView associated_data, MutableByteView buffer);
   [[nodiscard]] bool open(CipherKind kind, FrameNonce nonce, ByteView associated_data, ByteView ciphertext_and_tag,
                           MutableByteView plaintext);
 

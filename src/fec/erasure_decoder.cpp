@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMaxEntryCount = 384;
 // An empty decoder keeps storage for at most this many equations.
 constexpr std::size_t kMaxIdleCapacity = 16;
+// The bytes of field arithmetic that take about as long as inspecting one equation.
+constexpr std::size_t kEquationWorkBytes = 16;
 
 }  // namespace
 
@@ -56,6 +58,17 @@ bool ErasureDecoder::Equation::eliminate_pivot(const Equation& other) {
   return true;
 }
 
+void ErasureDecoder::substitute_symbol(Equation& equation, std::uint64_t sequence, ByteView symbol) {
+  work_bytes_ += kEquationWorkBytes + (equation.get_coefficient(sequence) != 0 ? symbol.size() + equation.span : 0);
+  equation.substitute_symbol(sequence, symbol);
+}
+
+bool ErasureDecoder::eliminate_pivot(Equation& equation, const Equation& other) {
+  work_bytes_ +=
+      kEquationWorkBytes + (equation.get_coefficient(other.first) != 0 ? other.value.size() + other.span : 0);
+  return equation.eliminate_pivot(other);
+}
+
 void ErasureDecoder::add_parity(std::uint64_t first_sequence, std::uint8_t row, std::span<const ByteView> sources,
                                 ByteView parity) {
   if (row >= kParityRowCount || sources.size() > kMaxWindowSize || parity.empty() || parity.size() > kMaxSymbolSize ||
@@ -72,7 +85,7 @@ void ErasureDecoder::add_parity(std::uint64_t first_sequence, std::uint8_t row, 
     }
   }
   equation.trim_coefficients();
-  for (const RecoveredSymbol& recovered : recovered_) equation.substitute_symbol(recovered.sequence, recovered.symbol);
+  for (const RecoveredSymbol& recovered : recovered_) substitute_symbol(equation, recovered.sequence, recovered.symbol);
   insert_equation(std::move(equation));
   collect_solved_equations();
 }
@@ -82,11 +95,11 @@ void ErasureDecoder::add_source(std::uint64_t sequence, ByteView symbol) {
   if (equations_.empty()) return;
   const auto pivot_equation = std::ranges::find(equations_, sequence, &Equation::first);
   if (pivot_equation == equations_.end()) {
-    for (Equation& equation : equations_) equation.substitute_symbol(sequence, symbol);
+    for (Equation& equation : equations_) substitute_symbol(equation, sequence, symbol);
   } else {
     Equation equation = std::move(*pivot_equation);
     equations_.erase(pivot_equation);
-    equation.substitute_symbol(sequence, symbol);
+    substitute_symbol(equation, sequence, symbol);
     insert_equation(std::move(equation));
   }
   collect_solved_equations();
@@ -111,15 +124,19 @@ std::size_t ErasureDecoder::get_held_bytes() const {
   return total;
 }
 
+bool ErasureDecoder::has_spare_capacity() const {
+  return equations_.size() + recovered_.size() + kMaxWindowSize < kMaxEntryCount;
+}
+
 void ErasureDecoder::insert_equation(Equation equation) {
   for (const Equation& other : equations_) {
-    if (!equation.eliminate_pivot(other)) return;
+    if (!eliminate_pivot(equation, other)) return;
   }
   if (equation.span == 0) return;
   if (equations_.size() + recovered_.size() >= kMaxEntryCount) evict_oldest_entry();
   // A pivot appears in one equation only, so dropping that equation loses nothing about any other symbol.
   for (Equation& other : equations_) {
-    if (!other.eliminate_pivot(equation)) other.span = 0;
+    if (!eliminate_pivot(other, equation)) other.span = 0;
   }
   equations_.push_back(std::move(equation));
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "fec/erasure_code.hpp"
 
@@ -26,6 +27,10 @@ class ErasureDecoder {
   void discard_before(std::uint64_t sequence);
   // At most 1 MB for any input: at the limit, the oldest equation is evicted.
   [[nodiscard]] std::size_t get_held_bytes() const;
+  // True if one more equation, and then those of a whole window, fit without an eviction.
+  [[nodiscard]] bool has_spare_capacity() const;
+  // Returns the work since the last call, in bytes of field arithmetic or their equivalent.
+  std::size_t take_work_bytes() { return std::exchange(work_bytes_, 0); }
 
  private:
   // Elimination across overlapping windows widens an equation. One that would exceed this span is dropped.
@@ -46,6 +51,8 @@ class ErasureDecoder {
     bool eliminate_pivot(const Equation& other);
   };
 
+  void substitute_symbol(Equation& equation, std::uint64_t sequence, ByteView symbol);
+  bool eliminate_pivot(Equation& equation, const Equation& other);
   void insert_equation(Equation equation);
   void collect_solved_equations();
   void evict_oldest_entry();
@@ -53,6 +60,7 @@ class ErasureDecoder {
   // In reduced row echelon form: an equation's `first` is its pivot, and appears in no other equation.
   std::vector<Equation> equations_;
   std::vector<RecoveredSymbol> recovered_;  // By descending sequence number.
+  std::size_t work_bytes_ = 0;
 };
 
 }  // namespace kestrel

@@ -210,8 +210,10 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
   const CipherKind cipher = path.link.get_cipher();
   frame.writer.reserve_bytes(get_tag_size(cipher));
   const MutableByteView bytes = frame.writer.get_written_bytes();
-  state_.session->seal(cipher, {path.id, frame.header.packet_number}, make_associated_data(frame.header),
-                       bytes.subspan(frame.header.get_size()));
+  // A frame that an exhausted key cannot seal counts as lost, so the path fails until a handshake replaces the key.
+  const bool is_sealed =
+      state_.session->seal(cipher, {path.id, frame.header.packet_number}, make_associated_data(frame.header),
+                           bytes.subspan(frame.header.get_size()));
 
   const Endpoint& endpoint = destination != nullptr ? *destination : *path.endpoint;
   const std::size_t wire_size = bytes.size() + path.link.get_overhead(endpoint);
@@ -250,7 +252,7 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
                                      state_.get_now());
   path.model.add_frame(frame.sent, frame.ack_allowance);
   if (frame.has_urgent_load) path.model.congestion.add_urgent_load(wire_size, state_.get_now());
-  path.link.send_frame(state_.peer, endpoint, bytes, urgency);
+  if (is_sealed) path.link.send_frame(state_.peer, endpoint, bytes, urgency);
   frames_[path.id].reset();
 }
 

@@ -1,5 +1,6 @@
 #include "engine/flow/flow_receiver.hpp"
 
+#include "base/arithmetic.hpp"
 #include "engine/flow/flow_sender.hpp"
 #include "wire/symbol.hpp"
 
@@ -13,6 +14,9 @@ constexpr std::size_t kMaxHeldBytes = std::size_t{48} << 20;
 constexpr Duration kGapMargin = 5ms;
 constexpr Duration kClockWait = 20ms;
 constexpr std::size_t kMaxSkippedCount = 64;
+// In bytes of field arithmetic. A shard of a correct sender meets each other equation of its block at most twice.
+constexpr std::size_t kWorkBytesPerRecordByte = 2 * kMaxWindowSize;
+constexpr std::size_t kSlotWorkBytes = 16;
 
 }  // namespace
 
@@ -33,6 +37,7 @@ FlowReceiver::FlowReceiver(ReceiveContext& context, const FlowRecord& descriptio
       traffic_class_(get_flow_class(description.flow)),
       kind_(description.kind),
       is_coded_(description.is_coded),
+      is_parity_reliable_(description.is_coded && !is_real_time(traffic_class_)),
       ip_id_(static_cast<std::uint16_t>(state_.node.jitter.draw_integer())),
       receive_time_(state_.get_now()) {
   ByteReader reader(description.context);
@@ -77,15 +82,26 @@ bool FlowReceiver::has_free_memory() const {
 // Applies the floor, and returns true if there is room for the sequence numbers from `first` to `end`.
 bool FlowReceiver::prepare_range(std::uint64_t floor, std::uint64_t first, std::uint64_t end) {
   receive_time_ = state_.get_now();
+  if (context_.work_budgets[to_index(traffic_class_)].get_ready_time() > receive_time_) return false;
   // The channel never skips anything, so for it the floor only releases memory.
   floor_ = std::max(floor_, kind_ == FlowKind::kChannel ? std::min(floor, next_sequence_) : floor);
   if (floor_ > next_sequence_ || (is_coded_ && floor_ > slots_.get_begin())) deliver_packets();
   if (end <= next_sequence_) return true;
-  if (end - slots_.get_begin() > 2 * kFlowWindow || !(has_free_memory() || (first == next_sequence_ && !is_coded_))) {
-    return false;
-  }
+  // Only the next packet can release those that wait for it. A coded flow keeps it until the floor passes, so only the
+  // channel, whose gaps have no timeout, may exceed the memory limit, and by two blocks at most.
+  const bool fills_gap =
+      first <= next_sequence_ &&
+      (!is_coded_ || (kind_ == FlowKind::kChannel && next_sequence_ - slots_.get_begin() <= kMaxWindowSize));
+  if (end - slots_.get_begin() > 2 * kFlowWindow || !(has_free_memory() || fills_gap)) return false;
   return first <= slots_.get_end() ||
          context_.gap_budget.try_add_bytes(static_cast<double>(first - slots_.get_end()), state_.get_now());
+}
+
+void FlowReceiver::charge_work(std::size_t record_size) {
+  const std::size_t work_bytes = decoder_.take_work_bytes() + std::exchange(scanned_slot_count_, 0) * kSlotWorkBytes;
+  if (const std::size_t excess = subtract_saturating(work_bytes, record_size * kWorkBytesPerRecordByte); excess > 0) {
+    context_.work_budgets[to_index(traffic_class_)].add_bytes(static_cast<double>(excess), state_.get_now());
+  }
 }
 
 bool FlowReceiver::add_record(const PacketRecord& record) {
@@ -119,6 +135,7 @@ bool FlowReceiver::add_record(const PacketRecord& record) {
     collect_recovered_symbols(0, 0);
   }
   deliver_packets();
+  charge_work(record.bytes.size());
   return true;
 }
 
@@ -147,9 +164,16 @@ bool FlowReceiver::add_record(const ParityRecord& record) {
       sources[sequence - record.first_sequence] = slots_[sequence].symbol.get_bytes();
     }
   }
-  decoder_.add_parity(record.first_sequence, record.row, std::span(sources).first(record.count), record.bytes);
+  const std::span window = std::span(sources).first(record.count);
+  // An eviction would lose what has been acknowledged. The oldest block always has room, so the decoder drains.
+  if (is_parity_reliable_ && record.first_sequence > next_sequence_ && !decoder_.has_spare_capacity() &&
+      std::ranges::any_of(window, &ByteView::empty)) {
+    return false;
+  }
+  decoder_.add_parity(record.first_sequence, record.row, window, record.bytes);
   collect_recovered_symbols(record.first_sequence, record.is_deferrable ? record.count : 0);
   deliver_packets();
+  charge_work(record.bytes.size());
   return true;
 }
 
@@ -222,7 +246,7 @@ TimePoint FlowReceiver::get_gap_timeout() {
   if (traffic_class_ == TrafficClass::kBulk) return kNever;
   std::uint64_t first = std::max(gap_end_, next_sequence_);
   while (first < slots_.get_end() && (slots_[first].missing_units != 0 || slots_[first].is_delivered)) ++first;
-  gap_end_ = first;
+  scanned_slot_count_ += first - std::max(std::exchange(gap_end_, first), next_sequence_);
   if (first == slots_.get_end()) return kNever;
   if (traffic_class_ == TrafficClass::kDefault) return slots_[first].arrival_time + kDefaultLifetime;
   TimePoint timeout = kNever;

@@ -14,6 +14,9 @@ struct ReceiveContext {
   MemoryAccount memory{state.node.inbound_flow_bytes, state.node.shards.count};
   // Counts the sequence numbers that records skip, since each costs a slot and one record can skip thousands.
   Pacer gap_budget{1'000'000, 100ms};
+  // By class. Counts the decoding and scanning that exceed what the sizes of the records justify, in bytes of field
+  // arithmetic.
+  std::vector<Pacer> work_budgets{kClassCount, Pacer(200'000'000, 50ms)};
   // Of the frame that arrived last.
   TimePoint frame_timestamp;
   LinkId link{};
@@ -30,7 +33,7 @@ class FlowReceiver {
   // `description` is from the frame that arrived last.
   void update_allowance(const FlowRecord& description);
 
-  // Each returns false if the record was refused for lack of memory, and so must not be acknowledged.
+  // Each returns false if the record was refused for lack of memory or of work budget, and so must not be acknowledged.
   bool add_record(const PacketRecord& record);
   bool add_record(const ParityRecord& record);
 
@@ -53,6 +56,7 @@ class FlowReceiver {
 
   [[nodiscard]] bool has_free_memory() const;
   bool prepare_range(std::uint64_t floor, std::uint64_t first, std::uint64_t end);
+  void charge_work(std::size_t record_size);
   void store_bytes(Slot& slot, const PacketRecord& record, TimePoint ingress_time);
   // One record can complete the recovery of packets outside its own range, and says nothing about those.
   void collect_recovered_symbols(std::uint64_t first_deferrable, std::size_t deferrable_count);
@@ -72,6 +76,7 @@ class FlowReceiver {
   TrafficClass traffic_class_;
   FlowKind kind_;
   bool is_coded_;
+  const bool is_parity_reliable_;  // The sender does not repeat what acknowledged parity can recover.
   std::optional<UdpTemplate> udp_template_;
   Service service_{};
   Duration allowance_{};
@@ -84,6 +89,7 @@ class FlowReceiver {
   std::uint64_t floor_ = 0;
   std::vector<std::uint64_t> skipped_sequences_;  // The newest that were given up while their sender still resent them.
   ErasureDecoder decoder_;
+  std::size_t scanned_slot_count_ = 0;  // Since the last charge_work.
   std::size_t symbol_bytes_ = 0;
   std::size_t held_bytes_ = 0;
   std::uint16_t ip_id_ = 0;
