@@ -12,12 +12,18 @@
 namespace {
 // If set, runs before the test program's next renameat2.
 std::function<void()> handle_next_rename;
+// If not 0, the next renameat2 fails with this errno.
+int next_rename_error = 0;
 }  // namespace
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int renameat2(int old_directory, const char* old_name, int new_directory, const char* new_name,
                          unsigned flags) noexcept {
   if (handle_next_rename) std::exchange(handle_next_rename, nullptr)();
+  if (next_rename_error != 0) {
+    errno = std::exchange(next_rename_error, 0);
+    return -1;
+  }
   return static_cast<int>(syscall(SYS_renameat2, old_directory, old_name, new_directory, new_name, flags));
 }
 
@@ -100,6 +106,12 @@ TEST_F(SentFileTest, IsNeitherSentNorDeletedIfItsWritersAreUnknown) {
   EXPECT_THROW(remove_sent_file(directory_, "file", version_), FileError);
   ASSERT_EQ(seteuid(0), 0);
   EXPECT_EQ(read_tree(outbox_.get_path()), (FileContents{{"file", "sent"}}));
+}
+
+TEST_F(SentFileTest, IsDeletedOnADiskThatIsTooFullForTheRename) {
+  next_rename_error = ENOSPC;
+  EXPECT_TRUE(remove_sent_file(directory_, "file", version_));
+  EXPECT_EQ(read_tree(outbox_.get_path()), FileContents{});
 }
 
 TEST_F(SentFileTest, KeepsAReplacementThatArrivesDuringTheDeletion) {

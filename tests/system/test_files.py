@@ -4,12 +4,14 @@ import json
 import os
 import shutil
 import signal
+import socket
+import tempfile
 import unittest
 from pathlib import Path
 
 from file_benchmark import measure_transfer
 from file_fleet import RECEIVER, SENDER, FileFleet, compute_hash, compute_tree_hashes, write_random_file
-from lab_driver import run_tests, wait_until
+from lab_driver import BIN_DIRECTORY, run_program, run_tests, wait_until
 
 
 def wait_for_partial_file(fleet):
@@ -57,6 +59,15 @@ class SendCommandTest(unittest.TestCase):
                 result = fleet.run_command("exec", SENDER, "kestrel", "send", *arguments, check=False)
                 self.assertEqual(result.returncode, 1)
                 self.assertIn(expected_error, result.stderr)
+
+    def test_timeout_ends_a_blocked_command(self):
+        with tempfile.TemporaryDirectory() as directory, socket.socket(socket.AF_UNIX) as silent_server:
+            silent_server.bind(f"{directory}/socket")
+            silent_server.listen()
+            arguments = ("--socket", f"{directory}/socket", "send", "--to", RECEIVER, "--timeout", "0.01", __file__)
+            result = run_program(BIN_DIRECTORY / "kestrel", *arguments, check=False)
+            self.assertEqual(result.returncode, 1)
+            self.assertIn("did not finish in 0.01 s", result.stderr)
 
     def test_changed_file(self):
         with FileFleet() as fleet:
