@@ -9,4 +9,7 @@ newly accepted one.
 
 **Fix.** The connection confirms the hangup with `poll`, and otherwise waits again.
 
+**Attempts and cost.** Two stress tests passed without the fix. The test now blocks the server to force the order of the three
+events.
+
 **Test.** `RequestGuardTest.DepartingClientsCloseNoOtherConnection`; the case `store-api-closes-unrelated-connection`.

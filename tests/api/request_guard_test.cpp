@@ -110,20 +110,31 @@ TEST_F(RequestGuardTest, JobsOfDepartedClientsHoldBoundedMemory) {
   pool.reset();
 }
 
+// While the handler blocks the server, one client connects and the handler's own leaves. The response then closes the
+// old socket, the new one takes its state, and the old hangup is still queued.
 TEST_F(RequestGuardTest, DepartingClientsCloseNoOtherConnection) {
-  std::vector<std::jthread> clients(16);
-  std::atomic<int> failure_count = 0;
-  for (std::size_t index = 0; index < clients.size(); ++index) {
-    clients[index] = std::jthread([&, index] {
-      for (int count = 0; count < 500; ++count) {
-        RawConnection connection(socket_path);
-        connection.send_text("GET /absent HTTP/1.1\r\n\r\n");
-        if (index % 2 == 0 && !connection.read_until("\n").starts_with("HTTP/1.1 404")) ++failure_count;
-      }
+  std::atomic<int> started_count = 0;
+  std::atomic<int> released_count = 0;
+  const auto add_routes = [&](Router& router, const std::shared_ptr<TaskQueue>&) {
+    router.add_route("GET", "/block", [&](const RouteRequest& request) {
+      ++started_count;
+      wait_until([&] { return released_count == started_count; });
+      request.exchange->send_response({204});
     });
+  };
+  server.reset();
+  server = ApiServer::start({.control_socket = socket_path, .add_routes = add_routes}, node, node, nullptr).value();
+  for (int count = 1; count <= 20; ++count) {
+    std::optional<RawConnection> departing(socket_path);
+    departing->send_text("GET /block HTTP/1.1\r\n\r\n");
+    EXPECT_TRUE(wait_until([&] { return started_count == count; }));
+    RawConnection waiting(socket_path);
+    departing.reset();
+    released_count = count;
+    waiting.send_text("GET /absent HTTP/1.1\r\n\r\n");
+    EXPECT_THAT(waiting.read_header(), StartsWith("HTTP/1.1 404"));
   }
-  clients.clear();
-  EXPECT_EQ(failure_count, 0);
+  server.reset();
 }
 
 TEST_F(RequestGuardTest, ExceptionEndsOnlyItsRequest) {
