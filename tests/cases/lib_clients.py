@@ -22,6 +22,7 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 CLONE_NEWNET, SO_RCVBUFFORCE, SO_SNDBUFFORCE = 0x40000000, 33, 32
 TAK_GROUP, TAK_PORT, VOICE_GROUP, VOICE_PORT = "239.2.3.1", 6969, "239.192.41.1", 38801
 RADIO = '{ name = "radio", type = "serial", hub = "post-1", rate_kbit = 64, delay_ms = 10 }'
+DEFAULT_SIGNATURE = bytes(13) if "--signed" in sys.argv else b""
 MESH = '{ name = "mesh", type = "shared", rate_kbit = 50000, delay_ms = 10 }'
 BROADCAST_MESH = '{ name = "mesh", type = "shared", rate_kbit = 50000, delay_ms = 10, broadcast = true }'
 LTE = '{ name = "lte", type = "access", wired = "post", rate_kbit = 20000, delay_ms = 30 }'
@@ -275,7 +276,7 @@ def parse_event(payload):
     return payload.split(b'uid="')[1].split(b'"')[0].decode(), int(payload.split(b"<remarks>")[1].split()[0])
 
 
-def build_mavlink_frame(message_id, payload, sequence=0, system_id=1, component_id=1, signature=b""):
+def build_mavlink_frame(message_id, payload, sequence=0, system_id=1, component_id=1, signature=DEFAULT_SIGNATURE):
     """Returns a MAVLink 2 frame. The checksum is 0, because the daemon does not verify it."""
     header = struct.pack("<7B", 0xFD, len(payload), bool(signature), 0, sequence & 0xFF, system_id, component_id)
     return header + message_id.to_bytes(3, "little") + payload + bytes(2) + signature
