@@ -61,7 +61,7 @@ groups:
           summary: "The store of {{ $labels.instance }} is unavailable or was corrupt. Check its disk and its log."
 
       - alert: KestrelStoreNearlyFull
-        expr: kestrel_bulk_used_bytes > 0.9 * kestrel_bulk_max_bytes or kestrel_bulk_disk_full == 1
+        expr: kestrel_bulk_outbox_fill_ratio > 0.9 or kestrel_bulk_disk_full == 1
         for: 1m
         labels: { severity: warning }
         annotations:

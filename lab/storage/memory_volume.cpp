@@ -88,6 +88,7 @@ struct Disk {
   std::map<std::string, File> files;
   std::uint64_t capacity = std::uint64_t{1} << 50;
   std::uint64_t reserve_bytes = 0;
+  bool is_copy_on_write = false;
   std::function<DiskOutcome(DiskOperation)> injector;
 
   [[nodiscard]] DiskOutcome decide_outcome(DiskOperation operation) const {
@@ -155,7 +156,8 @@ int write_file(sqlite3_file* file, const void* input, int size, sqlite3_int64 of
     const auto end_hole = holes.lower_bound((offset + size + kBlockBytes - 1) / kBlockBytes);
     const std::uint64_t added_bytes = subtract_saturating(offset + size, handle.file->bytes.size()) +
                                       std::distance(first_hole, end_hole) * kBlockBytes;
-    if (added_bytes > handle.disk->get_available_bytes()) return SQLITE_FULL;
+    const std::uint64_t needed_bytes = handle.disk->is_copy_on_write ? size : 0;
+    if (std::max(added_bytes, needed_bytes) > handle.disk->get_available_bytes()) return SQLITE_FULL;
     holes.erase(first_hole, end_hole);
     std::set<std::size_t>& unreadable = handle.file->unreadable_blocks;
     unreadable.erase(unreadable.lower_bound(offset / kBlockBytes),
@@ -391,5 +393,15 @@ bool MemoryVolume::allocate_reserve(std::uint64_t size) {
 }
 
 void MemoryVolume::release_reserve() { file_system_->disk.reserve_bytes = 0; }
+
+std::uint64_t MemoryVolume::get_reserve_bytes() const { return file_system_->disk.reserve_bytes; }
+
+void MemoryVolume::replace_log_with_reserve(std::uint64_t size) {
+  remove_file(kLogName);
+  release_reserve();
+  file_system_->disk.files[kLogName].bytes.resize(size);
+}
+
+void MemoryVolume::enable_copy_on_write() { file_system_->disk.is_copy_on_write = true; }
 
 }  // namespace kestrel

@@ -26,6 +26,8 @@ class MemoryVolume final : public Volume {
   ~MemoryVolume() override;
 
   void set_capacity(std::uint64_t bytes);
+  // As on Btrfs, a write then needs free space also where the file has some.
+  void enable_copy_on_write();
   [[nodiscard]] std::uint64_t get_used_bytes() const;
 
   // `injector` decides the outcome of each operation. Truncation, renaming and deletion count as writes.
@@ -53,6 +55,8 @@ class MemoryVolume final : public Volume {
   [[nodiscard]] std::uint64_t get_available_bytes() const override;
   bool allocate_reserve(std::uint64_t size) override;
   void release_reserve() override;
+  [[nodiscard]] std::uint64_t get_reserve_bytes() const override;
+  void replace_log_with_reserve(std::uint64_t size) override;
 
  private:
   struct FileSystem;

@@ -7,6 +7,14 @@ namespace {
 
 constexpr std::size_t kMinReservedSize = kMaxMessageBytes / 16;
 
+// A client must be able to tell an inbox that withholds its messages from an empty one.
+HttpResponse make_empty_response(const BulkService& bulk, const std::string& peer) {
+  const std::vector<BulkPeerStatus> peers = bulk.get_status().peers;
+  const auto status = std::ranges::find(peers, peer, &BulkPeerStatus::name);
+  if (status == peers.end() || !status->is_inbox_closed) return {204};
+  return {204, {{"Kestrel-Inbox-Closed", "true"}}};
+}
+
 HttpResponse make_message_response(InboxMessage message) {
   HttpHeaders headers = {{"Content-Type", "application/octet-stream"},
                          {"Kestrel-Message-Id", format_message_id(message.id)}};
@@ -33,9 +41,9 @@ void InboxReader::start_poll(const std::shared_ptr<HttpExchange>& exchange, cons
   const auto poll = std::make_shared<Poll>(
       Poll{.exchange = exchange, .address = address, .access = access, .is_timed_out = timeout == 0s});
   exchange->add_cleanup([this, position = polls_.emplace(address, poll)] { polls_.erase(position); });
-  exchange->set_timeout(timeout, [&state = *poll] {
+  exchange->set_timeout(timeout, [this, &state = *poll] {
     state.is_timed_out = true;
-    if (state.is_waiting) send_response(state.exchange, {204});
+    if (state.is_waiting) send_response(state.exchange, make_empty_response(bulk_, state.address.peer));
   });
   start_read(poll);
 }
@@ -73,7 +81,7 @@ void InboxReader::finish_read(const std::shared_ptr<Poll>& poll, BulkResult<std:
   if (has_message) return send_response(poll->exchange, make_message_response(std::move(**result)));
   poll->reservation.reset();
   if (!result) return send_response(poll->exchange, make_bulk_error_response(result.error()));
-  if (poll->is_timed_out) return send_response(poll->exchange, {204});
+  if (poll->is_timed_out) return send_response(poll->exchange, make_empty_response(bulk_, poll->address.peer));
   poll->is_waiting = true;
   if (poll->is_notified) start_read(poll);
 }

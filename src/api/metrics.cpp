@@ -223,6 +223,8 @@ void write_bulk(MetricWriter& writer, const BulkStatus& bulk) {
   writer.add_scalar("bulk_disk_full", "Whether the store's file system is full.", bulk.is_disk_full);
   writer.add_scalar("bulk_max_bytes", "Quota of the store.", bulk.max_bytes);
   writer.add_scalar("bulk_used_bytes", "Bytes that count toward the quota.", bulk.used_bytes);
+  writer.add_scalar("bulk_outbox_fill_ratio", "Reaches 1 when the quota leaves no room for a post.",
+                    bulk.outbox_fill_ratio);
   const auto add_usage = [&](std::string_view name, std::string_view help, std::uint64_t MessageTotals::* member) {
     writer.start_family(name, help);
     writer.add_sample({{"state", "stored"}}, bulk.usage.stored.*member);

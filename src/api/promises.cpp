@@ -66,7 +66,7 @@ Standing assess_bulk(const BulkStatus& bulk) {
     return {"warning", fmt::format("expired messages held: {}; run `kestrel bulk retry` or `kestrel bulk purge`",
                                    bulk.usage.expired.count)};
   }
-  if (static_cast<double>(bulk.used_bytes) >= kStoreWarningFraction * static_cast<double>(bulk.max_bytes)) {
+  if (bulk.outbox_fill_ratio >= kStoreWarningFraction) {
     return {"warning", "the store is near max_bytes, where new messages are refused"};
   }
   return {"holding", fmt::format("messages awaiting delivery: {}", bulk.usage.stored.count)};

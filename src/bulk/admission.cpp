@@ -16,8 +16,16 @@ std::uint64_t get_outbox_limit(std::uint64_t max_bytes) {
   return max_bytes - std::min(max_bytes / 4, 2 * kMaxMessageCost);
 }
 
-// For the same reason the outbox leaves disk space: an eighth of its cost, and at least that of its mean message, so
-// that of two full nodes the one with the larger messages can receive. It also leaves what its rows gain by a retry.
+std::uint64_t get_outbox_free_bytes(const StoreContext& context) {
+  const std::uint64_t max_bytes = context.settings.max_bytes;
+  return std::min(subtract_saturating(max_bytes, context.get_used_bytes()),
+                  subtract_saturating(get_outbox_limit(max_bytes), get_outbox_cost(context.usage)));
+}
+
+}  // namespace
+
+// To keep receiving, the outbox also leaves disk space: an eighth of its cost, and at least that of its mean message,
+// so that of two full nodes the one with the larger messages can receive. It also leaves what its rows gain by a retry.
 std::uint64_t get_outbox_disk_bytes(const StoreContext& context) {
   constexpr std::uint64_t kGrowthBytesPerMessage = 48;
   const std::uint64_t message_count = count_messages(context.usage) - context.usage.inbox.count;
@@ -26,14 +34,16 @@ std::uint64_t get_outbox_disk_bytes(const StoreContext& context) {
   return subtract_saturating(context.get_free_disk_bytes(), inbox_bytes + message_count * kGrowthBytesPerMessage);
 }
 
-}  // namespace
+double get_outbox_fill_ratio(const StoreContext& context) {
+  const auto limit = static_cast<double>(std::max<std::uint64_t>(get_outbox_limit(context.settings.max_bytes), 1));
+  return 1 - static_cast<double>(get_outbox_free_bytes(context)) / limit;
+}
 
 BulkResult<> admit_message(StoreContext& context, std::uint64_t size, const Backlog& backlog) {
   const std::uint64_t cost = get_message_cost(size);
   const std::uint64_t max_bytes = context.settings.max_bytes;
   const bool is_disk_full = cost > get_outbox_disk_bytes(context);
-  if (is_disk_full || cost > context.get_free_bytes() ||
-      get_outbox_cost(context.usage) + cost > get_outbox_limit(max_bytes)) {
+  if (is_disk_full || cost > get_outbox_free_bytes(context)) {
     ++context.counters.storage_refusal_count;
     return tl::unexpected(BulkError{
         BulkErrorCode::kStorageFull,

@@ -18,6 +18,11 @@ struct Backlog {
   double rate = 0;  // Bytes per second, or 0 if the peer is unreachable or the rate is unknown.
 };
 
+// As BulkStatus::outbox_fill_ratio.
+double get_outbox_fill_ratio(const StoreContext& context);
+// The cost of new messages that the file system leaves for the outbox.
+std::uint64_t get_outbox_disk_bytes(const StoreContext& context);
+
 // Counts a refusal in `context.counters`.
 BulkResult<> admit_message(StoreContext& context, std::uint64_t size, const Backlog& backlog);
 

@@ -1,5 +1,6 @@
 #include "bulk/core.hpp"
 
+#include "bulk/admission.hpp"
 #include "bulk/disk_check.hpp"
 #include "bulk/open_schedule.hpp"
 #include "bulk/operations.hpp"
@@ -100,6 +101,7 @@ class BulkCore::Driver {
         prepare_volume();
         repair_damage();
         committed_counters = counters_;
+        if (std::exchange(is_reserve_needed_, false)) spend_reserve(volume_);
         open_store(StoreAccess::kReadWrite, now);
       }
       store_->begin_step(now);
@@ -168,9 +170,9 @@ class BulkCore::Driver {
 
   bool lacks_confirmed_commit() {
     if (!retained_state_.commit_number || is_repair_due_) return false;
-    const std::optional<StoreHeader> header = Store(volume_, StoreAccess::kReadOnly).load_header();
-    return header && header->boot_id == environment_.boot_id &&
-           header->commit_number + 1 == retained_state_.commit_number;
+    std::optional<StoreHeader> header;
+    try_reading([&] { header = Store(volume_, StoreAccess::kReadOnly).load_header(); });
+    return header && header->boot_id == environment_.boot_id && header->commit_number < retained_state_.commit_number;
   }
 
   void open_store(StoreAccess access, TimePoint now) {
@@ -191,6 +193,7 @@ class BulkCore::Driver {
   }
 
   void handle_write_error(const StoreError& error, TimePoint now) {
+    const bool was_open = store_ != nullptr;
     close_store(now);
     ++counters_.store_error_count;
     can_open_read_only_ = true;
@@ -200,7 +203,12 @@ class BulkCore::Driver {
     const bool is_disk_full = error.get_failure() == StoreFailure::kDiskFull;
     if (is_disk_full) {
       schedule_.record_full_disk(now);
-      volume_.release_reserve();
+      is_reserve_needed_ = was_open && volume_.get_reserve_bytes() > 0;
+      if (is_reserve_needed_) {
+        schedule_.request_attempt();
+      } else {
+        volume_.release_reserve();
+      }
     } else {
       schedule_.record_other_error(now);
     }
@@ -220,9 +228,10 @@ class BulkCore::Driver {
     const StoreContext& context = store_->get_context();
     const std::lock_guard lock(status_mutex_);
     status_.is_available = !context.is_read_only;
-    if (!context.is_read_only) status_.is_disk_full = context.disk_budget < kMaxMessageCost;
+    if (!context.is_read_only) status_.is_disk_full = get_outbox_disk_bytes(context) < kMaxMessageCost;
     status_.lost_count = context.lost_count;
     status_.used_bytes = context.get_used_bytes();
+    status_.outbox_fill_ratio = get_outbox_fill_ratio(context);
     status_.usage = context.usage;
     status_.counters = counters_;
     for (const BulkPeerStatus& peer : changed_peers) {
@@ -251,6 +260,7 @@ class BulkCore::Driver {
   BulkError error_;
   bool can_open_read_only_ = false;  // Once after each failed write.
   bool is_repair_due_ = false;
+  bool is_reserve_needed_ = false;
   bool has_answered_from_memory_ = false;  // In the current sessions.
 
   mutable std::mutex status_mutex_;
@@ -289,6 +299,10 @@ BulkResult<> BulkCore::run_batch(const std::function<void()>& operations, TimePo
 BulkResult<PostReceipt> BulkCore::post_message(const StreamAddress& address, ByteView payload,
                                                std::string_view idempotency_key, TimePoint now) {
   return driver_->run_operation(now, bulk_operations::post_message, address, payload, idempotency_key);
+}
+
+BulkResult<bool> BulkCore::is_measuring_rate(const std::string& peer, TimePoint now) {
+  return driver_->run_operation(now, bulk_operations::is_measuring_rate, peer);
 }
 
 BulkResult<MessageInfo> BulkCore::get_message_info(const StreamAddress& address, MessageId id, TimePoint now) {

@@ -67,6 +67,9 @@ class BulkCore {
 
   BulkResult<PostReceipt> post_message(const StreamAddress& address, ByteView payload, std::string_view idempotency_key,
                                        TimePoint now);
+  // Whether the peer has a large backlog whose rate will be known shortly. Admission cannot judge a post until then, so
+  // the caller should wait before it makes another.
+  BulkResult<bool> is_measuring_rate(const std::string& peer, TimePoint now);
   BulkResult<MessageInfo> get_message_info(const StreamAddress& address, MessageId id, TimePoint now);
   BulkResult<std::optional<InboxMessage>> read_inbox(const StreamAddress& address, TimePoint now,
                                                      std::size_t max_size = kMaxMessageBytes,

@@ -62,6 +62,7 @@ class Database {
 
   // Returns the first column of the first row, or 0.
   std::uint64_t query_integer(const char* sql);
+
   // Copies the write-ahead log into the database, and empties it. Call it after opening: the log may hold a commit
   // whose sync failed. Linux marks such pages clean, so they become durable only if they are written again.
   void flush_log();

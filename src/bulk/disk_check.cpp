@@ -14,6 +14,8 @@ namespace {
 // errors of any frequency do that with a probability of at most 2^-48.
 constexpr int kReadAttemptCount = 24;
 constexpr std::size_t kMaxUnreadableBlockCount = 64;
+// Another format's or another application's first page differs in far more bytes.
+constexpr std::size_t kMaxRestoredByteCount = 16;
 
 // The sizes and offsets of SQLite's log format.
 constexpr std::uint64_t kLogMagicAndVersion = 0x377f0682'002de218;
@@ -104,6 +106,7 @@ struct LogScan {
   // Where each commit ends, from the first damage on.
   std::vector<std::uint64_t> commit_ends;
   bool is_last_commit_intact = false;
+  std::uint64_t intact_end = 0;  // Of the last commit before any damage.
 };
 
 LogScan scan_log(VolumeFile& log) {
@@ -131,20 +134,46 @@ LogScan scan_log(VolumeFile& log) {
   }
 
   bool is_commit_intact = true;
+  bool is_current = true;
   for (std::uint64_t offset = kLogHeaderBytes; log.read_bytes(offset, frame); offset += kFrameBytes) {
-    const bool is_current = std::ranges::equal(frame_salt, salt);
     const LogChecksum expected(frame_header);
     const LogChecksum from_stored = stored.add_frame(frame);
-    const bool is_intact = is_current && (from_stored == expected || computed.add_frame(frame) == expected);
+    const bool has_checksum = from_stored == expected || computed.add_frame(frame) == expected;
+    const bool has_salt = std::ranges::equal(frame_salt, salt);
+    // The checksum does not cover the salt, and a frame of an earlier log does not continue a current one's.
+    is_current = has_salt || (is_current && has_checksum);
     stored = expected;
     computed = from_stored;
-    is_log_intact = is_log_intact && is_intact;
-    is_commit_intact = is_commit_intact && is_intact;
+    is_log_intact = is_log_intact && has_salt && has_checksum;
+    is_commit_intact = is_commit_intact && is_current && has_checksum;
     if (!is_current || ByteReader(frame_header.subspan(kFrameCommitOffset)).read_integer(4) == 0) continue;
-    if (!is_log_intact) scan.commit_ends.push_back(offset + kFrameBytes);
+    if (is_log_intact) {
+      scan.intact_end = offset + kFrameBytes;
+    } else {
+      scan.commit_ends.push_back(offset + kFrameBytes);
+    }
     scan.is_last_commit_intact = std::exchange(is_commit_intact, true);
   }
   return scan;
+}
+
+// Returns whether it changed the page at `offset`.
+bool restore_constant_bytes(VolumeFile& file, std::uint64_t offset, ByteView template_page) {
+  // The change counter, the size, the free list and the schema's counter; and the writer's version.
+  const auto is_variable = [](std::size_t index) {
+    return (index >= 24 && index < 44) || (index >= 92 && index < 100);
+  };
+  Bytes page(kPageBytes);
+  if (!file.read_bytes(offset, page)) return false;
+  std::size_t difference_count = 0;
+  for (std::size_t index = 0; index < page.size(); ++index) {
+    if (is_variable(index) || page[index] == template_page[index]) continue;
+    page[index] = template_page[index];
+    ++difference_count;
+  }
+  if (difference_count == 0 || difference_count > kMaxRestoredByteCount) return false;
+  file.write_bytes(offset, page);
+  return true;
 }
 
 // Gives the frames before `end` the salt and the checksums that follow from `header`.
@@ -176,6 +205,40 @@ std::size_t erase_unreadable_blocks(Volume& volume) {
     block_count += offsets.size();
   }
   return block_count;
+}
+
+void restore_first_page(Volume& volume, const std::string& template_name) {
+  Bytes template_page(kPageBytes);
+  if (!volume.open_file(template_name, StoreAccess::kReadOnly)->read_bytes(0, template_page)) return;
+  const std::unique_ptr<VolumeFile> database = volume.open_file(kDatabaseName, StoreAccess::kReadWrite);
+  if (restore_constant_bytes(*database, 0, template_page)) database->sync_data();
+  if (volume.find_file_id(kLogName) == 0) return;
+
+  const std::unique_ptr<VolumeFile> log = volume.open_file(kLogName, StoreAccess::kReadWrite);
+  const LogScan scan = scan_log(*log);
+  bool is_changed = false;
+  std::array<std::uint8_t, 4> page_number{};
+  for (std::uint64_t offset = kLogHeaderBytes; offset < scan.intact_end; offset += kFrameBytes) {
+    if (log->read_bytes(offset, page_number) && ByteReader(page_number).read_integer(page_number.size()) == 1) {
+      is_changed |= restore_constant_bytes(*log, offset + kFrameHeaderBytes, template_page);
+    }
+  }
+  if (is_changed) rewrite_checksums(*log, scan.header, scan.intact_end);
+}
+
+bool can_write_files(Volume& volume) {
+  try {
+    for (const char* name : {kDatabaseName, kLogName, kPayloadFileName}) {
+      if (volume.find_file_id(name) == 0) continue;
+      const std::unique_ptr<VolumeFile> file = volume.open_file(name, StoreAccess::kReadWrite);
+      std::array<std::uint8_t, 1> first_byte{};
+      if (file->read_bytes(0, first_byte)) file->write_bytes(0, first_byte);
+      file->sync_data();
+    }
+    return true;
+  } catch (const StoreError&) {
+    return false;
+  }
 }
 
 bool salvage_log(Volume& volume, const std::function<bool()>& is_last_commit_confirmed) {

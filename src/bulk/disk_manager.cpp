@@ -5,15 +5,13 @@
 namespace kestrel {
 namespace {
 
-// Enough for a full log and a batch of deletions.
-constexpr std::uint64_t kMinReserveBytes = 2 * kCheckpointBytes;
 // The expiry of an outbox message adds up to this much to the database, and cannot be refused.
 constexpr std::uint64_t kReserveBytesPerMessage = 32;
 // Idempotency keys and finished epochs each keep one record for this much of max_bytes, and at least kMinRecordCount.
 constexpr std::uint64_t kQuotaBytesPerRecord = 4096;
 constexpr std::uint64_t kMinRecordCount = 100'000;
-// Left free for the log, beyond the reserve.
-constexpr std::uint64_t kMarginBytes = kCheckpointBytes;
+// Without a reserve, the database keeps this much free, because an acknowledgement can need a new page.
+constexpr std::uint64_t kMinFreePageBytes = kMarginBytes / 2;
 
 constexpr Duration kMaintenanceInterval = 5s;
 // Another program can free space at any time, and nothing reports that.
@@ -27,9 +25,20 @@ constexpr std::uint64_t kSlotReleaseBytes = std::uint64_t{64} << 20;
 
 }  // namespace
 
+void spend_reserve(Volume& volume) {
+  if (volume.get_reserve_bytes() == 0) return;
+  try {
+    // This empties the log.
+    open_database(volume, kDatabaseName, StoreAccess::kReadWrite);
+    volume.replace_log_with_reserve(kCheckpointBytes);
+  } catch (const StoreError& error) {
+    if (error.get_failure() != StoreFailure::kDiskFull) throw;
+    volume.release_reserve();
+  }
+}
+
 void DiskManager::update_budget() {
   update_reserve();
-  context_.has_reserve = reserve_bytes_ > 0;
   // A small payload is written twice, to the log and to the database, with some overhead.
   context_.disk_budget =
       context_.has_reserve ? subtract_saturating(volume_.get_available_bytes(), kMarginBytes) / 9 * 4 : 0;
@@ -40,18 +49,20 @@ void DiskManager::update_reserve() {
   const std::uint64_t message_count = count_messages(context_.usage) - context_.usage.inbox.count;
   const std::uint64_t size =
       kMinReserveBytes + message_count * kReserveBytesPerMessage / kCheckpointBytes * kCheckpointBytes;
-  const bool is_too_large = reserve_bytes_ > size + (message_count == 0 ? 0 : kCheckpointBytes);
-  if (reserve_bytes_ == 0 || is_too_large || volume_.get_available_bytes() < kMarginBytes / 2) {
+  std::uint64_t reserve_bytes = volume_.get_reserve_bytes();
+  if (reserve_bytes > size + (message_count == 0 ? 0 : kCheckpointBytes) &&
+      volume_.get_available_bytes() >= kMarginBytes) {
     volume_.release_reserve();
-    reserve_bytes_ = 0;
+    reserve_bytes = 0;
   }
   // The reserve grows in steps, so that a disk with little space has at least the minimum.
-  while (reserve_bytes_ < size) {
-    const std::uint64_t next_size = std::max(kMinReserveBytes, reserve_bytes_ + kCheckpointBytes);
-    if (volume_.get_available_bytes() < next_size - reserve_bytes_ + kMarginBytes) break;
+  while (reserve_bytes < size) {
+    const std::uint64_t next_size = std::max(kMinReserveBytes, reserve_bytes + kCheckpointBytes);
+    if (volume_.get_available_bytes() < next_size - reserve_bytes + kMarginBytes) break;
     if (!volume_.allocate_reserve(next_size)) break;
-    reserve_bytes_ = next_size;
+    reserve_bytes = next_size;
   }
+  context_.has_reserve = reserve_bytes >= kMinReserveBytes;
 }
 
 void DiskManager::prune_records() {
@@ -93,7 +104,9 @@ bool DiskManager::run_maintenance() {
     slots.release_free_slots(kSlotReleaseBytes);
     next_timeout_ = now;
   }
-  is_shrinking_ = has_excess_space(store.get_free_page_bytes(), store.get_database_bytes(), kKeptFreePageBytes);
+  is_shrinking_ =
+      has_excess_space(subtract_saturating(store.get_free_page_bytes(), context_.has_reserve ? 0 : kMinFreePageBytes),
+                       store.get_database_bytes(), kKeptFreePageBytes);
   if (is_shrinking_) {
     // Each page that moves is written to the log, so a step must fit in the margin if space is low.
     store.release_free_pages(is_space_low() ? kMarginBytes / 4 : 4 * kCheckpointBytes);
@@ -105,7 +118,10 @@ bool DiskManager::run_maintenance() {
 
 void DiskManager::finish_maintenance() {
   is_shrinking_ = false;
-  if (!std::exchange(should_flush_log_, false) || std::exchange(is_log_empty_, true)) return;
+  // Without a reserve the log may be unable to grow.
+  const bool should_flush_log =
+      std::exchange(should_flush_log_, false) || (!context_.has_reserve && !context_.is_read_only);
+  if (!should_flush_log || std::exchange(is_log_empty_, true)) return;
   context_.store.flush_log();
   update_budget();
 }

@@ -5,11 +5,15 @@
 
 namespace kestrel {
 
+// For a full disk, while the store is closed: gives the reserve's space to the log, so that deletions can commit even
+// if another program takes all free space. Throws StoreError if it fails.
+void spend_reserve(Volume& volume);
+
 class DiskManager {
  public:
   DiskManager(StoreContext& context, Volume& volume) : context_(context), volume_(volume) {}
 
-  // Sets StoreContext::disk_budget, and allocates or releases the reserve.
+  // Sets StoreContext::disk_budget, and allocates the reserve.
   void update_budget();
   void record_write();
 
@@ -26,7 +30,7 @@ class DiskManager {
 
   StoreContext& context_;
   Volume& volume_;
-  std::uint64_t reserve_bytes_ = 0;  // 0 if it is not allocated.
+
   bool is_log_empty_ = false;
   bool should_flush_log_ = false;
   bool is_shrinking_ = false;

@@ -189,6 +189,18 @@ bool DiskVolume::allocate_reserve(std::uint64_t size) {
 
 void DiskVolume::release_reserve() { unlinkat(descriptor_.get_number(), kReserveName, 0); }
 
+std::uint64_t DiskVolume::get_reserve_bytes() const {
+  struct stat status{};
+  if (fstatat(descriptor_.get_number(), kReserveName, &status, 0) != 0) return 0;
+  // A copy can be sparse.
+  return std::min<std::uint64_t>(status.st_size, std::uint64_t{512} * status.st_blocks);
+}
+
+void DiskVolume::replace_log_with_reserve(std::uint64_t size) {
+  rename_file(kReserveName, kLogName);
+  open_file(kLogName, StoreAccess::kReadWrite)->truncate_to(size);
+}
+
 void DiskVolume::sync_directory() const {
   if (fsync(descriptor_.get_number()) != 0) report_system_error("sync", directory_);
 }

@@ -27,6 +27,8 @@ class DiskVolume final : public Volume {
   [[nodiscard]] std::uint64_t get_available_bytes() const override;
   bool allocate_reserve(std::uint64_t size) override;
   void release_reserve() override;
+  [[nodiscard]] std::uint64_t get_reserve_bytes() const override;
+  void replace_log_with_reserve(std::uint64_t size) override;
 
  private:
   void sync_directory() const;

@@ -17,7 +17,7 @@ class FieldEncoder {
   explicit FieldEncoder(ByteWriter& writer) : writer_(writer) {}
 
   void visit_varint(std::uint64_t value, std::uint64_t /*max_value*/ = 0) { writer_.write_varint(value); }
-  [[nodiscard]] static bool has_ranges(const std::vector<SequenceRange>& ranges) { return !ranges.empty(); }
+  [[nodiscard]] static bool has_tail(bool is_present) { return is_present; }
   void visit_flag(bool value) { writer_.write_byte(value ? 1 : 0); }
   void visit_identifier(std::uint64_t value) { writer_.write_integer(value, sizeof(value)); }
   void visit_tail(ByteView bytes) { writer_.write_bytes(bytes); }
@@ -54,9 +54,7 @@ class FieldDecoder {
   void visit_varint(std::uint64_t& value, std::uint64_t max_value = UINT64_MAX) {
     value = reader_.read_varint(max_value);
   }
-  [[nodiscard]] bool has_ranges(const std::vector<SequenceRange>& /*ranges*/) const {
-    return reader_.get_remaining_size() > 0;
-  }
+  [[nodiscard]] bool has_tail(bool /*is_present*/) const { return reader_.get_remaining_size() > 0; }
   void visit_flag(bool& value) { value = reader_.read_varint(1) == 1; }
   void visit_tail(ByteView& bytes) { bytes = reader_.read_remaining_bytes(); }
 
@@ -102,6 +100,8 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
   using Type = std::remove_const_t<Frame>;
   if constexpr (std::is_same_v<Type, HelloFrame>) {
     codec.visit_varint(frame.generation);
+  } else if constexpr (std::is_same_v<Type, SyncEndFrame>) {
+    if (codec.has_tail(frame.last_retry.sequence != 0)) codec.visit_optional_id(frame.last_retry);
   } else if constexpr (std::is_same_v<Type, SyncReplyFrame>) {
     codec.visit_varint(frame.sent_number);
   } else if constexpr (std::is_same_v<Type, EpochFrame>) {
@@ -129,14 +129,17 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
     codec.visit_tail(frame.bytes);
   } else if constexpr (std::is_same_v<Type, SkipFrame>) {
     codec.visit_varint(frame.last_sequence, kMaxSequence);
+    if (codec.has_tail(frame.delivered_count > 0)) codec.visit_varint(frame.delivered_count, frame.last_sequence);
   } else if constexpr (std::is_same_v<Type, AckFrame>) {
     codec.visit_identifier(frame.epoch);
     codec.visit_varint(frame.resolved_sequence, kMaxSequence);
     codec.visit_varint(frame.consumed_sequence, frame.resolved_sequence);
     codec.visit_varint(frame.partial_offset, kMaxMessageBytes);
     codec.visit_varint(frame.forgotten_sequence, frame.resolved_sequence);
-    if (frame.forgotten_sequence > 0) codec.visit_flag(frame.has_lost_messages);
-    if (codec.has_ranges(frame.skipped_ranges)) codec.visit_varint(frame.uncertain_number);
+    if (codec.has_tail(frame.forgotten_sequence > 0 || !frame.skipped_ranges.empty())) {
+      codec.visit_varint(frame.lost_sequence, kMaxSequence);
+    }
+    if (codec.has_tail(!frame.skipped_ranges.empty())) codec.visit_varint(frame.uncertain_number);
     codec.visit_ranges(frame.skipped_ranges, frame.resolved_sequence);
   } else if constexpr (std::is_same_v<Type, CreditFrame>) {
     codec.visit_varint(frame.window_limit);

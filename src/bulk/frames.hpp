@@ -23,6 +23,8 @@ struct HelloFrame {
 
 // Every epoch in which this side has unfinished messages has been named.
 struct SyncEndFrame {
+  MessageId last_retry;  // Where this side last received a retried message, or zero.
+
   bool operator==(const SyncEndFrame&) const = default;
 };
 
@@ -80,6 +82,7 @@ struct DataFrame {
 // From the sender: the remaining messages up to `last_sequence` will not be sent.
 struct SkipFrame {
   std::uint64_t last_sequence = 0;
+  std::uint64_t delivered_count = 0;  // Those among them that were retries of a message which had arrived.
   bool operator==(const SkipFrame&) const = default;
 };
 
@@ -91,7 +94,8 @@ struct AckFrame {
   std::uint64_t partial_offset = 0;
   std::vector<SequenceRange> skipped_ranges;  // Ascending. Only those not yet reported in this session.
   std::uint64_t forgotten_sequence = 0;       // Up to here the ranges may be incomplete.
-  bool has_lost_messages = false;  // A message that it once committed may be among those that it has forgotten.
+  // With either of those two: up to here a skipped or forgotten message may once have been committed.
+  std::uint64_t lost_sequence = 0;
   // With skipped ranges: a message up to this posting number that was sent in an earlier session may have gone to a
   // disk that is lost.
   std::uint64_t uncertain_number = 0;

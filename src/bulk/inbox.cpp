@@ -33,7 +33,8 @@ std::uint64_t Inbox::get_used_bytes() const { return get_total_cost(epochs_.get_
 void Inbox::finish_catch_up(const SyncReplyFrame& frame) {
   // The number falls if the sender has lost its own disk, and would then cover its new messages.
   const PeerRecord record{context_.recovery_key,
-                          is_caught_up() ? std::min(record_.uncertain_number, frame.sent_number) : frame.sent_number};
+                          is_caught_up() ? std::min(record_.uncertain_number, frame.sent_number) : frame.sent_number,
+                          record_.last_retry};
   if (std::exchange(record_, record) != record) context_.store.save_peer(epochs_.get_peer(), record);
 }
 
@@ -76,7 +77,8 @@ void Inbox::acknowledge_message(Epoch& epoch, const MessageRow& row) {
 
 void Inbox::acknowledge_absent_message(const std::string& stream, MessageId id) {
   const bool is_recovering = !is_caught_up() || record_.uncertain_number > 0;
-  if (is_recovering && find_first_copy(stream, id) != FirstCopy::kAcknowledged) {
+  const FirstCopy copy = find_first_copy(stream, id);
+  if (copy != FirstCopy::kAcknowledged && (is_recovering || copy != FirstCopy::kAbsent)) {
     context_.store.get_identities().save_acknowledged_id({epochs_.get_peer(), stream}, id);
   }
 }
@@ -90,7 +92,7 @@ bool Inbox::purge_message(Epoch& epoch, std::uint64_t sequence) {
   const std::optional<MessageRow> row = epochs_.find_message(epoch, sequence);
   if (!row) report_corruption(fmt::format("message {} of epoch key {} is missing", sequence, epoch.key));
   epoch.inbound.skipped_ranges = std::move(ranges);
-  epoch.inbound.has_lost_messages = true;
+  epoch.inbound.lost_sequence = std::max(epoch.inbound.lost_sequence, sequence);
   discard_message(epoch, *row, {.expired_count = 1});
   ++context_.counters.inbox_expired_count;
   std::uint64_t& purged_sequence = purged_sequences_.try_emplace(epoch.id, sequence).first->second;
@@ -119,14 +121,19 @@ Result<Epoch*> Inbox::open_epoch(const EpochFrame& frame) {
 
   const std::optional<Epoch> previous = epochs_.load_last_epoch(frame.stream);
   Epoch& epoch = epochs_.create_epoch(frame.epoch, frame.stream);
+  if (frame.predecessor == kLostPredecessor) {
+    epoch.inbound.marks.has_gap = true;
+    return &epoch;
+  }
+  const std::optional<Epoch> predecessor = epochs_.load_epoch(frame.predecessor.epoch);
+  // An unknown predecessor shows that this node has lost records, and not that the sender has.
   epoch.inbound.marks.has_gap =
-      previous && (frame.predecessor.epoch != previous->id || frame.predecessor.sequence < previous->last_sequence);
-  if (frame.predecessor.epoch != 0 && frame.missing_count > 0) {
-    const std::optional<Epoch> predecessor = epochs_.load_epoch(frame.predecessor.epoch);
-    if (!predecessor || predecessor->resolved_sequence < frame.predecessor.sequence) {
-      restore_marks(epoch, frame.missing_count,
-                    !predecessor || frame.predecessor.sequence - predecessor->resolved_sequence > frame.missing_count);
-    }
+      previous && (predecessor || frame.predecessor.epoch == 0) &&
+      (frame.predecessor.epoch != previous->id || frame.predecessor.sequence < previous->last_sequence);
+  const std::uint64_t unseen_count =
+      subtract_saturating(frame.predecessor.sequence, predecessor ? predecessor->resolved_sequence : 0);
+  if (unseen_count > 0 && (frame.missing_count > 0 || !predecessor)) {
+    restore_marks(epoch, frame.missing_count, !predecessor || unseen_count > frame.missing_count);
   }
   return &epoch;
 }
@@ -157,13 +164,18 @@ Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
   epochs_.mark_modified(*epoch);
 
   InboundProgress& progress = epoch->inbound;
-  progress.has_lost_messages |= epoch->resolved_sequence < frame.resolved_sequence;
+  if (epoch->resolved_sequence < frame.resolved_sequence) {
+    progress.lost_sequence = std::max(progress.lost_sequence, frame.resolved_sequence);
+  }
   const auto forget_up_to = [&](std::uint64_t sequence) {
     progress.forgotten_sequence = std::max(progress.forgotten_sequence, sequence);
   };
   // This node is behind the sender's consumed watermark only after a wipe or a rollback. The watermark does not say
   // which of its messages expired.
-  if (get_consumed_sequence(*epoch) < frame.consumed_sequence) forget_up_to(frame.consumed_sequence);
+  if (get_consumed_sequence(*epoch) < frame.consumed_sequence) {
+    forget_up_to(frame.consumed_sequence);
+    progress.lost_sequence = std::max(progress.lost_sequence, frame.consumed_sequence);
+  }
   while (epoch->usage.inbox.count > 0 && get_consumed_sequence(*epoch) < frame.consumed_sequence) {
     epochs_.delete_message(*epoch, load_first_message(*epoch));
   }
@@ -237,6 +249,10 @@ void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame) {
   if (epoch.usage.inbox.count == 0) epoch.inbound.deleted_sequence = row.sequence - 1;
   set_partial_message(epoch, {});
   epochs_.insert_message(epoch, row);
+  if (row.origin.epoch != 0) {
+    record_.last_retry = {epoch.id, row.sequence};
+    context_.store.save_peer(epochs_.get_peer(), record_);
+  }
   if (row.origin.epoch != 0 || row.key.name_hash != 0) discard_duplicates(epoch.stream);
   readable_streams_.insert(epoch.stream);
   ++context_.counters.received.count;
@@ -249,7 +265,8 @@ void Inbox::discard_partial_message(Epoch& epoch) {
   set_partial_message(epoch, {});
 }
 
-Result<> Inbox::skip_messages(Epoch& epoch, std::uint64_t last_sequence) {
+Result<> Inbox::skip_messages(Epoch& epoch, const SkipFrame& frame) {
+  const std::uint64_t last_sequence = frame.last_sequence;
   discard_partial_message(epoch);
   std::vector<SequenceRange>& ranges = epoch.inbound.skipped_ranges;
   if (!ranges.empty() && ranges.back().last == epoch.resolved_sequence) {
@@ -259,12 +276,19 @@ Result<> Inbox::skip_messages(Epoch& epoch, std::uint64_t last_sequence) {
   } else {
     return make_error("too many skipped ranges");
   }
-  epoch.inbound.marks.expired_count += last_sequence - epoch.resolved_sequence;
-  context_.counters.inbox_expired_count += last_sequence - epoch.resolved_sequence;
+  const std::uint64_t expired_count =
+      subtract_saturating(last_sequence - epoch.resolved_sequence, frame.delivered_count);
+  epoch.inbound.marks.expired_count += expired_count;
+  context_.counters.inbox_expired_count += expired_count;
   epoch.resolved_sequence = last_sequence;
   epoch.last_sequence = std::max(epoch.last_sequence, last_sequence);
   epochs_.mark_modified(epoch);
   return {};
+}
+
+bool Inbox::has_first_copy(const std::string& stream, MessageId id) {
+  const FirstCopy copy = find_first_copy(stream, id);
+  return copy == FirstCopy::kHeld || copy == FirstCopy::kAcknowledged;
 }
 
 Inbox::FirstCopy Inbox::find_first_copy(const std::string& stream, MessageId id) {

@@ -22,6 +22,7 @@ class Inbox {
   // copy of the disk can hold messages that the application has already acknowledged.
   [[nodiscard]] bool is_caught_up() const { return record_.recovery_key == context_.recovery_key; }
   void finish_catch_up(const SyncReplyFrame& frame);
+  [[nodiscard]] SyncEndFrame make_sync_end() const { return {record_.last_retry}; }
   // Returns AckFrame::uncertain_number.
   [[nodiscard]] std::uint64_t get_uncertain_number() const {
     return is_caught_up() ? record_.uncertain_number : kMaxSequence;
@@ -31,7 +32,8 @@ class Inbox {
   bool discard_duplicates(const std::string& stream);
   BulkResult<std::optional<InboxMessage>> read_message(const std::string& stream, std::size_t max_size);
   void acknowledge_message(Epoch& epoch, const MessageRow& row);
-  // For a message that the inbox does not hold. It may have been read from a disk that is lost, and arrive again.
+  // For a message that the inbox does not hold. It may have been read before a purge, or from a disk that is lost, and
+  // arrive again.
   void acknowledge_absent_message(const std::string& stream, MessageId id);
   // Turns a received message into a skipped one. Returns false if that needs a range and the epoch has too many.
   bool purge_message(Epoch& epoch, std::uint64_t sequence);
@@ -47,7 +49,9 @@ class Inbox {
   void append_fragment(Epoch& epoch, ByteView bytes);
   void commit_message(Epoch& epoch, const BeginFrame& frame);
   void discard_partial_message(Epoch& epoch);
-  Result<> skip_messages(Epoch& epoch, std::uint64_t last_sequence);
+  Result<> skip_messages(Epoch& epoch, const SkipFrame& frame);
+  // Whether the message `id`, which may be zero, is held or acknowledged at its first position.
+  bool has_first_copy(const std::string& stream, MessageId id);
 
   // Discards the partial messages of `stream`, or of all if it is empty, whose timeout is at or before `time`.
   void discard_partial_messages(const std::string& stream, TimePoint time);

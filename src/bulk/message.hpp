@@ -57,8 +57,9 @@ struct StreamAddress {
 
 struct PostReceipt {
   MessageId id;
-  bool is_duplicate = false;        // The idempotency key was known, and nothing was stored.
+  bool is_duplicate = false;  // The idempotency key was known. Nothing was stored unless its message had been purged.
   std::uint64_t backlog_bytes = 0;  // Of this stream: stored, and not yet committed by the peer.
+  bool is_measuring_rate = false;   // See BulkCore::is_measuring_rate.
 };
 
 enum class MessageState : std::uint8_t {

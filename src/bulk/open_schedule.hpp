@@ -1,20 +1,20 @@
 // Decides when a store that has failed is opened for writing again, and when its disk is checked.
 //
 // Each attempt ends the sessions of the read-only store. On a slow link a session can need minutes to synchronize, so
-// an attempt waits for free space, for idle sessions, or for a timeout.
+// an attempt waits for free space, for a disk that has recovered, for idle sessions, or for a timeout.
 #pragma once
 
 #include <algorithm>
 #include <utility>
 
 #include "base/time.hpp"
-#include "bulk/volume.hpp"
+#include "bulk/disk_check.hpp"
 
 namespace kestrel {
 
 class OpenSchedule {
  public:
-  explicit OpenSchedule(const Volume& volume) : volume_(volume) {}
+  explicit OpenSchedule(Volume& volume) : volume_(volume) {}
 
   [[nodiscard]] TimePoint get_next_timeout() const { return check_time_; }
 
@@ -22,6 +22,10 @@ class OpenSchedule {
   bool check_timeout(TimePoint now) {
     if (now < check_time_) return false;
     if (now >= std::min(idle_timeout_, max_timeout_) || volume_.get_available_bytes() >= min_available_bytes_) {
+      return true;
+    }
+    if (has_io_error_ && std::exchange(has_failed_probe_, !can_write_files(volume_)) && !has_failed_probe_) {
+      request_attempt();
       return true;
     }
     check_time_ = now + kCheckInterval;
@@ -37,6 +41,7 @@ class OpenSchedule {
   void record_full_disk(TimePoint now) {
     // check_time_ does not advance while the store is writable.
     if (now - check_time_ >= kIdleTimeout) min_freed_bytes_ = kMinFreedBytes;
+    has_io_error_ = false;
     min_available_bytes_ = volume_.get_available_bytes() + min_freed_bytes_;
     max_timeout_ = now + kMaxReadOnlyTime;
     idle_interval_ = kIdleTimeout;
@@ -46,10 +51,14 @@ class OpenSchedule {
   // The first error may be transient, so the first attempt does not wait.
   void record_other_error(TimePoint now) {
     min_available_bytes_ = UINT64_MAX;
-    max_timeout_ = now + error_backoff_;
+    has_io_error_ = true;
+    // The wait is as long as the failure has lasted, however many attempts there have been.
+    first_error_time_ = std::min(first_error_time_, now);
+    max_timeout_ = now + (std::exchange(has_failed_attempt_, true)
+                              ? std::clamp(now - first_error_time_, kCheckInterval, kMaxReadOnlyTime)
+                              : Duration{});
     idle_interval_ = kErrorIdleTimeout;
     record_activity(now);
-    error_backoff_ = std::clamp(2 * error_backoff_, kCheckInterval, kMaxReadOnlyTime);
   }
 
   void record_read_error(TimePoint now) {
@@ -74,7 +83,11 @@ class OpenSchedule {
 
   // Without a read-only store, a failed attempt ends no session.
   void record_closed_store() { max_timeout_ = kDistantPast; }
-  void record_commit() { error_backoff_ = {}; }
+  void record_commit() {
+    first_error_time_ = kNever;
+    has_failed_attempt_ = has_failed_probe_ = false;
+  }
+
   void record_activity(TimePoint now) { idle_timeout_ = now + idle_interval_; }
 
  private:
@@ -87,10 +100,13 @@ class OpenSchedule {
   static constexpr std::uint64_t kMinFreedBytes = std::uint64_t{256} << 10;
   static constexpr std::uint64_t kMaxFreedBytes = std::uint64_t{64} << 20;
 
-  const Volume& volume_;
+  Volume& volume_;
+  bool has_io_error_ = false;
+  bool has_failed_probe_ = false;
   TimePoint check_time_{};
   Duration idle_interval_ = kIdleTimeout;
-  Duration error_backoff_{};
+  TimePoint first_error_time_ = kNever;  // Since the last commit.
+  bool has_failed_attempt_ = false;
   TimePoint first_read_error_time_ = kNever;
   TimePoint last_read_error_time_ = kDistantPast;
   TimePoint idle_timeout_ = kDistantPast;

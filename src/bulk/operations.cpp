@@ -190,15 +190,17 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
   const StreamAddress storage_address{epochs.get_peer(), address.stream};
   IdentityTables& identities = context.store.get_identities();
   MessageKey key;
+  MessageId purged_id;
   if (!idempotency_key.empty()) {
     key = {compute_content_hash(to_bytes(idempotency_key)), compute_content_hash(payload),
            static_cast<std::uint64_t>(context.get_uptime() / 1s)};
     const std::optional<PostedKey> posted = identities.find_posted_key(storage_address, idempotency_key);
     const bool is_recent = posted && context.get_uptime() - context.settings.lifetime - kKeyRetention < posted->uptime;
     if (posted && (posted->body_hash == key.body_hash || (posted->body_hash == 0 && is_recent))) {
-      return PostReceipt{posted->id, true, backlog.stream_messages.bytes};
-    }
-    if (is_recent) {
+      if (!peer.get_outbox().is_purged(posted->id)) return PostReceipt{posted->id, true, backlog.stream_messages.bytes};
+      // It is stored again under its id, by which the receiver discards it if the first copy arrived.
+      purged_id = posted->id;
+    } else if (is_recent) {
       return make_bulk_error(BulkErrorCode::kKeyConflict,
                              "the idempotency key belongs to message {}, which has another body; use a new key",
                              format_message_id(posted->id));
@@ -209,12 +211,17 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
   }
 
   store.mark_active(peer);
-  const std::optional<MessageId> id = peer.get_outbox().append_message(address.stream, payload, key);
+  const std::optional<MessageId> id = peer.get_outbox().append_message(address.stream, payload, key, purged_id);
   if (!id) return make_epoch_limit_error(address.peer);
   if (!idempotency_key.empty()) {
     identities.save_posted_key(storage_address, idempotency_key, {*id, key.body_hash, context.get_uptime()});
   }
-  return PostReceipt{*id, false, backlog.stream_messages.bytes + payload.size()};
+  return PostReceipt{*id, purged_id.epoch != 0, backlog.stream_messages.bytes + payload.size(),
+                     peer.is_measuring_rate()};
+}
+
+BulkResult<bool> is_measuring_rate(OpenStore& store, const std::string& peer_name) {
+  return find_peer(store, peer_name).map(&PeerEndpoint::is_measuring_rate);
 }
 
 BulkResult<MessageInfo> get_message_info(OpenStore& store, const StreamAddress& address, MessageId id) {

@@ -8,6 +8,7 @@ constexpr std::size_t kKeptEpochCount = 256;
 // A retry opens an epoch before it has emptied the old one, so it must be able to pass the limit.
 constexpr std::size_t kMaxRetryEpochCount = kMaxOutboundEpochCount + 256;
 constexpr Duration kMinExpiryInterval = 1s;
+constexpr std::size_t kMaxPurgedRangeCount = 64;
 
 }  // namespace
 
@@ -27,16 +28,25 @@ void Outbox::restore_epoch(Epoch epoch) {
   epochs_.restore_epoch(std::move(epoch));
 }
 
-std::optional<MessageId> Outbox::append_message(const std::string& stream, ByteView payload, const MessageKey& key) {
+std::optional<MessageId> Outbox::append_message(const std::string& stream, ByteView payload, const MessageKey& key,
+                                                MessageId id) {
   Epoch* epoch = open_current_epoch(stream, kMaxOutboundEpochCount);
   if (epoch == nullptr) return std::nullopt;
-  const MessageRow row{.key = key, .payload_key = context_.next_key++, .size = payload.size()};
+  const MessageRow row{.origin = id,
+                       .key = key,
+                       .payload_key = context_.next_key++,
+                       .size = payload.size(),
+                       .may_have_arrived = id.epoch != 0};
+  if (id.epoch != 0) {
+    modify_progress(id.epoch,
+                    [&](OutboundProgress& progress) { remove_sequence(progress.purged_ranges, id.sequence); });
+  }
   context_.write_payload(row.payload_key, 0, payload);
   context_.charge_disk(kMessageOverheadBytes);
   append_row(*epoch, row);
   ++context_.counters.posted.count;
   context_.counters.posted.bytes += payload.size();
-  return MessageId{epoch->id, epoch->last_sequence};
+  return id.epoch != 0 ? id : MessageId{epoch->id, epoch->last_sequence};
 }
 
 bool Outbox::retry_message(Epoch& epoch, const MessageRow& row) {
@@ -54,14 +64,37 @@ bool Outbox::retry_message(Epoch& epoch, const MessageRow& row) {
 
 void Outbox::purge_message(Epoch& epoch, const MessageRow& row) {
   const MessageId id = epoch.get_message_id(row);
-  if (Epoch* origin = epochs_.find_epoch(id.epoch)) {
-    origin->outbound.purged_sequence = std::max(origin->outbound.purged_sequence, id.sequence);
-    epochs_.mark_modified(*origin);
-  } else if (std::optional<Epoch> finished = epochs_.load_epoch(id.epoch)) {
-    finished->outbound.purged_sequence = std::max(finished->outbound.purged_sequence, id.sequence);
+  modify_progress(id.epoch, [&](OutboundProgress& progress) {
+    std::vector<SequenceRange>& ranges = progress.purged_ranges;
+    merge_ranges(ranges, {{id.sequence, id.sequence}});
+    if (ranges.size() <= kMaxPurgedRangeCount) return;
+    progress.purged_sequence = std::max(progress.purged_sequence, ranges.front().last);
+    ranges.erase(ranges.begin());
+  });
+  epochs_.delete_message(epoch, row);
+}
+
+void Outbox::modify_progress(std::uint64_t id, const std::function<void(OutboundProgress&)>& modify) {
+  if (Epoch* epoch = epochs_.find_epoch(id)) {
+    modify(epoch->outbound);
+    epochs_.mark_modified(*epoch);
+  } else if (std::optional<Epoch> finished = epochs_.load_epoch(id)) {
+    modify(finished->outbound);
     context_.store.save_finished_epoch(epochs_.get_peer(), Mailbox::kOutbox, *finished);
   }
-  epochs_.delete_message(epoch, row);
+}
+
+bool Outbox::is_purged(MessageId id) {
+  const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
+  return epoch && contains_sequence(epoch->outbound.purged_ranges, id.sequence);
+}
+
+void Outbox::detect_lost_retry(MessageId position) {
+  if (position.sequence == 0 || position == rollback_.lost_retry) return;
+  const std::optional<Epoch> epoch = epochs_.load_epoch(position.epoch);
+  if (epoch && epoch->last_sequence >= position.sequence) return;
+  rollback_ = {position, context_.recovery_key};
+  context_.store.save_rollback(epochs_.get_peer(), rollback_);
 }
 
 bool Outbox::is_at_stream_limit() const {
@@ -76,13 +109,15 @@ bool Outbox::is_at_stream_limit() const {
 bool Outbox::is_acknowledged(const std::string& stream, MessageId id) {
   const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
   return epoch && epoch->stream == stream && id.sequence > epoch->outbound.purged_sequence &&
-         id.sequence <= epoch->last_sequence;
+         id.sequence <= epoch->last_sequence && !contains_sequence(epoch->outbound.purged_ranges, id.sequence);
 }
 
 bool Outbox::may_have_arrived(const Epoch& epoch, const MessageRow& row) {
-  if (row.may_have_arrived || (row.state != RowState::kExpired && row.sequence <= epoch.outbound.sent_sequence)) {
-    return true;
-  }
+  return row.may_have_arrived || row.payload_key < rollback_.posting_number || is_first_copy_pending(row) ||
+         (row.state != RowState::kExpired && row.sequence <= epoch.outbound.sent_sequence);
+}
+
+bool Outbox::is_first_copy_pending(const MessageRow& row) {
   const std::optional<Epoch> origin = row.origin.epoch == 0 ? std::nullopt : epochs_.load_epoch(row.origin.epoch);
   return origin && row.origin.sequence > origin->resolved_sequence &&
          (row.origin.sequence <= origin->outbound.sent_sequence || epochs_.find_epoch(origin->id) == nullptr);
@@ -130,6 +165,7 @@ void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arr
 void Outbox::mark_first_copy_delivered(Epoch& epoch, const MessageLocation& location) {
   if (get_row_usage(location.row).expired.count == 0) return mark_first_copy_uncertain(location);
   epochs_.detach_message(*location.epoch, location.row);
+  withdrawn_retries_.insert({location.epoch->id, location.row.sequence});
   MessageRow row = location.row;
   row.sequence = std::exchange(row.origin, {}).sequence;
   epochs_.insert_message(epoch, row);
@@ -208,7 +244,8 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
     if (progress.is_current) return epochs.back();
   }
   const std::optional<Epoch> previous = epochs_.load_last_epoch(stream);
-  const MessageId predecessor = previous ? MessageId{previous->id, previous->last_sequence} : MessageId{};
+  MessageId predecessor = context_.lost_count > 0 ? kLostPredecessor : MessageId{};
+  if (previous) predecessor = {previous->id, previous->last_sequence};
 
   // At the limit, an epoch whose messages have all been purged is evicted although the receiver has not been told.
   const bool is_at_limit = epochs_.get_epoch_count() >= kMaxOutboundEpochCount;

@@ -13,14 +13,16 @@ EpochFrame make_epoch_frame(const Epoch& epoch);
 class Outbox {
  public:
   Outbox(StoreContext& context, const std::string& peer)
-      : context_(context), epochs_(context, peer, Mailbox::kOutbox) {}
+      : context_(context), epochs_(context, peer, Mailbox::kOutbox), rollback_(context.store.load_rollback(peer)) {}
 
   EpochSet& get_epochs() { return epochs_; }
   [[nodiscard]] const EpochSet& get_epochs() const { return epochs_; }
   void restore_epoch(Epoch epoch);
 
-  // Returns nothing if the message needs a new epoch and there are kMaxOutboundEpochCount.
-  std::optional<MessageId> append_message(const std::string& stream, ByteView payload, const MessageKey& key);
+  // Returns nothing if the message needs a new epoch and there are kMaxOutboundEpochCount. A nonzero `id` is that of a
+  // purged message which is posted again.
+  std::optional<MessageId> append_message(const std::string& stream, ByteView payload, const MessageKey& key,
+                                          MessageId id);
   // Moves an expired message to the end of its stream. The receiver discards it there if the first copy has arrived.
   // Returns false if it needs a new epoch and there are too many.
   bool retry_message(Epoch& epoch, const MessageRow& row);
@@ -30,6 +32,10 @@ class Outbox {
 
   // Whether the message `id`, which the outbox does not hold, is known to have been acknowledged.
   bool is_acknowledged(const std::string& stream, MessageId id);
+  // Whether the message `id` is known to have been purged.
+  bool is_purged(MessageId id);
+  // `position` is where the receiver last got a retried message.
+  void detect_lost_retry(MessageId position);
   // Whether any copy of a message that is not known to be delivered may have reached the receiver.
   bool may_have_arrived(const Epoch& epoch, const MessageRow& row);
   // Returns EpochFrame::missing_count.
@@ -42,6 +48,10 @@ class Outbox {
   // or does not know.
   void mark_first_copy_delivered(Epoch& epoch, const MessageLocation& location);
   void mark_first_copy_uncertain(const MessageLocation& location);
+  // Whether `row` is a retry whose first copy has been sent and not resolved.
+  bool is_first_copy_pending(const MessageRow& row);
+  // Whether mark_first_copy_delivered has taken a retry from this position since the store was opened.
+  [[nodiscard]] bool is_retry_withdrawn(MessageId position) const { return withdrawn_retries_.contains(position); }
   // The receiver is past the message, and no longer knows whether it committed it.
   void mark_forgotten(Epoch& epoch, const MessageRow& row);
   // The receiver has lost the messages after `sequence`. They are stored again, and expire at their original time.
@@ -63,13 +73,17 @@ class Outbox {
 
  private:
   Epoch* open_current_epoch(const std::string& stream, std::size_t max_count);
+  // Changes the progress of the epoch `id`, also if it is finished.
+  void modify_progress(std::uint64_t id, const std::function<void(OutboundProgress&)>& modify);
   void append_row(Epoch& epoch, MessageRow row);
 
   StoreContext& context_;
   EpochSet epochs_;
+  RollbackRecord rollback_;
   TimePoint expiry_timeout_ = kNever;
   std::uint64_t sent_number_ = 0;
   std::set<std::uint64_t> appended_ids_;
+  std::set<MessageId> withdrawn_retries_;
   std::vector<std::uint64_t> evicted_ids_;
 };
 

@@ -13,6 +13,10 @@ constexpr std::size_t kMaxGreetedPeerCount = 24;
 constexpr Duration kOutputStallTime = 2s;
 constexpr std::size_t kMinStalledOutputBytes = 16'384;
 constexpr std::size_t kStalledOutputFactor = 8;
+// A serial radio carries this much in half the default lifetime. A larger backlog waits for a measured rate, but no
+// longer than the timeout, since a channel that lacks credit is never measured.
+constexpr std::uint64_t kMaxUnmeasuredBacklogBytes = std::uint64_t{2} << 20;
+constexpr Duration kMeasurementTimeout = 3s;
 
 }  // namespace
 
@@ -42,6 +46,16 @@ BulkPeerStatus PeerEndpoint::get_status() const {
 
 ChannelSnapshot PeerEndpoint::get_channel() const {
   return id_ ? buffers_.get_snapshot(*id_, context_.now) : ChannelSnapshot{};
+}
+
+bool PeerEndpoint::is_measuring_rate() {
+  const ChannelSnapshot channel = get_channel();
+  const std::uint64_t backlog_bytes = get_total_cost(outbox_.get_epochs().get_usage().stored);
+  const bool is_unmeasured = channel.is_reachable && channel.recent_rate <= 0;
+  if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes / 2) measurement_timeout_ = kNever;
+  if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes) return false;
+  measurement_timeout_ = std::min(measurement_timeout_, context_.now + kMeasurementTimeout);
+  return context_.now < measurement_timeout_;
 }
 
 void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {
@@ -95,6 +109,7 @@ void PeerEndpoint::copy_watermarks(OutboxWatermarks& watermarks) {
 
 void PeerEndpoint::publish_changes() {
   stall_timeout_ = kNever;
+  if (outbox_.get_epochs().get_usage().stored.count == 0) measurement_timeout_ = kNever;
   if (session_) write_output();
   if (context_.is_read_only || !inbox_.is_caught_up()) return;
   for (const std::string& stream : inbox_.take_readable_streams()) environment_.notify_inbox_readable({name_, stream});
@@ -133,6 +148,7 @@ Result<> PeerEndpoint::handle_frame(const BulkFrame& frame, TimePoint peer_time)
         if constexpr (std::is_same_v<Frame, SyncEndFrame>) {
           if (!std::exchange(session.has_received_sync_end, true) && !context_.is_read_only) {
             session.receiver.clean_unannounced_epochs();
+            outbox_.detect_lost_retry(fields.last_retry);
           }
         } else if constexpr (std::is_same_v<Frame, AckFrame> || std::is_same_v<Frame, CreditFrame>) {
           return session.sender.handle_frame(fields);
@@ -179,7 +195,7 @@ void PeerEndpoint::write_output() {
   const bool has_acks =
       session.receiver.write_control_frames(reports, subtract_saturating(target, channel.report_bytes));
   bool has_more = has_announcements || has_acks;
-  if (!has_more && !std::exchange(session.has_sent_sync_end, true)) append_bulk_frame(output, SyncEndFrame{});
+  if (!has_more && !std::exchange(session.has_sent_sync_end, true)) append_bulk_frame(output, inbox_.make_sync_end());
   if (!has_announcements) {
     if (session.has_received_sync_end && !std::exchange(session.has_sent_sync_reply, true)) {
       append_bulk_frame(output, session.sender.get_sync_reply());

@@ -23,6 +23,8 @@ class PeerEndpoint {
   EpochSet& get_epochs(Mailbox mailbox);
   [[nodiscard]] BulkPeerStatus get_status() const;
   [[nodiscard]] ChannelSnapshot get_channel() const;
+  // As BulkCore::is_measuring_rate. The first true result starts the timeout of the measurement.
+  bool is_measuring_rate();
 
   void restore_epoch(Mailbox mailbox, Epoch epoch);
 
@@ -67,6 +69,7 @@ class PeerEndpoint {
   std::unique_ptr<Session> session_;
   bool is_session_delayed_ = false;
   TimePoint stall_timeout_ = kNever;
+  TimePoint measurement_timeout_ = kNever;
   TimePoint next_session_time_ = kDistantPast;
   TimePoint next_log_time_ = kDistantPast;
 };

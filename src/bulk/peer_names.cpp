@@ -52,7 +52,7 @@ void PeerNames::add_stored_peer(const std::string& storage_name) {
   if (!records_.contains(storage_name)) add_record(storage_name, storage_name);
 }
 
-bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers) {
+bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::map<std::string, PeerUse>& uses) {
   std::map<Key, PeerName*> records_by_key;
   std::multimap<std::string, PeerName*> records_by_name;
   for (auto& [storage_name, record] : records_) {
@@ -72,9 +72,26 @@ bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers) {
     record.public_key = public_key;
     modified_names_.insert(record.storage_name);
   };
+  const auto get_use = [&](const PeerName& record) {
+    const auto entry = uses.find(record.storage_name);
+    return entry == uses.end() ? PeerUse::kUnused : entry->second;
+  };
+  std::set<Key> configured_keys;
+  for (const BulkPeer& peer : peers) configured_keys.insert(peer.public_key);
   for (const BulkPeer& peer : peers) {
-    const auto entry = records_by_key.find(peer.public_key);
-    if (entry != records_by_key.end()) bind_record(*entry->second, peer.name, peer.public_key);
+    const auto by_key = records_by_key.find(peer.public_key);
+    if (by_key == records_by_key.end()) continue;
+    PeerName& record = *by_key->second;
+    const auto by_name = records_by_name.find(peer.name);
+    if (by_name != records_by_name.end() && !configured_keys.contains(by_name->second->public_key) &&
+        get_use(*by_name->second) >= get_use(record)) {
+      // A spare node has taken the place of the one with this name.
+      record.public_key = {};
+      modified_names_.insert(record.storage_name);
+      is_renamed = true;
+    } else {
+      bind_record(record, peer.name, peer.public_key);
+    }
   }
   for (const BulkPeer& peer : peers) {
     for (auto [entry, end] = records_by_name.equal_range(peer.name); entry != end; ++entry) {

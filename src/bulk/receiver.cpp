@@ -107,7 +107,8 @@ Result<> BulkReceiver::handle_frame(const DataFrame& frame, TimePoint peer_time)
     unacknowledged_ids_.insert(epoch->id);
     if (is_discarded ||
         (complete.expiry_ms != 0 && peer_time.time_since_epoch() >= std::chrono::milliseconds(complete.expiry_ms))) {
-      return inbox_.skip_messages(*epoch, complete.sequence);
+      return inbox_.skip_messages(*epoch,
+                                  {complete.sequence, inbox_.has_first_copy(epoch->stream, complete.origin) ? 1U : 0U});
     }
     inbox_.commit_message(*epoch, complete);
     return {};
@@ -121,7 +122,7 @@ Result<> BulkReceiver::handle_frame(const SkipFrame& frame) {
     }
     end_message(receptions_.at(epoch->id));
     unacknowledged_ids_.insert(epoch->id);
-    return inbox_.skip_messages(*epoch, frame.last_sequence);
+    return inbox_.skip_messages(*epoch, frame);
   });
 }
 
@@ -164,8 +165,10 @@ bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
 
     AckFrame ack{epoch->id, epoch->resolved_sequence, inbox_.get_consumed_sequence(*epoch),
                  epoch->inbound.partial.offset};
+    // The sender's consumed watermark must stay as it was until it has shown what format 1 may have forgotten.
+    if (epoch->inbound.is_format_1) ack.consumed_sequence = 0;
     ack.forgotten_sequence = epoch->inbound.forgotten_sequence;
-    ack.has_lost_messages = epoch->inbound.has_lost_messages;
+    ack.lost_sequence = epoch->inbound.lost_sequence;
     ack.uncertain_number = inbox_.get_uncertain_number();
     Reception& reception = receptions_[epoch->id];
     reception.offered_offset = std::max(reception.offered_offset, ack.partial_offset);

@@ -8,11 +8,11 @@ namespace {
 constexpr std::array kUsageFields = {&BulkUsage::stored, &BulkUsage::delivered, &BulkUsage::expired, &BulkUsage::inbox};
 
 // The bits of the integer that follows the fields. The second is set if forgotten_sequence follows it, and the third if
-// acknowledged_sequence is next.
+// acknowledged_sequence, lost_sequence and the purged ranges are next.
 constexpr std::uint64_t kGapFlag = 1;
 constexpr std::uint64_t kForgottenSequenceFlag = 2;
-constexpr std::uint64_t kAcknowledgedSequenceFlag = 4;
-constexpr std::uint64_t kLostMessagesFlag = 8;
+constexpr std::uint64_t kFormat2Flag = 4;
+
 // Format 1 kept at least this many skipped ranges.
 constexpr std::size_t kFormat1RangeCount = 16;
 
@@ -59,6 +59,13 @@ void merge_ranges(std::vector<SequenceRange>& ranges, std::vector<SequenceRange>
   for (const SequenceRange& range : added_ranges) append_range(ranges, range);
 }
 
+void remove_sequence(std::vector<SequenceRange>& ranges, std::uint64_t sequence) {
+  for (const auto [first, last] : std::exchange(ranges, {})) {
+    if (first < sequence) ranges.push_back({first, std::min(last, sequence - 1)});
+    if (last > sequence) ranges.push_back({std::max(first, sequence + 1), last});
+  }
+}
+
 bool contains_sequence(const std::vector<SequenceRange>& ranges, std::uint64_t sequence) {
   const auto range = std::ranges::lower_bound(ranges, sequence, {}, &SequenceRange::last);
   return range != ranges.end() && range->first <= sequence;
@@ -91,17 +98,21 @@ std::uint64_t count_messages(const BulkUsage& usage) {
 
 Bytes encode_epoch(const Epoch& epoch) {
   const auto fields = list_integer_fields(epoch);
-  Bytes bytes((fields.size() + 3 + 2 * epoch.inbound.skipped_ranges.size()) * get_varint_size(UINT64_MAX));
+  Bytes bytes((fields.size() + 5 + 2 * (epoch.inbound.skipped_ranges.size() + epoch.outbound.purged_ranges.size())) *
+              get_varint_size(UINT64_MAX));
   ByteWriter writer(bytes);
   for (const std::uint64_t* field : fields) writer.write_varint(*field);
-  writer.write_varint((epoch.inbound.marks.has_gap ? kGapFlag : 0) | kAcknowledgedSequenceFlag |
-                      (epoch.inbound.has_lost_messages ? kLostMessagesFlag : 0) |
+  writer.write_varint((epoch.inbound.marks.has_gap ? kGapFlag : 0) | kFormat2Flag |
                       (epoch.inbound.is_format_1 ? 0 : kForgottenSequenceFlag));
   if (!epoch.inbound.is_format_1) writer.write_varint(epoch.inbound.forgotten_sequence);
   writer.write_varint(epoch.outbound.acknowledged_sequence);
-  for (const SequenceRange& range : epoch.inbound.skipped_ranges) {
-    writer.write_varint(range.first);
-    writer.write_varint(range.last);
+  writer.write_varint(epoch.inbound.lost_sequence);
+  writer.write_varint(epoch.outbound.purged_ranges.size());
+  for (const auto* ranges : {&epoch.outbound.purged_ranges, &epoch.inbound.skipped_ranges}) {
+    for (const SequenceRange& range : *ranges) {
+      writer.write_varint(range.first);
+      writer.write_varint(range.last);
+    }
   }
   bytes.resize(writer.get_size());
   return bytes;
@@ -112,14 +123,18 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
   ByteReader reader(bytes);
   for (std::uint64_t* field : list_integer_fields(epoch)) *field = reader.read_varint();
   InboundProgress& inbound = epoch.inbound;
-  const std::uint64_t flags =
-      reader.read_varint(kGapFlag | kForgottenSequenceFlag | kAcknowledgedSequenceFlag | kLostMessagesFlag);
-  inbound.has_lost_messages = (flags & kLostMessagesFlag) != 0;
+  const std::uint64_t flags = reader.read_varint(kGapFlag | kForgottenSequenceFlag | kFormat2Flag);
   inbound.marks.has_gap = (flags & kGapFlag) != 0;
   inbound.is_format_1 = (flags & kForgottenSequenceFlag) == 0;
   if (!inbound.is_format_1) inbound.forgotten_sequence = reader.read_varint();
-  epoch.outbound.acknowledged_sequence =
-      (flags & kAcknowledgedSequenceFlag) != 0 ? reader.read_varint() : epoch.outbound.consumed_sequence;
+  epoch.outbound.acknowledged_sequence = epoch.outbound.consumed_sequence;
+  if ((flags & kFormat2Flag) != 0) {
+    epoch.outbound.acknowledged_sequence = reader.read_varint();
+    inbound.lost_sequence = reader.read_varint();
+    for (std::uint64_t count = reader.read_varint(bytes.size()); count > 0; --count) {
+      epoch.outbound.purged_ranges.push_back({reader.read_varint(), reader.read_varint()});
+    }
+  }
   while (reader.get_remaining_size() > 0) {
     inbound.skipped_ranges.push_back({reader.read_varint(), reader.read_varint()});
   }

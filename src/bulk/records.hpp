@@ -15,6 +15,9 @@ inline constexpr std::size_t kMessageBatchCount = 1024;
 // Sequence numbers stay below this, so they are positive in SQLite and adding 1 cannot overflow.
 inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62;
 
+// The predecessor of a stream that a store with lost messages does not know. It may have been among them.
+inline constexpr MessageId kLostPredecessor{UINT64_MAX, 1};
+
 constexpr std::uint64_t encode_time(Duration time) { return static_cast<std::uint64_t>(time.count()); }
 constexpr Duration decode_time(std::uint64_t value) { return Duration{static_cast<Duration::rep>(value)}; }
 
@@ -74,10 +77,11 @@ struct SequenceRange {
 };
 
 struct OutboundProgress {
-  std::uint64_t consumed_sequence = 0;      // Up to here every message is expired, or acknowledged and deleted.
-  std::uint64_t purged_sequence = 0;        // Up to here a missing message may have been purged.
-  std::uint64_t acknowledged_sequence = 0;  // Of the last message that the application is known to have acknowledged.
-  MessageId predecessor;                    // The stream's last message before this epoch, or zero.
+  std::uint64_t consumed_sequence = 0;       // Up to here every message is expired, or acknowledged and deleted.
+  std::uint64_t purged_sequence = 0;         // Up to here a missing message may have been purged.
+  std::vector<SequenceRange> purged_ranges;  // The purged messages after purged_sequence.
+  std::uint64_t acknowledged_sequence = 0;   // Of the last message that the application is known to have acknowledged.
+  MessageId predecessor;                     // The stream's last message before this epoch, or zero.
 
   // Not stored.
   bool is_current = false;             // Created since the store was opened, so it can take more messages.
@@ -113,7 +117,8 @@ struct InboundProgress {
   std::vector<SequenceRange> skipped_ranges;
   // Up to here a message may have been skipped although no range says so.
   std::uint64_t forgotten_sequence = 0;
-  bool has_lost_messages = false;      // To a lost disk, damage or a purge, after it had committed them.
+  // Up to here it may have committed a message and then lost it, to a lost disk, damage or a purge.
+  std::uint64_t lost_sequence = 0;
   bool is_format_1 = false;            // forgotten_sequence is unknown until the sender announces the epoch.
   std::uint64_t deleted_sequence = 0;  // Up to here the epoch is known to hold no message. Not stored.
 };
@@ -149,10 +154,18 @@ struct StoreHeader {
   std::uint64_t lost_count = 0;     // BulkStatus::lost_count
 };
 
-// What the peer said when its inbox last caught up.
+// A retry that the peer has received and that the outbox has no record of, because this node's disk was an old copy.
+struct RollbackRecord {
+  MessageId lost_retry;
+  std::uint64_t posting_number = 0;  // Any message below it may have been retried.
+};
+
+// What the peer said when its inbox last caught up, and since.
 struct PeerRecord {
   std::uint64_t recovery_key = 0;      // The inbox is open if this is the header's.
   std::uint64_t uncertain_number = 0;  // Messages up to this posting number may have been sent to a disk that is lost.
+
+  MessageId last_retry;  // The epoch and sequence number at which a retried message last arrived.
 
   bool operator==(const PeerRecord&) const = default;
 };
@@ -161,6 +174,7 @@ struct PeerRecord {
 void append_range(std::vector<SequenceRange>& ranges, SequenceRange range);
 // Adds `added_ranges` to the ascending `ranges`, and joins those that touch.
 void merge_ranges(std::vector<SequenceRange>& ranges, std::vector<SequenceRange> added_ranges);
+void remove_sequence(std::vector<SequenceRange>& ranges, std::uint64_t sequence);
 bool contains_sequence(const std::vector<SequenceRange>& ranges, std::uint64_t sequence);
 
 BulkUsage get_row_usage(const MessageRow& row);

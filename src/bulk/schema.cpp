@@ -42,7 +42,10 @@ ALTER TABLE idempotency_keys ADD body_hash INTEGER;
 // The argument is the schema that holds the tables.
 constexpr std::string_view kFormat2Tables = R"(
 CREATE TABLE {0}.slot_map (key INTEGER PRIMARY KEY, checksum INTEGER, bits BLOB);
-CREATE TABLE {0}.peers (name TEXT PRIMARY KEY, recovery_key INTEGER, uncertain_number INTEGER) WITHOUT ROWID;
+CREATE TABLE {0}.peers (name TEXT PRIMARY KEY, recovery_key INTEGER, uncertain_number INTEGER,
+  retry_epoch INTEGER, retry_sequence INTEGER) WITHOUT ROWID;
+CREATE TABLE {0}.rollbacks (key INTEGER PRIMARY KEY, peer TEXT UNIQUE, retry_epoch INTEGER, retry_sequence INTEGER,
+  posting_number INTEGER);
 CREATE TABLE {0}.finished_epochs (epoch_key INTEGER, peer TEXT, mailbox INTEGER, stream TEXT, checksum INTEGER,
   state BLOB, id INTEGER, UNIQUE (peer, mailbox, id));
 CREATE INDEX {0}.finished_streams ON finished_epochs (peer, mailbox, stream, epoch_key);
@@ -77,6 +80,10 @@ std::uint64_t read_format_version(Database& database) {
   if (database.query_integer("PRAGMA application_id") != kApplicationId || version == 0) {
     report_corruption("the database is not a Kestrel store");
   }
+  // A table whose root page is that of another would read as empty.
+  if (database.query_integer("SELECT count(*) - count(DISTINCT rootpage) FROM sqlite_schema") != 0) {
+    report_corruption("two tables have the same root page");
+  }
   if (version <= kFormatVersion) return version;
   throw StoreError(StoreFailure::kOther,
                    fmt::format("the store has format version {}, and this program reads only versions up to {}",
@@ -85,14 +92,25 @@ std::uint64_t read_format_version(Database& database) {
 
 }  // namespace
 
+void flush_log(Database& database, Volume& volume) {
+  const std::uint64_t log_bytes = volume.open_file(kLogName, StoreAccess::kReadOnly)->get_size();
+  if (volume.get_reserve_bytes() > 0 || volume.get_available_bytes() + log_bytes >= kMinReserveBytes + kMarginBytes) {
+    database.flush_log();
+  } else {
+    database.execute_statement("PRAGMA wal_checkpoint(RESTART)");
+  }
+}
+
 Database open_database(Volume& volume, const std::string& name, StoreAccess access) {
   prepare_database_file(volume, name, access);
   Database database(volume.get_path(name), volume.get_vfs_name(access));
   // Exclusive locking keeps the log's index on the heap, so there is no shared-memory file. With writable_schema,
-  // SQLite reads the remaining pages of a truncated file.
+  // SQLite reads the remaining pages of a truncated file. It reports a damaged page number above max_page_count as a
+  // full disk.
   database.execute_script(
       fmt::format("PRAGMA locking_mode = EXCLUSIVE; PRAGMA writable_schema = {}; PRAGMA synchronous = FULL;"
-                  "PRAGMA secure_delete = OFF; PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON",
+                  "PRAGMA secure_delete = OFF; PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON;"
+                  "PRAGMA max_page_count = 4294967294",
                   access == StoreAccess::kReadOnly));
   const std::uint64_t version = read_format_version(database);
   if (access == StoreAccess::kReadOnly) {
@@ -109,13 +127,12 @@ Database open_database(Volume& volume, const std::string& name, StoreAccess acce
       fmt::format("PRAGMA journal_mode = WAL; PRAGMA cache_size = -2048; PRAGMA wal_autocheckpoint = {};"
                   "PRAGMA journal_size_limit = {}",
                   kCheckpointBytes / kPageBytes, 8 * kCheckpointBytes));
-  // The log may hold a commit whose sync failed, and nothing may be built on that until it is durable.
-  database.flush_log();
+  flush_log(database, volume);
   if (version < kFormatVersion) {
     database.execute_script(fmt::format("BEGIN; {} {} {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT",
                                         version == 0 ? kFormat1Tables : "", kFormat2Columns,
                                         fmt::format(kFormat2Tables, "main"), kApplicationId, kFormatVersion));
-    database.flush_log();
+    flush_log(database, volume);
   }
   return database;
 }

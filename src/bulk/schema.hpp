@@ -11,6 +11,14 @@ inline constexpr std::uint64_t kPageBytes = 4096;
 // The log is copied into the database when it reaches this size.
 inline constexpr std::uint64_t kCheckpointBytes = std::uint64_t{1} << 20;
 
+// The least reserve: enough for a full log and a batch of deletions.
+inline constexpr std::uint64_t kMinReserveBytes = 2 * kCheckpointBytes;
+// Left free for the log, beyond the reserve.
+inline constexpr std::uint64_t kMarginBytes = kCheckpointBytes;
+
+// As Database::flush_log, but the log keeps its space if that stands in for the reserve.
+void flush_log(Database& database, Volume& volume);
+
 // Throws StoreError if it fails. A read-only database of format 1 is not migrated: the later tables are empty, and
 // `SELECT *` reads the later columns as 0.
 Database open_database(Volume& volume, const std::string& name, StoreAccess access);

@@ -20,6 +20,10 @@ constexpr double kUsableRateFraction = 0.8;
 // second.
 constexpr double kMinSuccessorMargin = 1.25;
 constexpr double kMaxSuccessorMargin = 2.5;
+// The rate may rise, so a skip starts only at a message that has less than the first fraction of its lifetime left, and
+// includes none with more than the second.
+constexpr double kMaxFirstSkippedFraction = 0.25;
+constexpr double kMaxSkippedFraction = 0.5;
 constexpr Duration kOverloadCheckInterval = 250ms;
 constexpr std::size_t kMaxLateBatchCount = 32;
 
@@ -66,6 +70,7 @@ Result<> BulkSender::handle_frame(const AckFrame& frame) {
   ack.resolved_sequence = std::min(frame.resolved_sequence, epoch->outbound.sent_sequence);
   ack.consumed_sequence = frame.consumed_sequence;
   ack.forgotten_sequence = frame.forgotten_sequence;
+  ack.lost_sequence = std::max(ack.lost_sequence, frame.lost_sequence);
   if (!frame.skipped_ranges.empty()) ack.uncertain_number = frame.uncertain_number;
   merge_ranges(ack.skipped_ranges, frame.skipped_ranges);
   if (ack.skipped_ranges.size() > 2 * kMaxSkippedRangeCount) return make_error("too many skipped ranges");
@@ -100,10 +105,10 @@ void BulkSender::reconcile_deliveries(Epoch& epoch, const AckFrame& frame) {
   const std::uint64_t consumed_sequence = epoch.outbound.consumed_sequence;
   outbox_.revoke_deliveries(epoch, std::max(frame.resolved_sequence, consumed_sequence));
   apply_late_skips(epoch, frame);
-  if (!frame.has_lost_messages) return;
+
   // If this node's disk is old too, the receiver may have skipped such a message and forgotten that.
   const std::uint64_t last_sequence =
-      std::min({frame.forgotten_sequence, frame.consumed_sequence, epoch.resolved_sequence});
+      std::min({frame.forgotten_sequence, frame.consumed_sequence, frame.lost_sequence, epoch.resolved_sequence});
   for (std::uint64_t sequence = consumed_sequence + 1; sequence <= last_sequence; ++sequence) {
     const auto row = outbox_.get_epochs().find_message(epoch, sequence);
     if (row && row->state == RowState::kDelivered) outbox_.mark_forgotten(epoch, *row);
@@ -180,8 +185,10 @@ void BulkSender::resolve_message(Epoch& epoch, Transfer& transfer, std::uint64_t
   const bool is_skipped = contains_sequence(transfer.ack.skipped_ranges, sequence);
   const bool is_delivered = !is_skipped && sequence > transfer.ack.forgotten_sequence;
   // A skip does not prove that an earlier disk of the receiver never had the message.
-  const std::uint64_t uncertain_number =
-      sequence <= transfer.earlier_sent_sequence ? std::min(transfer.ack.uncertain_number, sync_reply_.sent_number) : 0;
+  std::uint64_t uncertain_number = sequence <= transfer.ack.lost_sequence ? kMaxSequence : 0;
+  if (uncertain_number == 0 && sequence <= transfer.earlier_sent_sequence) {
+    uncertain_number = std::min(transfer.ack.uncertain_number, sync_reply_.sent_number);
+  }
   EpochSet& epochs = outbox_.get_epochs();
   if (const auto row = epochs.find_message(epoch, sequence)) {
     transfer.in_flight_cost = subtract_saturating(transfer.in_flight_cost, get_message_cost(row->size));
@@ -286,7 +293,10 @@ std::optional<Duration> BulkSender::find_urgent_expiry(const std::string& stream
 // of late messages from `row` on that must make way for one that can still arrive, or 0. They are kept for as long as
 // that one can wait, because the rate may rise.
 std::uint64_t BulkSender::find_last_late_sequence(const Epoch& epoch, Transfer& transfer, const MessageRow& row) {
-  if (rate_ <= 0 || row.state == RowState::kRetryPending || context_.now < transfer.next_overload_check ||
+  const double lifetime_seconds = to_seconds(context_.settings.lifetime);
+  if (rate_ <= 0 || row.state == RowState::kRetryPending ||
+      get_remaining_seconds(row) > kMaxFirstSkippedFraction * lifetime_seconds ||
+      context_.now < transfer.next_overload_check ||
       get_remaining_seconds(row) >= estimate_transfer_seconds(subtract_saturating(row.size, transfer.offset))) {
     return 0;
   }
@@ -305,6 +315,7 @@ std::uint64_t BulkSender::find_last_late_sequence(const Epoch& epoch, Transfer& 
             get_channel_bytes(late_messages) > share * rate_ * to_seconds(next.expiry_time - row.expiry_time);
         return is_overloaded && margin < kMaxSuccessorMargin ? sequence : 0;
       }
+      if (get_remaining_seconds(next) > kMaxSkippedFraction * lifetime_seconds) return 0;
       late_messages = {late_messages.count + 1, late_messages.bytes + next.size};
       sequence = next.sequence;
     }
@@ -361,8 +372,7 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
   if (const std::uint64_t skipped_sequence =
           row && is_sendable(*row) ? find_last_late_sequence(epoch, transfer, *row) : transfer.sequence;
       skipped_sequence != 0) {
-    write_skip_frame(epoch, transfer, skipped_sequence, output);
-    return SendResult::kSent;
+    return write_skip_frame(epoch, transfer, skipped_sequence, output);
   }
   if (used_window_ >= credit_.window_limit) return SendResult::kBlocked;
 
@@ -403,16 +413,27 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
   return SendResult::kSent;
 }
 
-void BulkSender::write_skip_frame(Epoch& epoch, Transfer& transfer, std::uint64_t sequence, Bytes& output) {
+BulkSender::SendResult BulkSender::write_skip_frame(Epoch& epoch, Transfer& transfer, std::uint64_t sequence,
+                                                    Bytes& output) {
   const std::uint64_t max_sequence = std::min(epoch.last_sequence, sequence + kMessageBatchCount);
-  for (; sequence < max_sequence; ++sequence) {
-    const auto row = outbox_.get_epochs().find_message(epoch, sequence + 1);
-    if (row && is_sendable(*row)) break;
+  SkipFrame frame{transfer.sequence - 1};
+  for (; frame.last_sequence < max_sequence; ++frame.last_sequence) {
+    const std::uint64_t next_sequence = frame.last_sequence + 1;
+    const auto row = outbox_.get_epochs().find_message(epoch, next_sequence);
+    if (row && next_sequence > sequence && is_sendable(*row)) break;
+    // The receiver must not count a retry as expired if its first copy has arrived, which the next Ack tells.
+    if (row && !context_.is_read_only && transfers_.contains(row->origin.epoch) &&
+        outbox_.is_first_copy_pending(*row)) {
+      break;
+    }
+    if (outbox_.is_retry_withdrawn({epoch.id, next_sequence})) ++frame.delivered_count;
   }
+  if (frame.last_sequence < transfer.sequence) return SendResult::kBlocked;
   select_epoch(epoch, output);
-  append_bulk_frame(output, SkipFrame{sequence});
-  epoch.outbound.sent_sequence = std::max(epoch.outbound.sent_sequence, sequence);
-  transfer.advance_to(sequence + 1);
+  append_bulk_frame(output, frame);
+  epoch.outbound.sent_sequence = std::max(epoch.outbound.sent_sequence, frame.last_sequence);
+  transfer.advance_to(frame.last_sequence + 1);
+  return SendResult::kSent;
 }
 
 void BulkSender::select_epoch(const Epoch& epoch, Bytes& output) {

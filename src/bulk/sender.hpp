@@ -73,7 +73,7 @@ class BulkSender {
   SendResult write_stream_frame(const std::string& stream, Bytes& output, std::size_t fragment_size);
   SendResult write_epoch_frame(Epoch& epoch, Transfer& transfer, Bytes& output, std::size_t fragment_size);
   // Skips to `sequence`, and past the messages after it that cannot be sent.
-  void write_skip_frame(Epoch& epoch, Transfer& transfer, std::uint64_t sequence, Bytes& output);
+  SendResult write_skip_frame(Epoch& epoch, Transfer& transfer, std::uint64_t sequence, Bytes& output);
   void select_epoch(const Epoch& epoch, Bytes& output);
   [[nodiscard]] bool is_sendable(const MessageRow& row) const;
   [[nodiscard]] bool has_space_credit(const Epoch& epoch, const MessageRow& row) const;

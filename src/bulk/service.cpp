@@ -19,6 +19,9 @@ namespace {
 
 // Bounds each wait, so that adding it to a clock reading cannot overflow.
 constexpr Duration kMaxWaitTime = 24h;
+constexpr Duration kRatePollInterval = 10ms;
+// While one step takes longer than this, the status reports the store as unavailable.
+constexpr Duration kStallTime = 5s;
 
 std::string read_boot_id() {
   std::string boot_id;
@@ -58,6 +61,16 @@ class BulkService::Worker {
 
   // Only for the methods that BulkCore allows from other threads.
   BulkCore& get_core() { return core_; }
+
+  [[nodiscard]] BulkStatus get_status() const {
+    BulkStatus status = core_.get_status();
+    const TimePoint start_time = step_start_time_;
+    if (const TimePoint now = options_.read_monotonic_time(); start_time < now - kStallTime) {
+      status.is_available = false;
+      status.last_error = fmt::format("the store has been waiting for its disk for {} s", (now - start_time) / 1s);
+    }
+    return status;
+  }
 
   void update_settings(const BulkSettings& settings, std::vector<BulkPeer> peers) {
     {
@@ -184,7 +197,9 @@ class BulkService::Worker {
   void run_loop() {
     pthread_setname_np(pthread_self(), "kestrel-store");
     for (bool is_stopping = false; !is_stopping;) {
+      step_start_time_ = kNever;
       wakeup_.wait_for(std::min(core_.get_next_timeout() - options_.read_monotonic_time(), kMaxWaitTime));
+      step_start_time_ = options_.read_monotonic_time();
       std::unique_lock lock(mutex_);
       is_stopping = is_stopping_;
       const std::vector<Call*> calls = std::exchange(calls_, {});
@@ -201,7 +216,8 @@ class BulkService::Worker {
         continue;
       }
       BulkResult<> commit = run_calls(calls);
-      // A full disk has committed nothing and has released the reserve, so the calls that need no space now succeed.
+      // A full disk has committed nothing, and the next attempt spends the reserve, so the calls that need no space now
+      // succeed.
       if (!commit && commit.error().code == BulkErrorCode::kStorageFull) commit = run_calls(calls);
       lock.lock();
       for (Call* call : calls) {
@@ -227,6 +243,7 @@ class BulkService::Worker {
   BulkCore core_;
 
   WakeupEvent wakeup_;
+  std::atomic<TimePoint> step_start_time_ = kNever;
   std::mutex mutex_;
   bool is_stopping_ = false;
   std::vector<Call*> calls_;
@@ -258,7 +275,7 @@ BulkService::~BulkService() = default;
 
 void BulkService::stop() { worker_->stop(); }
 ChannelHandler& BulkService::get_channel_handler() { return worker_->get_core().get_channel_handler(); }
-BulkStatus BulkService::get_status() const { return worker_->get_core().get_status(); }
+BulkStatus BulkService::get_status() const { return worker_->get_status(); }
 
 void BulkService::update_settings(const BulkSettings& settings, std::vector<BulkPeer> peers) {
   worker_->update_settings(settings, std::move(peers));
@@ -266,7 +283,12 @@ void BulkService::update_settings(const BulkSettings& settings, std::vector<Bulk
 
 BulkResult<PostReceipt> BulkService::post_message(const StreamAddress& address, ByteView payload,
                                                   std::string_view idempotency_key) {
-  return worker_->call_core(&BulkCore::post_message, address, payload, idempotency_key);
+  BulkResult<PostReceipt> receipt = worker_->call_core(&BulkCore::post_message, address, payload, idempotency_key);
+  while (receipt && receipt->is_measuring_rate) {
+    std::this_thread::sleep_for(kRatePollInterval);
+    receipt->is_measuring_rate = worker_->call_core(&BulkCore::is_measuring_rate, address.peer).value_or(false);
+  }
+  return receipt;
 }
 
 BulkResult<MessageInfo> BulkService::get_message_info(const StreamAddress& address, MessageId id) {

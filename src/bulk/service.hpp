@@ -56,7 +56,8 @@ class BulkService {
   [[nodiscard]] BulkStatus get_status() const;
 
   // Returns after the message is on stable storage. An empty `idempotency_key` is no key. A repeated key with
-  // another payload fails with kKeyConflict.
+  // another payload fails with kKeyConflict. The return waits for up to 3 s while the rate of a large backlog is
+  // unknown.
   BulkResult<PostReceipt> post_message(const StreamAddress& address, ByteView payload,
                                        std::string_view idempotency_key = {});
   BulkResult<MessageInfo> get_message_info(const StreamAddress& address, MessageId id);

@@ -57,6 +57,7 @@ struct BulkStatus {
   std::string last_error;  // Empty if the store has had no error since the daemon started.
   std::uint64_t max_bytes = 0;
   std::uint64_t used_bytes = 0;  // What counts toward max_bytes.
+  double outbox_fill_ratio = 0;  // Reaches 1 when max_bytes leaves no room for a new message to send.
   // At least this many confirmed messages were lost with a damaged or deleted store. A purge of all peers clears it.
   std::uint64_t lost_count = 0;
   BulkUsage usage;

@@ -127,8 +127,8 @@ std::array<std::uint64_t, 3> Store::find_file_ids() const {
           volume_.find_file_id(kPayloadFileName)};
 }
 
-std::optional<StoreHeader> Store::load_header() {
-  Query query = database_.start_query("SELECT * FROM header");
+std::optional<StoreHeader> Store::load_header(std::uint64_t key) {
+  Query query = database_.start_query("SELECT * FROM header WHERE key = ?", key);
   if (!query.fetch_row()) return std::nullopt;
   const auto [store_time, wall_time, monotonic_time] = get_integers<3>(query, 1);
   const auto [next_key, downtime, commit_number, recovery_key, lost_count, checksum] = get_integers<6>(query, 5);
@@ -147,21 +147,35 @@ std::optional<StoreHeader> Store::load_header() {
 }
 
 void Store::save_header(const StoreHeader& header) {
-  database_.execute_statement("REPLACE INTO header VALUES (1, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-                              encode_time(header.store_time), encode_time(header.wall_time),
-                              encode_time(header.monotonic_time), header.boot_id, header.next_key,
-                              encode_time(header.downtime), header.commit_number, header.recovery_key,
-                              header.lost_count, compute_header_checksum(header));
+  for (const std::uint64_t key : {1, 2}) {
+    database_.execute_statement("REPLACE INTO header VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", key,
+                                encode_time(header.store_time), encode_time(header.wall_time),
+                                encode_time(header.monotonic_time), header.boot_id, header.next_key,
+                                encode_time(header.downtime), header.commit_number, header.recovery_key,
+                                header.lost_count, compute_header_checksum(header));
+  }
 }
 
 PeerRecord Store::load_peer(const std::string& name) {
-  Query query = database_.start_query("SELECT recovery_key, uncertain_number FROM peers WHERE name = ?", name);
-  return query.fetch_row() ? PeerRecord{query.get_integer(0), query.get_integer(1)} : PeerRecord{};
+  Query query = database_.start_query("SELECT * FROM peers WHERE name = ?", name);
+  if (!query.fetch_row()) return {};
+  return {query.get_integer(1), query.get_integer(2), {query.get_integer(3), query.get_integer(4)}};
 }
 
 void Store::save_peer(const std::string& name, const PeerRecord& record) {
-  database_.execute_statement("REPLACE INTO peers VALUES (?, ?, ?)", name, record.recovery_key,
-                              record.uncertain_number);
+  database_.execute_statement("REPLACE INTO peers VALUES (?, ?, ?, ?, ?)", name, record.recovery_key,
+                              record.uncertain_number, record.last_retry.epoch, record.last_retry.sequence);
+}
+
+RollbackRecord Store::load_rollback(const std::string& peer) {
+  Query query = database_.start_query("SELECT * FROM rollbacks WHERE peer = ?", peer);
+  if (!query.fetch_row()) return {};
+  return {{query.get_integer(2), query.get_integer(3)}, query.get_integer(4)};
+}
+
+void Store::save_rollback(const std::string& peer, const RollbackRecord& record) {
+  database_.execute_statement("REPLACE INTO rollbacks VALUES (NULL, ?, ?, ?, ?)", peer, record.lost_retry.epoch,
+                              record.lost_retry.sequence, record.posting_number);
 }
 
 std::optional<StoredEpoch> Store::find_next_epoch(std::uint64_t position) {

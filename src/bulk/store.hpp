@@ -35,20 +35,24 @@ class Store {
   // Fails if a file of the store has been deleted or replaced, because the commit is then lost with it.
   void commit_transaction();
   [[nodiscard]] bool has_uncommitted_writes() const { return database_.has_uncommitted_writes(); }
-  // Syncs the log, copies it into the database, and truncates it. Not inside a transaction.
-  void flush_log() { database_.flush_log(); }
+  // Not inside a transaction.
+  void flush_log() { kestrel::flush_log(database_, volume_); }
 
-  std::optional<StoreHeader> load_header();
+  // The row with `key` 2 is a copy, for a repair.
+  std::optional<StoreHeader> load_header(std::uint64_t key = 1);
   void save_header(const StoreHeader& header);
 
   PeerRecord load_peer(const std::string& name);
   void save_peer(const std::string& name, const PeerRecord& record);
+  RollbackRecord load_rollback(const std::string& peer);
+  void save_rollback(const std::string& peer, const RollbackRecord& record);
 
   // Each returns the first epoch at or after `position`. That of an unfinished epoch is its key.
   std::optional<StoredEpoch> find_next_epoch(std::uint64_t position);
   std::optional<StoredEpoch> find_next_finished_epoch(std::uint64_t position);
   void save_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch);
   void delete_epoch(std::uint64_t epoch_key);
+  std::uint64_t count_epoch_copies() { return database_.query_integer("SELECT count(*) FROM epoch_copies"); }
   // A repair rebuilds a damaged outbox epoch from its copy, which is not updated.
   void save_epoch_copy(const std::string& peer, const Epoch& epoch);
   std::optional<StoredEpoch> find_next_epoch_copy(std::uint64_t position);
@@ -85,7 +89,7 @@ class Store {
  private:
   [[nodiscard]] std::array<std::uint64_t, 3> find_file_ids() const;
 
-  const Volume& volume_;
+  Volume& volume_;
   std::string database_name_;
   Database database_;
   PayloadTable payloads_;

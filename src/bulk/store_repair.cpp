@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "bulk/disk_check.hpp"
 #include "bulk/frames.hpp"
 #include "bulk/peer_names.hpp"
 #include "bulk/store.hpp"
@@ -55,7 +56,11 @@ class StoreCopier {
   StoreCopier(Store& source, Store& target) : source_(source), target_(target) {}
 
   void copy_store() {
-    const bool has_header = try_reading([&] { header_ = source_.load_header().value_or(StoreHeader{}); });
+    std::optional<StoreHeader> header;
+    for (const std::uint64_t key : {1, 2}) {
+      if (!header) try_reading([&] { header = source_.load_header(key); });
+    }
+    header_ = header.value_or(StoreHeader{});
     std::map<std::uint64_t, StoredEpoch> epochs = load_epochs();
     find_hidden_messages(epochs);
     source_.get_payloads().find_hidden_chunks();
@@ -71,6 +76,8 @@ class StoreCopier {
                          save_peer_name(target_.get_database(), record);
                          return record.key;
                        });
+    copy_table("SELECT * FROM rollbacks WHERE key >= ? ORDER BY key",
+               "INSERT OR IGNORE INTO rollbacks VALUES (?, ?, ?, ?, ?)");
     copy_table("SELECT * FROM pending_marks WHERE key >= ? ORDER BY key",
                "INSERT OR IGNORE INTO pending_marks VALUES (?, ?, ?, ?, ?)");
     scan_readable_rows(std::bind_front(&Store::find_next_finished_epoch, &source_), [&](StoredEpoch stored) {
@@ -87,7 +94,7 @@ class StoreCopier {
     // Records of acknowledgements may be missing, so the new store counts as an old copy.
     header_.commit_number = 0;
     header_.lost_count += lost_count_;
-    if (!has_header) {
+    if (!header) {
       // The ages of the messages are unknown, so all expire and can be retried.
       header_.store_time = last_expiry_time_;
       header_.wall_time = kUnknownWallTime;
@@ -180,7 +187,7 @@ class StoreCopier {
     // The sender still holds what the application has not acknowledged. It keeps a skipped message for a retry.
     epoch.inbound.partial = {};
     epoch.inbound.marks += marks;
-    epoch.inbound.has_lost_messages |= sequences.size() < expected_count;
+    if (sequences.size() < expected_count) epoch.inbound.lost_sequence = epoch.resolved_sequence;
     merge_ranges(epoch.inbound.skipped_ranges, std::move(damaged_ranges));
     if (row_count < expected_count) {
       if (next_sequence <= epoch.resolved_sequence) absent_ranges.push_back({next_sequence, epoch.resolved_sequence});
@@ -297,6 +304,8 @@ void remove_partial_database(Volume& volume) {
 
 // Returns the description of the result.
 std::string build_database(Volume& volume, const std::string& quarantine_name) {
+  open_database(volume, kPartialName, StoreAccess::kReadWrite);
+  restore_first_page(volume, kPartialName);
   std::optional<Store> source;
   // Without a database, nothing refers to the slots. They are moved so that they are not overwritten.
   if (!try_reading([&] { source.emplace(volume, StoreAccess::kReadOnly); })) {

@@ -59,6 +59,10 @@ class Volume {
   // Returns whether the reserve is now allocated. Neither throws.
   virtual bool allocate_reserve(std::uint64_t size) = 0;
   virtual void release_reserve() = 0;
+  [[nodiscard]] virtual std::uint64_t get_reserve_bytes() const = 0;
+  // Makes the first `size` bytes of the reserve the closed database's log, which must hold nothing that the database
+  // lacks, and releases the rest. No other program can take that space in between.
+  virtual void replace_log_with_reserve(std::uint64_t size) = 0;
 };
 
 }  // namespace kestrel

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMessageCount = 20;
 constexpr std::size_t kFrameBytes = kPageBytes + 24;
+constexpr std::size_t kVersionOffset = 63;
 
 struct FlipResult {
   std::size_t missing_count = 0;
@@ -41,7 +42,10 @@ class FlippedPair : public BulkTransferTest {
     std::set<std::size_t> indexes;
     std::size_t next_index = 0;
     for (int tick = 0; tick < 60; ++tick, network_.advance_time(200ms)) {
-      if (tick == 30) ids_.push_back(post_message(get_size(kMessageCount)));
+      // The post itself may find the damage.
+      if (tick >= 30 && ids_.size() == kMessageCount) {
+        if (const auto receipt = try_post(get_size(kMessageCount))) ids_.push_back(receipt->id);
+      }
       BulkCore& core = network_.get_core(1);
       while (const auto message = core.read_inbox({"node-0", "log"}, network_.get_time(1)).value_or(std::nullopt)) {
         const std::size_t index = message->payload.size() - get_size(0);
@@ -53,7 +57,7 @@ class FlippedPair : public BulkTransferTest {
         indexes.insert(index);
       }
     }
-    EXPECT_TRUE(indexes.contains(kMessageCount));
+    EXPECT_TRUE(indexes.contains(kMessageCount)) << testing::PrintToString(network_.get_node(node_).log);
     for (std::size_t index = 0; index < kMessageCount; ++index) {
       if (indexes.contains(index)) continue;
       const auto info = network_.get_core(0).get_message_info({"node-1", "log"}, ids_[index], network_.get_time(0));
@@ -102,14 +106,28 @@ TEST(BulkBitFlipTest, DamagedHeaderOfTheLogOrOfAFrameCostsNothing) {
   }
 }
 
-// Returns the offsets of the cells of the table `name`, which must have one page.
-std::vector<std::size_t> find_cells(const Bytes& database, const char* name) {
+TEST(BulkBitFlipTest, DamagedSaltOfAnyOfTheLastFramesCostsNothing) {
+  for (std::size_t count = 1; count <= 14; ++count) {
+    SCOPED_TRACE(fmt::format("frame {} from the end", count));
+    FlippedPair pair(0, true);
+    Bytes& log = pair.get_file(kLogName);
+    log.at(log.size() - count * kFrameBytes + 8 + count % 8) ^= 1;
+    EXPECT_EQ(pair.deliver_messages().missing_count, 0);
+  }
+}
+
+std::size_t find_root_offset(const Bytes& database, const char* name) {
   MemoryVolume volume;
   volume.restore_snapshot({{kDatabaseName, database}});
   Database connection = open_database(volume, kDatabaseName, StoreAccess::kReadOnly);
   Query query = connection.start_query("SELECT rootpage FROM sqlite_schema WHERE name = ?", std::string_view(name));
   EXPECT_TRUE(query.fetch_row());
-  const std::size_t page_offset = (query.get_integer(0) - 1) * kPageBytes;
+  return (query.get_integer(0) - 1) * kPageBytes;
+}
+
+// Returns the offsets of the cells of the table `name`, which must have one page.
+std::vector<std::size_t> find_cells(const Bytes& database, const char* name) {
+  const std::size_t page_offset = find_root_offset(database, name);
   const ByteView page = ByteView(database).subspan(page_offset, kPageBytes);
   std::vector<std::size_t> offsets;
   for (std::size_t index = 0; index < ByteReader(page.subspan(3)).read_integer(2); ++index) {
@@ -149,6 +167,16 @@ TEST_P(BulkRowFlipTest, DamagedEpochCostsNothing) {
   }
 }
 
+TEST_P(BulkRowFlipTest, DamagedStoreHeaderCostsNothing) {
+  for (std::size_t offset = 0; offset < 30; ++offset) {
+    SCOPED_TRACE(fmt::format("offset {}", offset));
+    FlippedPair pair(GetParam(), false);
+    Bytes& database = pair.get_file(kDatabaseName);
+    database.at(find_cells(database, "header").at(0) + offset) ^= 1 << offset % 3;
+    ASSERT_EQ(pair.deliver_messages().missing_count, 0);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Nodes, BulkRowFlipTest, testing::Values(0, 1));
 
 TEST(BulkBitFlipTest, DamagedKeyOfAChunkCostsOnlyItsMessage) {
@@ -170,6 +198,39 @@ TEST(BulkBitFlipTest, DamagedKeyOfAChunkCostsOnlyItsMessage) {
       ASSERT_EQ(pair.deliver_messages().missing_count, 1);
     }
   }
+}
+
+TEST(BulkBitFlipTest, AnyFlippedBitIsReportedAtBothEndsOrCostsNothing) {
+  SeededRandom random(1);
+  for (int round = 0; round < 200; ++round) {
+    const bool is_in_log = round % 4 >= 2;
+    FlippedPair pair(round % 2, is_in_log);
+    Bytes& file = pair.get_file(is_in_log ? kLogName : kDatabaseName);
+    std::size_t offset = random.draw_integer() % file.size();
+    // Most bytes are unused zeros. A higher version is that of a store which must be left alone.
+    while (file[offset] == 0 || offset == kVersionOffset) offset = random.draw_integer() % file.size();
+    const std::uint64_t bit = random.draw_integer() % 8;
+    file[offset] ^= 1 << bit;
+    SCOPED_TRACE(fmt::format("round {}, offset {}, bit {}", round, offset, bit));
+    pair.deliver_messages();
+  }
+}
+
+TEST(BulkBitFlipTest, DamagedSchemaCostsNothing) {
+  for (std::size_t offset = 0; offset < kPageBytes; offset += 37) {
+    SCOPED_TRACE(fmt::format("offset {}", offset));
+    FlippedPair pair(0, false);
+    pair.get_file(kDatabaseName).at(offset) ^= 1 << offset % 8;
+    ASSERT_EQ(pair.deliver_messages().missing_count, 0);
+  }
+}
+
+TEST(BulkBitFlipTest, DamagedPageNumberIsNotTakenForAFullDisk) {
+  FlippedPair pair(1, false);
+  Bytes& database = pair.get_file(kDatabaseName);
+  // The root of the chunks is an interior page, whose header ends with its last child.
+  database.at(find_root_offset(database, "chunks") + 8) ^= 0x40;
+  EXPECT_TRUE(pair.deliver_messages().is_noticed);
 }
 
 TEST_F(BulkTransferTest, RestoredStoreIsDurableBeforeItConfirmsAMessage) {

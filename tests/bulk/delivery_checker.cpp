@@ -187,9 +187,37 @@ void DeliveryChecker::retry_expired_messages(std::size_t stream_index) {
     message.is_repeat_requested |=
         info->may_have_arrived && (message.has_sender_lost_disk || message.has_receiver_lost_disk);
     const bool is_forgotten = info->may_have_arrived && message.has_sender_lost_disk;
-    if (!may_have_expired(stream, message) && !is_forgotten) {
+    if (!may_have_expired(stream, message) && !is_forgotten && !message.is_purged) {
       add_violation(stream, index, "the message expired early");
     }
+  }
+}
+
+void DeliveryChecker::purge_received_message(std::size_t stream_index, std::size_t choice) {
+  Stream& stream = streams_[stream_index];
+  if (!network_.get_node(stream.destination).core || stream.unacknowledged_id) return;
+  BulkCore& core = network_.get_core(stream.destination);
+  const TimePoint now = network_.get_time(stream.destination);
+  MessageFilter filter{.mailbox = Mailbox::kInbox, .peer = stream.inbox.peer, .stream = stream.inbox.stream};
+  const auto page = core.list_messages(filter, {}, now);
+  if (!page || page->messages.empty()) return;
+  filter.id = page->messages[choice % page->messages.size()].id;
+  const auto message = std::ranges::find_if(
+      stream.messages, [&](const Message& other) { return other.confirmed_ids.contains(*filter.id); });
+  if (message == stream.messages.end()) return;
+  message->is_purged = true;
+  // A failed purge may or may not have taken effect, and the counts are exact either way.
+  std::ignore = core.purge_messages(filter, {}, now);
+}
+
+void DeliveryChecker::rename_node(std::size_t node, const std::string& name) {
+  network_.get_node(node).name = name;
+  for (Stream& stream : streams_) {
+    if (stream.source == node) stream.inbox.peer = name;
+    if (stream.destination == node) stream.outbox.peer = name;
+  }
+  for (std::size_t other = 0; other < network_.get_node_count(); ++other) {
+    network_.update_settings(other, network_.get_node(other).settings);
   }
 }
 
@@ -203,6 +231,10 @@ void DeliveryChecker::check_states(std::size_t stream_index) {
         network_.get_core(stream.source).get_message_info(stream.outbox, *message.id, network_.get_time(stream.source));
     if (!info && info.error().code != BulkErrorCode::kNotFound) return;
     if (!info && !message.is_lost_by_sender) add_violation(stream, index, "the sender has no record of the message");
+    if (info && info->state == MessageState::kExpired && !info->may_have_arrived && message.received_id &&
+        !message.has_sender_lost_disk) {
+      add_violation(stream, index, "a message that was read was reported as not arrived");
+    }
     message.is_reported_acknowledged = info && info->is_acknowledged;
     if (message.is_reported_acknowledged && !message.received_id) {
       add_violation(stream, index, "an unread message was reported as acknowledged");

@@ -28,6 +28,10 @@ class DeliveryChecker {
   // Reads and acknowledges a message, or repeats an acknowledgement that failed. Returns whether it made progress.
   bool read_message(std::size_t stream_index, InboxAccess access = InboxAccess::kAfterCatchUp);
   void retry_expired_messages(std::size_t stream_index);
+  // Purges one of the messages that the inbox holds. `choice` selects it.
+  void purge_received_message(std::size_t stream_index, std::size_t choice);
+  // Gives the node a new name in the configuration of all others.
+  void rename_node(std::size_t node, const std::string& name);
   // Asks the sender for the state of each message that it has not reported as acknowledged.
   void check_states(std::size_t stream_index);
 
@@ -58,6 +62,7 @@ class DeliveryChecker {
     bool is_reported_acknowledged = false;
 
     bool is_retried = false;
+    bool is_purged = false;        // From the inbox.
     std::size_t retry_number = 0;  // Of the stream's last successful retry that listed it.
     bool is_repeat_requested = false;
     bool is_acknowledgement_lost = false;        // By the receiver.

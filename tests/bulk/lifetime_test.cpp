@@ -90,6 +90,25 @@ TEST_F(BulkLifetimeTest, AdmittedMessagesArriveOnALinkWhoseRateSwings) {
   EXPECT_EQ(get_status(0).counters.outbox_expired_count, 0);
 }
 
+TEST_F(BulkLifetimeTest, BurstThatWaitsForTheRateIsRefusedBeforeItExpires) {
+  network_.get_channel(0, 1).rate = 200'000;
+  BulkCore& core = network_.get_core(0);
+  for (int count = 0; count < 200 && try_post(100'000); ++count) {
+    while (core.is_measuring_rate("node-1", network_.get_time(0)).value()) network_.advance_time(10ms);
+  }
+  network_.run_for(kLifetime + 2s, 100ms);
+  EXPECT_EQ(get_status(0).counters.backlog_refusal_count, 1);
+  EXPECT_EQ(get_status(0).counters.outbox_expired_count, 0);
+}
+
+TEST_F(BulkLifetimeTest, PostsStopWaitingForARateThatIsNeverMeasured) {
+  network_.update_settings(1, {.max_bytes = 0});
+  network_.run_for(1s);
+  EXPECT_TRUE(try_post(3'000'000)->is_measuring_rate);
+  network_.run_for(3s);
+  EXPECT_FALSE(try_post(3'000'000)->is_measuring_rate);
+}
+
 TEST_F(BulkLifetimeTest, OverloadedLinkCarriesMessagesThatStillArriveAfterAnOutage) {
   for (const double load : {1.2, 3.0}) {
     for (const std::size_t size : {5000, 120'000, 300'000}) {
@@ -105,13 +124,16 @@ TEST_F(BulkLifetimeTest, LinkThatGainsOnTheBacklogLosesOnlyItsOldestMessages) {
   EXPECT_GT(deliver_outage_backlog(0.5, 5000, 1), 0.5 * 0.95);
 }
 
-TEST_F(BulkLifetimeTest, ShortDipOfTheRateSkipsNoMessage) {
-  network_.get_channel(0, 1).rate = 1000;
-  const std::vector ids = {post_message(1'000'000), post_message(1'000'000), post_message(10)};
-  network_.run_for(20s, 100ms);
-  network_.get_channel(0, 1).rate = 1e7;
-  network_.run_for(2s);
-  EXPECT_EQ(consume_inbox(), ids);
+TEST_F(BulkLifetimeTest, DipOfTheRateSkipsNoMessageThatHasAQuarterOfItsLifetimeLeft) {
+  for (const std::size_t size : {10, 3000, 8000, 15'000}) {
+    network_.run_for(1min, 1s);
+    network_.get_channel(0, 1).rate = 1000;
+    const std::vector ids = {post_message(1'000'000), post_message(1'000'000), post_message(size)};
+    network_.run_for(22s, 100ms);
+    network_.get_channel(0, 1).rate = 1e7;
+    network_.run_for(2s);
+    EXPECT_EQ(consume_inbox(), ids) << size << " bytes";
+  }
 }
 
 TEST_F(BulkLifetimeTest, RetriedMessageExpiresDuringTheSameOutage) {
@@ -145,6 +167,7 @@ TEST_F(BulkLifetimeTest, ExpiredRetryBecomesDeliveredIfItsFirstCopyArrived) {
     EXPECT_THAT(consume_inbox(), ElementsAre(id));
     network_.run_for(1s);
     EXPECT_TRUE(get_info(id).is_acknowledged);
+    EXPECT_EQ(get_status(1).counters.inbox_expired_count, 0);
   }
 }
 

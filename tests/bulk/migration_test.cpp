@@ -77,6 +77,27 @@ class UpgradedPair : public BulkTransferTest {
     return sizes;
   }
 
+  // The receiver acknowledges a message, and its Ack reaches the sender before the sender's watermarks reach it.
+  void check_early_acknowledgement() {
+    BulkCore& receiver = network_.get_core(1);
+    const auto read_message = [&] {
+      return receiver.read_inbox({"node-0", "log"}, network_.get_time(1), kMaxMessageBytes, InboxAccess::kAllowRepeats);
+    };
+    while (const auto message = read_message().value()) {
+      ASSERT_TRUE(receiver.acknowledge_message({"node-0", "log"}, message->id, network_.get_time(1)));
+    }
+    network_.set_connected(0, 1, true);
+    network_.advance_time(10ms);
+    network_.get_channel(0, 1).is_up = false;
+    network_.run_for(2s);
+    // Its first Epoch frame must still show the watermark that format 1 stored.
+    EXPECT_EQ(get_status(0).usage.delivered.count, 2);
+    network_.get_channel(0, 1).is_up = true;
+    EXPECT_THAT(consume_sizes(), ElementsAre(105, 107));
+    network_.run_for(1s);
+    EXPECT_EQ(get_status(0).usage.delivered.count, 0);
+  }
+
   void fill_sender_disk() {
     get_volume(0).set_capacity(0);
     network_.set_connected(0, 1, true);
@@ -97,6 +118,10 @@ TEST(BulkMigrationTest, KeepsEveryMessageAndKeyAfterACrashAtAnyStep) {
     }
     EXPECT_GT(operation_number, 20);
   }
+}
+
+TEST(BulkMigrationTest, ConsumedWatermarkWaitsUntilTheReceiverHasSeenIt) {
+  UpgradedPair().check_early_acknowledgement();
 }
 
 TEST(BulkMigrationTest, NeedsNoSpaceForEachMessage) {

@@ -18,6 +18,7 @@ class FaultSimulation {
  public:
   explicit FaultSimulation(std::uint64_t seed)
       : random_(~seed),
+        operator_random_(seed << 32),
         network_(2 + seed % 2, seed, {.lifetime = seed % 3 == 0 ? 600s : 4s}),
         checker_(network_),
         faults_(network_.get_node_count()),
@@ -29,6 +30,7 @@ class FaultSimulation {
       checker_.add_stream(source, destination, name, *name != 'd');
     }
     for (std::size_t node = 0; node < faults_.size(); ++node) {
+      if (seed % 11 < 4) network_.get_node(node).volume.enable_copy_on_write();
       network_.get_node(node).volume.set_fault_injector([&fault = faults_[node], this](DiskOperation operation) {
         if (operation == DiskOperation::kRead && draw_chance(fault.read_error_ratio)) return DiskOutcome::kFail;
         if (operation == DiskOperation::kRead && !fault.fails_reads) return DiskOutcome::kSucceed;
@@ -48,6 +50,13 @@ class FaultSimulation {
       for (int count = 0; count < 3 && !slow_streams_.contains(stream); ++count) checker_.read_message(stream, access);
       if (draw_chance(0.1)) checker_.check_states(stream);
       if (draw_chance(0.2)) inject_fault(stream);
+      // These draw from a source of their own, so that a seed keeps its other faults.
+      if (operator_random_.draw_uniform() < 0.05) {
+        checker_.purge_received_message(stream, operator_random_.draw_integer());
+      }
+      if (operator_random_.draw_uniform() < 0.01) {
+        checker_.rename_node(operator_random_.draw_integer() % faults_.size(), fmt::format("renamed-{}", step));
+      }
       network_.advance_time(100ms);
       for (std::size_t node = 0; node < faults_.size(); ++node) recover_node(node);
     }
@@ -176,6 +185,7 @@ class FaultSimulation {
   static constexpr std::uint64_t kAmpleBytes = 1'000'000'000;
 
   SeededRandom random_;
+  SeededRandom operator_random_;
   TestNetwork network_;
   DeliveryChecker checker_;
   std::vector<NodeFault> faults_;

@@ -1,4 +1,5 @@
-// A node whose file system stays full, because another program takes all the space that the store releases.
+// A node whose copy-on-write file system stays full, because another program takes all the space that the store
+// releases.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -16,6 +17,10 @@ constexpr std::uint64_t kAmpleBytes = 1'000'000'000;
 
 class BulkReadOnlyTest : public BulkTransferTest {
  protected:
+  BulkReadOnlyTest() {
+    for (const std::size_t node : {0, 1}) get_volume(node).enable_copy_on_write();
+  }
+
   // The restart makes the store write.
   void restart_on_full_disk(std::size_t node) {
     get_volume(node).set_capacity(0);

@@ -85,6 +85,27 @@ TEST_F(BulkServiceTest, StopEndsAWaitingReader) {
   EXPECT_EQ(reader.get().error().code, BulkErrorCode::kUnavailable);
 }
 
+TEST_F(BulkServiceTest, StatusReportsAStepThatDoesNotEnd) {
+  std::atomic<TimePoint> now = TimePoint{1h};
+  std::promise<void> step_start;
+  std::promise<void> step_end;
+  BulkServiceOptions options = make_service_options(get_directory(0), 0, 2);
+  options.read_monotonic_time = [&] { return now.load(); };
+  options.notify_channel_readable = [&](PeerId) {
+    step_start.set_value();
+    step_end.get_future().wait();
+  };
+  const auto service = BulkService::start(std::move(options)).value();
+  ASSERT_TRUE(service->list_streams());
+  service->get_channel_handler().handle_channel_open(PeerId{1}, now);
+  step_start.get_future().wait();
+  EXPECT_TRUE(service->get_status().is_available);
+  now = now.load() + 6s;
+  EXPECT_FALSE(service->get_status().is_available);
+  step_end.set_value();
+  EXPECT_TRUE(wait_until([&] { return service->get_status().is_available; }));
+}
+
 TEST_F(BulkServiceTest, ReloadAppliesBeforeTheNextCall) {
   const auto service = start_service(0);
   service->update_settings({.max_bytes = 1000}, {{PeerId{5}, "new"}});

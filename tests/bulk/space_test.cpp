@@ -144,6 +144,48 @@ TEST_F(BulkSpaceTest, PurgeWorksAfterAnotherProgramTakesTheFreeSpaceDuringALarge
   }
 }
 
+TEST_F(BulkSpaceTest, InboxDrainsAndOutboxIsPurgedWhileAnotherProgramTakesAllFreedSpace) {
+  for (const bool restarts : {false, true}) {
+    get_volume(1).set_capacity(100 * kMebibyte);
+    network_.set_connected(1, 2, false);
+    constexpr std::size_t kCount = 300;
+    for (std::size_t index = 0; index < kCount; ++index) {
+      const std::size_t size = index % 10 == 0 ? 50'000 : 10 * index;
+      ASSERT_TRUE(try_post(size, "log", fmt::format("{}-{}", restarts, index)));
+      network_.run_for(index == 0 ? 20s : 0s, 100ms);
+      ASSERT_TRUE(network_.get_core(1).post_message({"node-2", "log"}, Bytes(size), {}, network_.get_time(1)));
+    }
+    network_.run_for(20s, 100ms);
+    get_volume(1).set_capacity(0);
+    std::size_t count = 0;
+    for (int second = 0; second < 5; ++second, network_.run_for(1s, 100ms)) {
+      if (restarts && second < 3) network_.restart_node(1);
+      count += consume_messages(network_, 1, 0);
+    }
+    EXPECT_EQ(count, kCount);
+    EXPECT_EQ(run_scan(&BulkCore::purge_messages, 1), kCount);
+  }
+}
+
+TEST_F(BulkSpaceTest, StoreReopensOnceItsDiskRecoversAlthoughItsSessionIsBusy) {
+  for (const Duration failure_time : {5s, 35s, 200s}) {
+    get_volume(1).set_fault_injector([](DiskOperation operation) {
+      return operation == DiskOperation::kWrite ? DiskOutcome::kFail : DiskOutcome::kSucceed;
+    });
+    int stream_index = 0;
+    const auto post_for = [&](Duration duration) {
+      for (Duration time{}; time < duration; time += 1s, network_.run_for(1s, 100ms)) {
+        post_message(10, fmt::format("{}-{}", failure_time / 1s, ++stream_index));
+      }
+    };
+    post_for(failure_time);
+    ASSERT_FALSE(get_status(1).is_available);
+    get_volume(1).set_fault_injector({});
+    post_for(2s);
+    EXPECT_TRUE(get_status(1).is_available) << "after " << failure_time / 1s << " s";
+  }
+}
+
 TEST_F(BulkSpaceTest, UnreadStreamsOfAllPeersLeaveRoomForAStreamThatIsRead) {
   TestNetwork network(5);
   network.update_settings(0, {.max_bytes = 6'000'000});
@@ -160,6 +202,20 @@ TEST_F(BulkSpaceTest, UnreadStreamsOfAllPeersLeaveRoomForAStreamThatIsRead) {
       EXPECT_EQ(consume_messages(network, 0, node), 1) << "node " << node;
     }
   }
+}
+
+TEST_F(BulkSpaceTest, StatusShowsAFullOutboxWhateverLimitsIt) {
+  network_.set_connected(0, 1, false);
+  for (const std::uint64_t max_bytes : {1'000'000, 8'000'000, 40'000'000}) {
+    network_.update_settings(0, {.max_bytes = max_bytes});
+    EXPECT_LT(get_status(0).outbox_fill_ratio, 0.5);
+    fill_outbox(network_, 0, 1, 30'000);
+    EXPECT_GT(get_status(0).outbox_fill_ratio, 0.9);
+  }
+  network_.update_settings(0, {});
+  get_volume(0).set_capacity(60 * kMebibyte);
+  fill_outbox(network_, 0, 1, 1'000'000);
+  EXPECT_TRUE(get_status(0).is_disk_full);
 }
 
 TEST_F(BulkSpaceTest, RaisedQuotaResumesAnUnreadStream) {

@@ -95,14 +95,18 @@ TEST_F(BulkStreamRecordTest, MessagesFollowSwappedNamesAndStayWithANameWhoseKeyC
   EXPECT_THAT(consume_sizes(2, "node-0"), ElementsAre(2, 20));
 }
 
-TEST_F(BulkStreamRecordTest, RemovedPeerWhoseNameIsTakenKeepsItsMessagesUnderASuffix) {
-  network_.set_connected(0, 2, false);
-  ASSERT_TRUE(post_to_peer("node-2", 2));
-  network_.get_core(0).update_settings({}, {{PeerId{1}, "node-2", network_.get_node(1).public_key}},
-                                       network_.get_time(0));
-  network_.run_for(3s);
-  EXPECT_THAT(consume_sizes(1, "node-0"), IsEmpty());
-  EXPECT_EQ(purge_messages(0, {.peer = "node-2~1"}), 1);
+TEST_F(BulkStreamRecordTest, NodeThatTakesAnotherOnesNameGetsTheMessagesOfWhicheverHasAny) {
+  for (const std::string addressee : {"node-2", "node-1"}) {
+    network_.restart_node(0, {});
+    for (const std::size_t node : {1, 2}) network_.set_connected(0, node, false);
+    ASSERT_TRUE(post_to_peer(addressee, 2));
+    const std::vector<BulkPeer> peers = {{PeerId{1}, "node-2", network_.get_node(1).public_key}};
+    network_.get_core(0).update_settings({}, peers, network_.get_time(0));
+    ASSERT_TRUE(post_to_peer("node-2", 3));
+    network_.set_connected(0, 1, true);
+    network_.run_for(3s);
+    EXPECT_THAT(consume_sizes(1, "node-0"), ElementsAre(2, 3)) << addressee;
+  }
 }
 
 TEST_F(BulkStreamRecordTest, GapIsMarkedOnlyAfterALossHoweverManyStreamsThereAre) {
@@ -199,6 +203,75 @@ TEST_F(BulkStreamRecordTest, InboxPurgeCountsForTheReaderAndExpiresAtTheSender) 
     EXPECT_EQ(read_inbox().value().expired_count, 2);
     EXPECT_THAT(consume_inbox(), ElementsAre(ids[0], ids[3], ids[4]));
     network_.run_for(1s);
+  }
+}
+
+TEST_F(BulkStreamRecordTest, MessageThatIsAcknowledgedAfterItsPurgeDoesNotReturn) {
+  network_.run_for(2s);
+  network_.get_channel(1, 0).delay = 1s;
+  const MessageId id = post_message(10);
+  network_.run_for(100ms);
+  ASSERT_TRUE(read_inbox());
+  EXPECT_EQ(purge_messages(1, {.mailbox = Mailbox::kInbox}), 1);
+  ASSERT_TRUE(network_.get_core(1).acknowledge_message({"node-0", "log"}, id, network_.get_time(1)));
+  network_.run_for(2s);
+  EXPECT_TRUE(get_info(id).may_have_arrived);
+  EXPECT_EQ(retry_messages(), 1);
+  network_.run_for(3s);
+  EXPECT_THAT(consume_inbox(), IsEmpty());
+  EXPECT_TRUE(get_info(id).is_acknowledged);
+}
+
+TEST_F(BulkStreamRecordTest, RestoredReceiverMarksNoGapForAnEpochThatItMissed) {
+  MemoryVolume::Snapshot snapshot;
+  for (int run = 0; run < 3; ++run) {
+    if (run == 2) network_.restart_node(1, snapshot);
+    network_.restart_node(0);
+    post_message(10);
+    network_.run_for(3s);
+    EXPECT_FALSE(read_inbox().value().follows_gap);
+    consume_inbox();
+    network_.run_for(1s);
+    if (run == 0) snapshot = get_volume(1).take_snapshot();
+  }
+}
+
+TEST_F(BulkStreamRecordTest, RestoredSenderCannotRuleOutARetryThatItHasForgotten) {
+  for (const bool is_expired_in_snapshot : {false, true}) {
+    network_.set_connected(0, 1, false);
+    const MessageId id = post_message(10);
+    MemoryVolume::Snapshot snapshot = get_volume(0).take_snapshot();
+    end_outage_after_lifetime();
+    ASSERT_FALSE(get_info(id).may_have_arrived);
+    if (is_expired_in_snapshot) snapshot = get_volume(0).take_snapshot();
+    retry_messages();
+    network_.run_for(1s);
+    EXPECT_THAT(consume_inbox(), ElementsAre(id));
+    network_.restart_node(0, snapshot);
+    network_.run_for(2s);
+    EXPECT_TRUE(get_info(id).may_have_arrived);
+    purge_messages(0, {});
+  }
+}
+
+TEST_F(BulkStreamRecordTest, RepeatedKeyStoresAPurgedMessageAgainAndArrivesOnce) {
+  for (const bool has_arrived : {false, true}) {
+    const MessageId earlier_id = post_message(5);
+    network_.run_for(1s);
+    consume_inbox();
+    network_.run_for(1s);
+    network_.set_connected(0, 1, has_arrived);
+    const std::string key = fmt::format("key-{}", has_arrived);
+    const MessageId id = try_post(10, "log", key)->id;
+    has_arrived ? network_.run_for(1s) : end_outage_after_lifetime();
+    EXPECT_EQ(purge_messages(0, {}), 1);
+    EXPECT_TRUE(get_info(earlier_id).is_acknowledged);
+    for (int count = 0; count < 2; ++count) EXPECT_EQ(try_post(10, "log", key)->id, id);
+    EXPECT_EQ(get_status(0).usage.stored.count, 1);
+    network_.run_for(1s);
+    EXPECT_THAT(consume_inbox(), ElementsAre(id));
+    network_.run_for(1s);
+    EXPECT_TRUE(get_info(id).is_acknowledged);
   }
 }
 
