@@ -1,6 +1,7 @@
 #include "daemon/overlay_filter.hpp"
 
 #include <net/if.h>
+#include <netinet/icmp6.h>
 
 #include <algorithm>
 #include <set>
@@ -63,8 +64,44 @@ AddressRanges get_ranges(const PrefixMap& networks) {
   return ranges;
 }
 
+// Interface names with their roles.
+struct InterfaceRoles {
+  std::set<std::string> links;
+  std::set<std::string> uplinks;         // Links, and interfaces with a default route.
+  std::set<std::string> possible_links;  // The other uplinks, except the LAN, if a link may use any interface.
+  bool has_unbound_link = false;
+};
+
+std::string get_interface_name(int index) {
+  std::array<char, IF_NAMESIZE> name{};
+  return if_indextoname(index, name.data()) != nullptr ? name.data() : "";
+}
+
+InterfaceRoles get_interface_roles(const Config& config, const std::vector<Route>& routes) {
+  InterfaceRoles roles;
+  for (const Route& route : routes) {
+    if (is_default_route(route.destination)) roles.uplinks.insert(get_interface_name(route.interface_index));
+  }
+  for (const LinkConfig& link : config.links) {
+    if (link.type != LinkType::kUdp) continue;
+    roles.has_unbound_link |= link.interface.empty();
+    roles.links.insert(link.interface);
+    roles.uplinks.insert(link.interface);
+  }
+  roles.links.erase(config.node.lan_interface);
+  roles.links.erase("");
+  roles.uplinks.erase("");
+  for (const std::string& name : roles.uplinks) {
+    if (roles.has_unbound_link && !roles.links.contains(name) && name != config.node.lan_interface) {
+      roles.possible_links.insert(name);
+    }
+  }
+  return roles;
+}
+
 // `routes` are those of the host's other interfaces.
-std::map<std::string, AddressRanges> make_sets(const Config& config, const std::vector<Route>& routes) {
+std::map<std::string, AddressRanges> make_sets(const Config& config, const InterfaceRoles& roles,
+                                               const std::vector<Route>& routes) {
   const auto is_in_overlay_subnet = [&](const IpPrefix& prefix) {
     return std::ranges::any_of(config.node.addresses, [&](const IpPrefix& subnet) {
       return prefix.length >= subnet.length && subnet.contains_address(prefix.address);
@@ -72,10 +109,7 @@ std::map<std::string, AddressRanges> make_sets(const Config& config, const std::
   };
   PrefixMap overlay;
   PrefixMap own;
-  for (const IpPrefix& address : config.node.addresses) {
-    if (!is_default_route(address)) overlay[get_network(address)] = true;
-    own[get_host_prefix(address.address)] = true;
-  }
+  for (const IpPrefix& address : config.node.addresses) own[get_host_prefix(address.address)] = true;
   PrefixMap nodes = own;
   for (const PeerSettings& peer : config.engine.peers) {
     for (const IpPrefix& prefix : peer.allowed_ips) {
@@ -83,48 +117,33 @@ std::map<std::string, AddressRanges> make_sets(const Config& config, const std::
       if (prefix == get_host_prefix(prefix.address) && is_in_overlay_subnet(prefix)) nodes[prefix] = true;
     }
   }
-  overlay.insert(nodes.begin(), nodes.end());
-  // A local network stays local, as in the routing table. But no route, which a link's DHCP server can add, exempts a
-  // node's address.
+  // A local network stays local if the kernel prefers its route. A DHCP server can add any route through an uplink.
+  std::map<std::string, PrefixMap> neighbors;  // By interface.
+  const PrefixMap peer_networks = overlay;
   for (const Route& route : routes) {
     const IpPrefix network = get_network(route.destination);
-    if (!overlay.contains(network) || !is_in_overlay_subnet(network)) overlay[network] = false;
+    if (is_default_route(network) || (route.table != Route::kMainTable && route.table != Route::kLocalTable) ||
+        (peer_networks.contains(network) && route.metric >= kTunnelRouteMetric)) {
+      continue;
+    }
+    if (route.is_connected) neighbors[get_interface_name(route.interface_index)][network] = true;
+    if (route.is_connected || !is_in_overlay_subnet(network) ||
+        !roles.uplinks.contains(get_interface_name(route.interface_index))) {
+      overlay[network] = false;
+    }
   }
+  for (const IpPrefix& address : config.node.addresses) {
+    if (!is_default_route(address)) overlay[get_network(address)] = true;
+  }
+  for (const auto& [node, is_member] : nodes) overlay[node] = true;
   PrefixMap groups;
   for (const GroupSettings& group : config.engine.groups) groups[get_host_prefix(group.address)] = true;
-  return {{"overlay", get_ranges(overlay)},
-          {"nodes", get_ranges(nodes)},
-          {"own", get_ranges(own)},
-          {"groups", get_ranges(groups)}};
-}
-
-// Interface names with their roles.
-struct InterfaceRoles {
-  std::set<std::string> links;
-  std::set<std::string> uplinks;  // Links, and interfaces with a default route.
-  bool has_unbound_link = false;
-};
-
-InterfaceRoles get_interface_roles(const Config& config, const std::vector<Route>& routes) {
-  InterfaceRoles roles;
-  for (const Route& route : routes) {
-    std::array<char, IF_NAMESIZE> name{};
-    if (is_default_route(route.destination) && if_indextoname(route.interface_index, name.data()) != nullptr) {
-      roles.uplinks.insert(name.data());
-    }
-  }
-  for (const LinkConfig& link : config.links) {
-    if (link.type != LinkType::kUdp) continue;
-    if (link.interface.empty()) {
-      roles.has_unbound_link = true;
-    } else {
-      roles.links.insert(link.interface);
-      roles.uplinks.insert(link.interface);
-    }
-  }
-  if (roles.has_unbound_link) roles.links = roles.uplinks;
-  roles.links.erase(config.node.lan_interface);
-  return roles;
+  std::map<std::string, AddressRanges> sets = {{"overlay", get_ranges(overlay)},
+                                               {"nodes", get_ranges(nodes)},
+                                               {"own", get_ranges(own)},
+                                               {"groups", get_ranges(groups)}};
+  for (const std::string& name : roles.possible_links) sets["neighbors_" + name + "_"] = get_ranges(neighbors[name]);
+  return sets;
 }
 
 // The two directions mirror each other. The remote address is the source of an inbound packet.
@@ -154,7 +173,15 @@ void add_chains(const Config& config, const InterfaceRoles& roles, bool is_input
   std::vector<FilterRule>& base = table.chains[base_name];
   base = {{.field = interface, .value = config.node.interface}, {.field = interface, .value = "lo"}};
   for (const std::string& name : roles.uplinks) {
-    base.push_back(make_goto(interface, name, roles.links.contains(name) ? "_link" : "_uplink"));
+    if (!roles.possible_links.contains(name)) {
+      base.push_back(make_goto(interface, name, roles.links.contains(name) ? "_link" : "_uplink"));
+      continue;
+    }
+    // Its own network may be a LAN that this node serves.
+    base.push_back(make_goto(interface, name, "_possible_" + name));
+    table.chains[base.back().target_chain] = {make_drop(local_address, "own"),
+                                              make_goto(remote_address, "neighbors_" + name + "_", "_uplink"),
+                                              make_goto(Field::kAny, "", "_link")};
   }
   base.push_back(make_drop(remote_address, "nodes"));
   if (roles.has_unbound_link) {
@@ -163,10 +190,19 @@ void add_chains(const Config& config, const InterfaceRoles& roles, bool is_input
   }
 
   std::vector<FilterRule>& link = table.chains[base_name + "_link"];
-  link = {make_drop(local_address, "overlay")};
+  link = {{.field = Field::kIcmpv6Type, .port = ND_NEIGHBOR_SOLICIT},
+          {.field = Field::kIcmpv6Type, .port = ND_NEIGHBOR_ADVERT},
+          make_goto(local_address, "overlay", "_new_address")};
   add_port_rules(link);
   link.push_back(make_drop(Field::kDestination, "groups"));
   link.push_back(make_drop(remote_address, "overlay"));
+
+  // A link may get an address inside a peer's prefix while no daemon updates the sets. Its network must still work.
+  std::vector<FilterRule>& new_address = table.chains[base_name + "_new_address"];
+  new_address = {make_drop(is_input ? Field::kForeignDestination : Field::kForeignSource, "")};
+  add_port_rules(new_address);
+  new_address.push_back(make_drop(remote_address, "nodes"));
+  if (is_input) new_address.push_back(make_drop(Field::kUnroutedSource, ""));
 
   std::vector<FilterRule>& uplink = table.chains[base_name + "_uplink"];
   add_port_rules(uplink);
@@ -179,12 +215,13 @@ Result<> OverlayFilter::update_rules(const Config& config) {
   if (!socket_) return tl::unexpected(socket_.error());
   const auto tunnel_index = static_cast<int>(if_nametoindex(config.node.interface.c_str()));
   std::vector<Route> routes = RouteSocket().list_routes();
-  std::erase_if(routes,
-                [&](const Route& route) { return route.interface_index == tunnel_index || is_tunnel_route(route); });
+  std::erase_if(routes, [&](const Route& route) {
+    return route.interface_index == tunnel_index || is_tunnel_route(route) || !route.is_reachable;
+  });
   const InterfaceRoles roles = get_interface_roles(config, routes);
-  std::erase_if(routes, [](const Route& route) { return is_default_route(route.destination); });
 
-  FilterTable table{.name = std::string(kTablePrefix) + config.node.interface, .sets = make_sets(config, routes)};
+  FilterTable table{.name = std::string(kTablePrefix) + config.node.interface,
+                    .sets = make_sets(config, roles, routes)};
   for (const bool is_input : {true, false}) add_chains(config, roles, is_input, table);
   if (table == table_ && socket_->has_table(table)) return {};
   return socket_->replace_table(table).map([&] { table_ = std::move(table); });

@@ -8,9 +8,6 @@
 namespace kestrel {
 namespace {
 
-// Above the metrics of connected, DHCP and router-advertised routes, so that a local network stays local even if a peer
-// serves the same prefix.
-constexpr std::uint32_t kRouteMetric = 2000;
 constexpr std::string_view kAliasPrefix = "kestreld ";
 
 // Marks a device as that of one configuration file.
@@ -49,7 +46,7 @@ std::set<IpPrefix> list_routed_prefixes(const EngineSettings& settings) {
 }
 
 bool is_tunnel_route(const Route& route) {
-  return route.metric == kRouteMetric && (route.table == Route::kMainTable || route.table == Route::kLocalTable);
+  return route.metric == kTunnelRouteMetric && (route.table == Route::kMainTable || route.table == Route::kLocalTable);
 }
 
 Result<std::unique_ptr<TunDevice>> open_tunnel(const Config& config, const std::filesystem::path& config_path) {
@@ -122,7 +119,7 @@ Result<> configure_tunnel(int interface_index, const Config& config, std::span<c
     record_result(route_socket.change_route(Change::kAdd, {.destination = prefix,
                                                            .interface_index = interface_index,
                                                            .table = is_local ? Route::kLocalTable : Route::kMainTable,
-                                                           .metric = kRouteMetric}));
+                                                           .metric = kTunnelRouteMetric}));
   }
   for (const Route& route : obsolete_routes) record_result(route_socket.change_route(Change::kRemove, route));
   return first_result;

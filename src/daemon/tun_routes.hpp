@@ -9,6 +9,10 @@
 
 namespace kestrel {
 
+// Above the metrics of connected, DHCP and router-advertised routes, so that a local network stays local even if a peer
+// serves the same prefix.
+inline constexpr std::uint32_t kTunnelRouteMetric = 2000;
+
 // Returns the prefixes that the host must route into the tunnel. A default route is split into two halves, which take
 // precedence over the host's own default route without replacing it.
 std::set<IpPrefix> list_routed_prefixes(const EngineSettings& settings);

@@ -7,6 +7,7 @@
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
+#include <linux/rtnetlink.h>
 
 #include <algorithm>
 
@@ -96,6 +97,16 @@ class BatchWriter {
         Bytes name(rule.value.begin(), rule.value.end());
         name.resize(IFNAMSIZ);
         put_metadata_match(rule.field == Field::kInputInterface ? NFT_META_IIFNAME : NFT_META_OIFNAME, name);
+      } else if (rule.field == Field::kIcmpv6Type) {
+        put_metadata_match(NFT_META_L4PROTO, Bytes{IPPROTO_ICMPV6});
+        put_payload_load(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1);
+        put_comparison(Bytes{static_cast<std::uint8_t>(rule.port)});
+      } else if (rule.field == Field::kForeignSource) {
+        put_route_match(NFTA_FIB_F_SADDR | NFTA_FIB_F_OIF, NFT_FIB_RESULT_ADDRTYPE, NFT_CMP_NEQ, RTN_LOCAL);
+      } else if (rule.field == Field::kForeignDestination) {
+        put_route_match(NFTA_FIB_F_DADDR | NFTA_FIB_F_IIF, NFT_FIB_RESULT_ADDRTYPE, NFT_CMP_NEQ, RTN_LOCAL);
+      } else if (rule.field == Field::kUnroutedSource) {
+        put_route_match(NFTA_FIB_F_SADDR | NFTA_FIB_F_IIF, NFT_FIB_RESULT_OIF, NFT_CMP_EQ, 0);
       } else if (rule.field != Field::kAny) {
         put_metadata_match(NFT_META_L4PROTO, Bytes{IPPROTO_UDP});
         put_payload_load(NFT_PAYLOAD_TRANSPORT_HEADER, rule.field == Field::kUdpSourcePort ? 0 : 2, 2);
@@ -144,10 +155,10 @@ class BatchWriter {
     });
   }
 
-  void put_comparison(ByteView value) {
+  void put_comparison(ByteView value, std::uint32_t operation = NFT_CMP_EQ) {
     put_expression("cmp", [&] {
       put_integer(NFTA_CMP_SREG, NFT_REG_1);
-      put_integer(NFTA_CMP_OP, NFT_CMP_EQ);
+      put_integer(NFTA_CMP_OP, operation);
       put_value(NFTA_CMP_DATA, value);
     });
   }
@@ -158,6 +169,15 @@ class BatchWriter {
       put_integer(NFTA_META_DREG, NFT_REG_1);
     });
     put_comparison(value);
+  }
+
+  void put_route_match(std::uint32_t flags, std::uint32_t result, std::uint32_t operation, std::uint32_t value) {
+    put_expression("fib", [&] {
+      put_integer(NFTA_FIB_FLAGS, flags);
+      put_integer(NFTA_FIB_RESULT, result);
+      put_integer(NFTA_FIB_DREG, NFT_REG_1);
+    });
+    put_comparison({reinterpret_cast<const std::uint8_t*>(&value), sizeof value}, operation);
   }
 
   void put_payload_load(std::uint32_t header, std::uint32_t offset, std::uint32_t size) {
@@ -240,6 +260,9 @@ Result<> NftablesSocket::replace_table(const FilterTable& table) {
     }
   }
   if (!send_batch(writer.finish_batch())) return make_system_error("cannot write the nftables table {}", table.name);
+  for (const TableId& id : dump_tables(NFT_MSG_GETTABLE)) {
+    if (id.first == table.name) written_table_ = id;
+  }
   return {};
 }
 
@@ -255,10 +278,15 @@ bool NftablesSocket::has_table(const FilterTable& table) {
   for (const auto& [name, rules] : table.chains) {
     rule_count += std::ssize(rules) + std::ranges::count_if(rules, has_address_field);
   }
-  return std::ranges::count(dump_table_names(NFT_MSG_GETRULE), table.name) == rule_count;
+  return std::ranges::count(dump_tables(NFT_MSG_GETTABLE), written_table_) > 0 &&
+         std::ranges::count(dump_tables(NFT_MSG_GETRULE), table.name, &TableId::first) == rule_count;
 }
 
-std::vector<std::string> NftablesSocket::list_table_names() { return dump_table_names(NFT_MSG_GETTABLE); }
+std::vector<std::string> NftablesSocket::list_table_names() {
+  std::vector<std::string> names;
+  std::ranges::transform(dump_tables(NFT_MSG_GETTABLE), std::back_inserter(names), &TableId::first);
+  return names;
+}
 
 bool NftablesSocket::send_batch(ByteView batch) {
   const int descriptor = mnl_socket_get_fd(requests_.get());
@@ -273,27 +301,30 @@ bool NftablesSocket::send_batch(ByteView batch) {
   return reply_size >= 0 && mnl_cb_run(reply.data(), reply_size, 0, 0, nullptr, nullptr) >= 0;
 }
 
-std::vector<std::string> NftablesSocket::dump_table_names(std::uint16_t type) {
+std::vector<NftablesSocket::TableId> NftablesSocket::dump_tables(std::uint16_t type) {
   discard_messages(mnl_socket_get_fd(requests_.get()));
-  std::vector<std::string> names;
+  std::vector<TableId> tables;
   Bytes buffer(kBufferSize);
   const nlmsghdr* request = begin_message(buffer, type, NLM_F_DUMP);
-  if (mnl_socket_sendto(requests_.get(), request, request->nlmsg_len) < 0) return names;
-  const auto add_names = [](const nlmsghdr* message, void* list) {
-    const auto add_name = [](const nlattr* attribute, void* output) {
-      if (mnl_attr_get_type(attribute) == NFTA_TABLE_NAME) {
-        static_cast<std::vector<std::string>*>(output)->emplace_back(mnl_attr_get_str(attribute));
+  if (mnl_socket_sendto(requests_.get(), request, request->nlmsg_len) < 0) return tables;
+  const auto add_table = [](const nlmsghdr* message, void* list) {
+    const auto read_attribute = [](const nlattr* attribute, void* output) {
+      auto& [name, handle] = *static_cast<TableId*>(output);
+      if (mnl_attr_get_type(attribute) == NFTA_TABLE_NAME) name = mnl_attr_get_str(attribute);
+      if (mnl_attr_get_type(attribute) == NFTA_TABLE_HANDLE && mnl_attr_get_payload_len(attribute) == sizeof handle) {
+        handle = mnl_attr_get_u64(attribute);
       }
       return MNL_CB_OK;
     };
-    return mnl_attr_parse(message, sizeof(nfgenmsg), add_name, list);
+    return mnl_attr_parse(message, sizeof(nfgenmsg), read_attribute,
+                          &static_cast<std::vector<TableId>*>(list)->emplace_back());
   };
   // A concurrent change ends the dump early, and causes a notification.
   for (int status = MNL_CB_OK; status > MNL_CB_STOP;) {
     const ssize_t size = mnl_socket_recvfrom(requests_.get(), buffer.data(), buffer.size());
-    status = size < 0 ? MNL_CB_ERROR : mnl_cb_run(buffer.data(), size, 0, 0, add_names, &names);
+    status = size < 0 ? MNL_CB_ERROR : mnl_cb_run(buffer.data(), size, 0, 0, add_table, &tables);
   }
-  return names;
+  return tables;
 }
 
 }  // namespace kestrel

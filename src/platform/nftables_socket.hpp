@@ -26,6 +26,10 @@ struct FilterRule {
     kDestination,
     kUdpSourcePort,  // Matches `port`.
     kUdpDestinationPort,
+    kIcmpv6Type,          // Matches `port`.
+    kForeignSource,       // It is not an address of the output interface.
+    kForeignDestination,  // It is not an address of the input interface.
+    kUnroutedSource,      // The route to it does not use the input interface.
   };
   enum class Verdict : std::uint8_t { kAccept, kDrop, kGoToChain };
 
@@ -64,22 +68,26 @@ class NftablesSocket {
   // Removing a table that does not exist succeeds.
   Result<> remove_table(const std::string& name);
 
-  // Whether the kernel has a table of this name, with as many rules.
+  // Whether the kernel still has the table that replace_table last wrote, with as many rules as `table`.
   bool has_table(const FilterTable& table);
   std::vector<std::string> list_table_names();
 
  private:
   using Socket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
 
+  // The kernel gives each new table a new handle.
+  using TableId = std::pair<std::string, std::uint64_t>;
+
   NftablesSocket(Socket requests, Socket notifications)
       : requests_(std::move(requests)), notifications_(std::move(notifications)) {}
   // Returns false and sets errno on failure.
   bool send_batch(ByteView batch);
-  // Returns the table name of each entry that a dump of `type` lists.
-  std::vector<std::string> dump_table_names(std::uint16_t type);
+  // Returns the table of each entry that a dump of `type` lists. The handle is valid in a dump of tables.
+  std::vector<TableId> dump_tables(std::uint16_t type);
 
   Socket requests_;
   Socket notifications_;
+  TableId written_table_;
 };
 
 }  // namespace kestrel

@@ -42,11 +42,13 @@ class DumpEntry {
   [[nodiscard]] std::string get_string(std::uint16_t type) const {
     return attributes_.contains(type) ? mnl_attr_get_str(attributes_.at(type)) : "";
   }
-  [[nodiscard]] std::optional<IpAddress> get_address(std::uint16_t type) const {
-    if (!attributes_.contains(type)) return std::nullopt;
+  [[nodiscard]] ByteView get_bytes(std::uint16_t type) const {
+    if (!attributes_.contains(type)) return {};
     const nlattr* attribute = attributes_.at(type);
-    return IpAddress::from_bytes(
-        {static_cast<const std::uint8_t*>(mnl_attr_get_payload(attribute)), mnl_attr_get_payload_len(attribute)});
+    return {static_cast<const std::uint8_t*>(mnl_attr_get_payload(attribute)), mnl_attr_get_payload_len(attribute)};
+  }
+  [[nodiscard]] std::optional<IpAddress> get_address(std::uint16_t type) const {
+    return attributes_.contains(type) ? std::optional(IpAddress::from_bytes(get_bytes(type))) : std::nullopt;
   }
 
   const Header& header;
@@ -54,6 +56,19 @@ class DumpEntry {
  private:
   std::map<std::uint16_t, const nlattr*> attributes_;
 };
+
+// Returns the interface index of each next hop.
+std::vector<int> list_next_hops(const DumpEntry<rtmsg>& route) {
+  std::vector<int> indexes;
+  for (ByteView bytes = route.get_bytes(RTA_MULTIPATH); bytes.size() >= sizeof(rtnexthop);) {
+    rtnexthop hop{};
+    std::memcpy(&hop, bytes.data(), sizeof hop);
+    indexes.push_back(hop.rtnh_ifindex);
+    bytes = bytes.subspan(std::clamp<std::size_t>(RTNH_ALIGN(hop.rtnh_len), sizeof hop, bytes.size()));
+  }
+  if (indexes.empty()) indexes.push_back(static_cast<int>(route.get_integer(RTA_OIF)));
+  return indexes;
+}
 
 }  // namespace
 
@@ -223,13 +238,16 @@ std::vector<Route> RouteSocket::list_routes(std::optional<int> interface_index) 
     send_request(begin_request(RTM_GETROUTE, NLM_F_DUMP, header), [&](const nlmsghdr* message) {
       const DumpEntry<rtmsg> entry(message);
       if (entry.header.rtm_family != header.rtm_family) return;  // A kernel without IPv6 dumps every family.
-      const auto index = static_cast<int>(entry.get_integer(RTA_OIF));
-      if (interface_index && index != *interface_index) return;
-      routes.push_back({.destination = {entry.get_address(RTA_DST).value_or(IpAddress{.is_ipv6 = is_ipv6}),
-                                        entry.header.rtm_dst_len},
-                        .interface_index = index,
-                        .table = entry.get_integer(RTA_TABLE),
-                        .metric = entry.get_integer(RTA_PRIORITY)});
+      for (const int index : list_next_hops(entry)) {
+        if (interface_index && index != *interface_index) continue;
+        routes.push_back({.destination = {entry.get_address(RTA_DST).value_or(IpAddress{.is_ipv6 = is_ipv6}),
+                                          entry.header.rtm_dst_len},
+                          .interface_index = index,
+                          .table = entry.get_integer(RTA_TABLE),
+                          .metric = entry.get_integer(RTA_PRIORITY),
+                          .is_reachable = entry.header.rtm_type < RTN_BLACKHOLE,
+                          .is_connected = entry.header.rtm_protocol == RTPROT_KERNEL});
+      }
     });
   }
   return routes;

@@ -24,6 +24,9 @@ struct Route {
   std::optional<IpAddress> gateway;
   std::uint32_t table = kMainTable;
   std::uint32_t metric = 0;
+  // Only list_routes sets these.
+  bool is_reachable = true;   // It is not a blackhole or the like.
+  bool is_connected = false;  // The kernel made it for an address of the interface.
 };
 
 struct InterfaceInfo {
@@ -62,7 +65,8 @@ class RouteSocket {
   Result<> change_rule(Change change, const RoutingRule& rule);
 
   std::vector<InterfaceInfo> list_interfaces();
-  // Of all tables, and by default of all interfaces. `gateway` is not read.
+  // Of all tables, and by default of all interfaces. `gateway` is not read. A multipath route is listed for each next
+  // hop.
   std::vector<Route> list_routes(std::optional<int> interface_index = std::nullopt);
   std::vector<RoutingRule> list_rules(std::uint32_t table);
 

@@ -187,6 +187,64 @@ TEST_P(OverlayFilterTest, RestoresItsTableWithThousandsOfPrefixes) {
   EXPECT_TRUE(is_blocked(2, kPeerLan, kMesh));
 }
 
+TEST_P(OverlayFilterTest, ReplacesAnotherTableOfItsName) {
+  OverlayFilter filter;
+  ASSERT_TRUE(filter.update_rules(config_));
+  Config old_config = config_;
+  old_config.engine.peers.clear();
+  ASSERT_TRUE(OverlayFilter().update_rules(old_config));
+  EXPECT_TRUE(is_delivered(2, kPeerLan, kMesh));
+  ASSERT_TRUE(filter.update_rules(config_));
+  EXPECT_TRUE(is_blocked(2, kPeerLan, kMesh));
+}
+
+TEST_P(OverlayFilterTest, OnlyAPreferredRouteExemptsANetwork) {
+  config_.engine.peers[0].allowed_ips[0] = config_.node.addresses[0];
+  const std::string route =
+      fmt::format("ip route add {} via {}", addresses_.get_prefix(kPeerLan), get_address(kMesh, 2));
+  run_command(
+      fmt::format("set -e; {0} metric 5000; {0} table 7; ip route add blackhole {1} metric 6000;"
+                  "ip route add {2}/{3} via {4}",
+                  route, addresses_.get_prefix(kPeerLan), get_address(kOverlay, 0), addresses_.subnet_length + 4,
+                  get_address(kMesh, 2)));
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  expect_local_traffic();
+  for (const int source : {kOverlay, kPeerLan}) EXPECT_TRUE(is_blocked(2, source, kMesh)) << source;
+  EXPECT_TRUE(is_blocked(1, kMesh, kOverlay));
+}
+
+TEST_P(OverlayFilterTest, KeepsAConnectedNetworkInsideTheOverlaysSubnet) {
+  config_.node.addresses[0].length = 8;
+  config_.engine.peers[0].allowed_ips.push_back(*parse_prefix(addresses_.get_prefix(kWan)));
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  expect_local_traffic();
+}
+
+TEST_P(OverlayFilterTest, KeepsALinksNetworkThatAppearsWhileTheDaemonIsStopped) {
+  for (const std::string prefix : {"10.0.0.0/8", "fd00::/8"}) {
+    config_.engine.peers[0].allowed_ips.push_back(*parse_prefix(prefix));
+  }
+  run_command(fmt::format("ip address delete {} dev mesh0", addresses_.get_prefix(kMesh, 1)));
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  add_address("mesh0", addresses_.get_prefix(kMesh, 1));
+  expect_local_traffic();
+  EXPECT_TRUE(is_blocked(2, kMesh, kOverlay));
+  for (const int source : {kOverlay, kPeerLan}) EXPECT_TRUE(is_blocked(2, source, kMesh)) << source;
+}
+
+TEST_P(OverlayFilterTest, ALinkWithoutAnInterfaceForwardsOnlyForTheNetworkOfAMultipathUplink) {
+  config_.links = {{}};
+  run_command(fmt::format("ip route replace default nexthop via {} nexthop via {}", get_address(kWan, 2),
+                          get_address(kMesh, 2)));
+  // The node stands in for the peer's LAN, to which it would forward.
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  add_address("lo", get_address(kPeerLan, 1));
+  setns(other_namespace_.get_number(), CLONE_NEWNET);
+  run_command(fmt::format("ip route add {} via {}", get_address(kPeerLan, 1), get_address(kMesh, 1)));
+  EXPECT_TRUE(is_delivered(2, kMesh, kPeerLan));
+  EXPECT_TRUE(is_blocked(2, kLan, kPeerLan));
+}
+
 INSTANTIATE_TEST_SUITE_P(Families, OverlayFilterTest, testing::Bool());
 
 }  // namespace
