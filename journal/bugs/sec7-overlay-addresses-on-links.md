@@ -16,13 +16,15 @@ The daemon rewrites it when the configuration, the routes or the firewall change
 | The same rules on every interface | A LAN must reach the overlay, and may lie inside a peer's prefix before the daemon has seen its route. |
 | libnftables | One more dependency. libmnl was already in use, and the rules need six kinds of expression. |
 
-A reviewer (a model) broke the first version in seven ways:
+A reviewer (a model) broke the first version in these ways:
 
 | Fault | Fix |
 | --- | --- |
 | A blackhole or otherwise unused route exempted a prefix | Only a route that the kernel prefers does |
 | A link's DHCP route exempted part of the overlay's subnet | There, an uplink exempts only its connected network |
 | A standby pair's LAN inside the overlay's subnet was cut off | The same rule |
+| With `0.0.0.0/0` in the tunnel, a host on a link was forwarded into it | A chain on the forward hook |
+| `lan`, the remedy for a LAN on a link's interface, was refused without `groups` | It is accepted |
 | A multipath default route named no interface | Each next hop is read |
 | A saved firewall brought back an old table with as many rules | The table's handle is compared too |
 | A link that got an address inside a peer's prefix was cut off until a daemon ran | `fib` matches admit the link's own network |

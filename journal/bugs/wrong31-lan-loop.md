@@ -9,6 +9,8 @@ once and the others only what it missed. `engine/multicast/duplicate_filter.cpp`
 
 One elected forwarder was rejected: a drone that reaches only the other node would be cut off.
 
+A reviewer (a model) found that the first version wrote a held packet after later ones. Such a packet is now dropped, and a node that becomes the first writes what it holds first.
+
 **Cost.** A packet that only a later node receives reaches the LAN up to 100 ms later. The LAN can still get two copies if the first node's copy
 arrives within the Ethernet's delay of the end of that wait.
 

@@ -11,6 +11,8 @@ not in the first 1.5 s of a connection. Idle classes follow a move, so that they
 A delay of 500 ms for commands made the gap in `standby-post` 640 ms, above that scenario's bound of 500. Commands are still sent on a
 failed path, so 300 ms already holds about 20 trials.
 
+A reviewer (a model) found a gap of 1.1 s when a post failed within those 1.5 s, so a failure now ends them.
+
 **Cost.** A real failure loses 300 ms more of commands and voice, 600 ms of video, and 3 s of positions.
 
 **Tests.** `StandbyTest`, `UnequalStandbyTest`.

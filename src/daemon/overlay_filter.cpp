@@ -77,6 +77,8 @@ std::string get_interface_name(int index) {
   return if_indextoname(index, name.data()) != nullptr ? name.data() : "";
 }
 
+std::string get_neighbor_set(const std::string& interface_name) { return "neighbors_" + interface_name + "_"; }
+
 InterfaceRoles get_interface_roles(const Config& config, const std::vector<Route>& routes) {
   InterfaceRoles roles;
   for (const Route& route : routes) {
@@ -142,7 +144,7 @@ std::map<std::string, AddressRanges> make_sets(const Config& config, const Inter
                                                {"nodes", get_ranges(nodes)},
                                                {"own", get_ranges(own)},
                                                {"groups", get_ranges(groups)}};
-  for (const std::string& name : roles.possible_links) sets["neighbors_" + name + "_"] = get_ranges(neighbors[name]);
+  for (const std::string& name : roles.possible_links) sets[get_neighbor_set(name)] = get_ranges(neighbors[name]);
   return sets;
 }
 
@@ -180,7 +182,7 @@ void add_chains(const Config& config, const InterfaceRoles& roles, bool is_input
     // Its own network may be a LAN that this node serves.
     base.push_back(make_goto(interface, name, "_possible_" + name));
     table.chains[base.back().target_chain] = {make_drop(local_address, "own"),
-                                              make_goto(remote_address, "neighbors_" + name + "_", "_uplink"),
+                                              make_goto(remote_address, get_neighbor_set(name), "_uplink"),
                                               make_goto(Field::kAny, "", "_link")};
   }
   base.push_back(make_drop(remote_address, "nodes"));
@@ -209,6 +211,19 @@ void add_chains(const Config& config, const InterfaceRoles& roles, bool is_input
   uplink.push_back(make_drop(remote_address, "overlay"));
 }
 
+// With a default route in the tunnel, any destination leads into it. Other nodes forward replies to masqueraded traffic
+// from their links, so they do not have this chain.
+void add_forward_chains(const Config& config, const InterfaceRoles& roles, FilterTable& table) {
+  table.chains[FilterTable::kForwardChain] = {
+      {Field::kOutputInterface, config.node.interface, 0, Verdict::kGoToChain, "forward_tunnel"}};
+  std::vector<FilterRule>& rules = table.chains["forward_tunnel"];
+  for (const std::string& name : roles.links) rules.push_back({Field::kInputInterface, name, 0, Verdict::kDrop});
+  for (const std::string& name : roles.possible_links) {
+    rules.push_back({Field::kInputInterface, name, 0, Verdict::kGoToChain, "forward_possible_" + name});
+    table.chains[rules.back().target_chain] = {{Field::kSource, get_neighbor_set(name)}, {.verdict = Verdict::kDrop}};
+  }
+}
+
 }  // namespace
 
 Result<> OverlayFilter::update_rules(const Config& config) {
@@ -223,6 +238,8 @@ Result<> OverlayFilter::update_rules(const Config& config) {
   FilterTable table{.name = std::string(kTablePrefix) + config.node.interface,
                     .sets = make_sets(config, roles, routes)};
   for (const bool is_input : {true, false}) add_chains(config, roles, is_input, table);
+  if (std::ranges::any_of(list_routed_prefixes(config.engine), is_default_route))
+    add_forward_chains(config, roles, table);
   if (table == table_ && socket_->has_table(table)) return {};
   return socket_->replace_table(table).map([&] { table_ = std::move(table); });
 }

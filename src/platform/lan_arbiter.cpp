@@ -11,7 +11,10 @@ constexpr Duration kNodeLifetime = 3 * LanArbiter::kAnnouncementInterval + 500ms
 // Between the delays of mesh or LTE and that of a satellite, so that two nodes rarely write at the same time.
 constexpr Duration kHoldDuration = 100ms;
 constexpr Duration kExpiryMargin = 12ms;
-constexpr std::size_t kMaxObservationCount = 65536;
+// For this long, a packet on the LAN that this node has not received is taken for a later one than it has.
+constexpr Duration kReorderWindow = 250ms;
+constexpr std::size_t kMaxFlowCount = 1024;
+constexpr std::size_t kMaxObservationCount = 1024;  // For each flow.
 constexpr std::size_t kMaxHeldCount = 1024;
 constexpr std::size_t kMaxNodeCount = 64;
 
@@ -23,24 +26,44 @@ bool LanArbiter::add_node(const MacAddress& address, TimePoint now) {
 }
 
 void LanArbiter::observe_packet(const PacketInfo& info, TimePoint now) {
-  if (!node_times_.empty() && observed_.size() < kMaxObservationCount) observed_.emplace(hash_datagram(info), now);
-}
-
-bool LanArbiter::consume_observation(ByteView packet) {
-  const auto entry = observed_.empty() ? observed_.end() : observed_.find(hash_datagram(*parse_ip_packet(packet)));
-  if (entry == observed_.end()) return false;
-  observed_.erase(entry);
-  return true;
+  if (node_times_.empty()) return;
+  const std::size_t hash = hash_datagram(info);
+  // The flow's held packets that precede this one can no longer be written in order.
+  for (auto entry = held_.begin(); entry != held_.end();) {
+    const bool is_copy = entry->second.key == info.key && entry->second.hash == hash;
+    entry = entry->second.key == info.key ? held_.erase(entry) : std::next(entry);
+    if (is_copy) return;
+  }
+  if (observations_.size() >= kMaxFlowCount && !observations_.contains(info.key)) return;
+  std::deque<Observation>& observations = observations_[info.key];
+  if (observations.size() == kMaxObservationCount) observations.pop_front();
+  observations.push_back({hash, now});
 }
 
 bool LanArbiter::admit_packet(ByteView packet, TimePoint expiry_time, TimePoint now) {
-  if (consume_observation(packet)) return false;
+  if (node_times_.empty() && held_.empty()) return true;
+  const PacketInfo info = *parse_ip_packet(packet);
+  const std::size_t hash = hash_datagram(info);
   const auto rank = std::distance(node_times_.begin(), node_times_.lower_bound(own_address_));
-  if (rank == 0) return true;
-  const TimePoint due_time = std::min(now + rank * kHoldDuration, expiry_time - kExpiryMargin / rank);
-  if (due_time > now && held_.size() < kMaxHeldCount) {
-    held_.emplace(due_time, HeldPacket{copy_bytes(packet), expiry_time});
+  if (const auto flow = observations_.find(info.key); flow != observations_.end() && !flow->second.empty()) {
+    std::deque<Observation>& observations = flow->second;
+    if (const auto copy = std::ranges::find(observations, hash, &Observation::hash); copy != observations.end()) {
+      std::for_each(observations.begin(), copy, [](Observation& earlier) { earlier.is_overtaken = true; });
+      observations.erase(copy);
+      return false;
+    }
+    if (rank > 0 && !observations.back().is_overtaken && now - observations.back().time < kReorderWindow) return false;
   }
+  TimePoint due_time = rank == 0 ? now : std::min(now + rank * kHoldDuration, expiry_time - kExpiryMargin / rank);
+  const auto previous =
+      std::find_if(held_.rbegin(), held_.rend(), [&](const auto& entry) { return entry.second.key == info.key; });
+  if (previous != held_.rend()) {
+    due_time = std::max(due_time, previous->first);
+  } else if (due_time <= now) {
+    return rank == 0;
+  }
+  if (held_.size() < kMaxHeldCount)
+    held_.emplace(due_time, HeldPacket{copy_bytes(packet), info.key, hash, expiry_time});
   return false;
 }
 
@@ -48,14 +71,17 @@ std::vector<Bytes> LanArbiter::take_due_packets(TimePoint now) {
   std::vector<Bytes> packets;
   while (get_next_timeout() <= now) {
     HeldPacket held = std::move(held_.extract(held_.begin()).mapped());
-    if (!consume_observation(held.bytes) && now <= held.expiry_time) packets.push_back(std::move(held.bytes));
+    if (now <= held.expiry_time) packets.push_back(std::move(held.bytes));
   }
   return packets;
 }
 
 void LanArbiter::remove_old_entries(TimePoint now) {
   std::erase_if(node_times_, [&](const auto& entry) { return now - entry.second > kNodeLifetime; });
-  std::erase_if(observed_, [&](const auto& entry) { return now - entry.second > kMaxCopyDelay; });
+  for (auto& [key, observations] : observations_) {
+    while (!observations.empty() && now - observations.front().time > kMaxCopyDelay) observations.pop_front();
+  }
+  std::erase_if(observations_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace kestrel

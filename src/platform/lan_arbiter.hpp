@@ -1,8 +1,8 @@
 // Decides which of several nodes on one Ethernet writes a group packet to it. Does no I/O.
 #pragma once
 
+#include <deque>
 #include <map>
-#include <unordered_map>
 
 #include "base/time.hpp"
 #include "traffic/ip_packet.hpp"
@@ -12,7 +12,7 @@ namespace kestrel {
 using MacAddress = std::array<std::uint8_t, 6>;
 
 // The node with the lowest address writes a packet at once. The others hold it, so that they write only what that node
-// has missed. No node writes a packet that the LAN has already carried.
+// has missed. No node writes a packet that the LAN has already carried, or that a later one has overtaken there.
 class LanArbiter {
  public:
   static constexpr Duration kAnnouncementInterval = 1s;
@@ -35,16 +35,21 @@ class LanArbiter {
  private:
   struct HeldPacket {
     Bytes bytes;
+    FlowKey key;
+    std::size_t hash = 0;
     TimePoint expiry_time;
   };
-
-  // Returns true if the LAN has carried a copy of `packet` that no earlier call has consumed.
-  bool consume_observation(ByteView packet);
+  // A packet that the LAN has carried, and whose copy has not come from the fleet.
+  struct Observation {
+    std::size_t hash = 0;
+    TimePoint time;
+    bool is_overtaken = false;  // The copy of a later one has come.
+  };
 
   MacAddress own_address_{};
-  std::map<MacAddress, TimePoint> node_times_;                // Of each node's last announcement.
-  std::unordered_multimap<std::size_t, TimePoint> observed_;  // By the hash of the packet.
-  std::multimap<TimePoint, HeldPacket> held_;                 // By the time at which each is due.
+  std::map<MacAddress, TimePoint> node_times_;  // Of each node's last announcement.
+  std::map<FlowKey, std::deque<Observation>> observations_;
+  std::multimap<TimePoint, HeldPacket> held_;  // By the time at which each is due, and so in each flow's order.
 };
 
 }  // namespace kestrel

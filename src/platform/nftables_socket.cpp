@@ -57,10 +57,12 @@ class BatchWriter {
     begin_command(NFT_MSG_NEWCHAIN, NLM_F_CREATE);
     put_string(NFTA_CHAIN_NAME, name);
     const bool is_input = name == FilterTable::kInputChain;
-    if (!is_input && name != FilterTable::kOutputChain) return;
+    const bool is_forward = name == FilterTable::kForwardChain;
+    if (!is_input && !is_forward && name != FilterTable::kOutputChain) return;
     put_string(NFTA_CHAIN_TYPE, "filter");
     put_nested(NFTA_CHAIN_HOOK, [&] {
-      put_integer(NFTA_HOOK_HOOKNUM, is_input ? NF_INET_PRE_ROUTING : NF_INET_POST_ROUTING);
+      put_integer(NFTA_HOOK_HOOKNUM,
+                  is_input ? NF_INET_PRE_ROUTING : (is_forward ? NF_INET_FORWARD : NF_INET_POST_ROUTING));
       put_integer(NFTA_HOOK_PRIORITY, is_input ? kInputPriority : kOutputPriority);
     });
   }

@@ -43,9 +43,11 @@ struct FilterRule {
 };
 
 struct FilterTable {
-  // These chains see every packet, before destination NAT and after source NAT. A packet that no rule matches passes.
+  // The first two chains see every packet, before destination NAT and after source NAT. A packet that no rule matches
+  // passes.
   static constexpr const char* kInputChain = "prerouting";
   static constexpr const char* kOutputChain = "postrouting";
+  static constexpr const char* kForwardChain = "forward";
 
   std::string name;
   std::map<std::string, AddressRanges> sets;

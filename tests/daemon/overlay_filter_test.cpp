@@ -5,6 +5,7 @@
 
 #include "../platform/network_namespace.hpp"
 #include "daemon/tun_routes.hpp"
+#include "traffic/ip_packet.hpp"
 
 namespace kestrel {
 namespace {
@@ -243,6 +244,31 @@ TEST_P(OverlayFilterTest, ALinkWithoutAnInterfaceForwardsOnlyForTheNetworkOfAMul
   run_command(fmt::format("ip route add {} via {}", get_address(kPeerLan, 1), get_address(kMesh, 1)));
   EXPECT_TRUE(is_delivered(2, kMesh, kPeerLan));
   EXPECT_TRUE(is_blocked(2, kLan, kPeerLan));
+}
+
+TEST_P(OverlayFilterTest, ForwardsToTheTunnelsDefaultRouteFromALanButNotFromALink) {
+  constexpr int kRemote = 77;
+  config_.engine.peers[0].allowed_ips.push_back(*parse_prefix(GetParam() ? "::/0" : "0.0.0.0/0"));
+  run_command("echo 1 | tee /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv6/conf/all/forwarding");
+  const auto tun = open_tunnel(config_, "/a.toml").value();
+  const Endpoint destination{*parse_address(get_address(kRemote, 1)), 9};
+  for (const int subnet : {kMesh, kLan}) {
+    setns(other_namespace_.get_number(), CLONE_NEWNET);
+    run_command(fmt::format("ip route replace {} via {}", get_address(kRemote, 1), get_address(subnet, 1)));
+    open_socket(2, get_address(kLan, 2), 9).send_datagram(format_endpoint(destination), Bytes(1, subnet));
+    EXPECT_TRUE(is_delivered(2, subnet, subnet));
+  }
+  Bytes first_payload;
+  EXPECT_TRUE(wait_until([&] {
+    std::ignore = tun->read_packets(true, [&](ByteView packet, TimePoint, TimePoint) {
+      const std::optional<PacketInfo> info = parse_ip_packet(packet);
+      if (info && info->key.destination == destination.address && first_payload.empty()) {
+        first_payload = copy_bytes(info->payload);
+      }
+    });
+    return !first_payload.empty();
+  }));
+  EXPECT_EQ(first_payload, Bytes{kLan});
 }
 
 INSTANTIATE_TEST_SUITE_P(Families, OverlayFilterTest, testing::Bool());

@@ -79,6 +79,17 @@ TEST_F(StandbyTest, MovesEveryClassWhenThePostFailsAndDoesNotReturn) {
   for (const std::uint16_t port : kPorts) expect_only_post(2, port, 50, 45);
 }
 
+TEST_F(StandbyTest, LeavesAPostThatFailsJustAfterItsConnection) {
+  for (const Duration lifetime : {300ms, 700ms}) {
+    start_network();
+    network_->start_nodes();
+    network_->start_node(1);
+    network_->run_for(lifetime);
+    network_->hosts[1].engine.reset();
+    expect_only_post(2, FieldNetwork::kCommandPort, 100, 75);
+  }
+}
+
 TEST_F(StandbyTest, SendsALoneCommandToTheStandbyOfAPostThatFailedEarlier) {
   start_network();
   network_->start_nodes();

@@ -40,6 +40,24 @@ TEST(LanArbiterTest, WritesOnlyWhatTheLanHasNotCarried) {
   EXPECT_TRUE(arbiter.admit_packet(make_packet(5), kNever, start + 4s));
 }
 
+TEST(LanArbiterTest, KeepsEachFlowInOrder) {
+  const TimePoint start;
+  LanArbiter arbiter;
+  arbiter.set_own_address({2});
+  arbiter.add_node({1}, start);
+  // The first node misses packets 1 and 4, and is once slower and once quicker than this one.
+  for (const std::uint8_t number : {1, 2}) EXPECT_FALSE(arbiter.admit_packet(make_packet(number), kNever, start));
+  for (const std::uint8_t number : {2, 5}) arbiter.observe_packet(*parse_ip_packet(make_packet(number)), start);
+  for (const std::uint8_t number : {4, 5}) EXPECT_FALSE(arbiter.admit_packet(make_packet(number), kNever, start));
+  EXPECT_THAT(arbiter.take_due_packets(start + 1s), IsEmpty());
+
+  EXPECT_FALSE(arbiter.admit_packet(make_packet(6), kNever, start + 4s));
+  arbiter.remove_old_entries(start + 4s);
+  EXPECT_FALSE(arbiter.admit_packet(make_packet(7), kNever, start + 4020ms));
+  EXPECT_THAT(arbiter.take_due_packets(start + 4100ms), ElementsAre(make_packet(6), make_packet(7)));
+  EXPECT_TRUE(arbiter.admit_packet(make_packet(8), kNever, start + 4100ms));
+}
+
 using SharedLanTest = NetworkNamespaceTest;
 
 TEST_F(SharedLanTest, NodesDoNotForwardEachOthersOutput) {

@@ -38,7 +38,11 @@ PathQuality get_quality(const Peer& peer, TrafficClass traffic_class, Duration g
 }
 
 bool is_connecting(const Peer& peer, TimePoint now) {
-  return peer.get_connection() != nullptr && now - peer.get_connection()->get_state().start_time < kConnectionDuration;
+  if (peer.get_connection() == nullptr) return false;
+  const ConnectionState& state = peer.get_connection()->get_state();
+  const auto has_failed = [](const auto& path) { return path->model.liveness.get_last_failure_time() > kDistantPast; };
+  return now - state.start_time < kConnectionDuration &&
+         (peer.is_reachable() || std::ranges::none_of(state.paths, has_failed));
 }
 
 // A peer that has just restarted, or whose handshake is slower than the candidate's, is not the worse one.
