@@ -103,9 +103,6 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
   if (node.lan_interface == node.interface) {
     lan.report_error("is the tunnel's own interface; name the LAN's, like \"eth0\"");
   }
-  if (!node.lan_interface.empty() && engine.groups.empty()) {
-    lan.report_error("forwards only multicast groups; add groups = [\"239.2.3.1\"], or remove it");
-  }
   // Configuration files that have this key still open. It has no effect.
   std::ignore = table.find_value("min_delay_fraction").get_number(0, 0.5);
   if (const auto error_ms = table.find_value("clock_error_ms").get_integer(1, 1000)) {

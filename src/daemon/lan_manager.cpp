@@ -13,7 +13,7 @@ LanManager::LanManager(EventLoop& loop, std::function<void(std::shared_ptr<LinkD
 }
 
 void LanManager::update_config(const Config& config) {
-  interface_ = config.node.lan_interface;
+  interface_ = config.engine.groups.empty() ? "" : config.node.lan_interface;
   groups_.clear();
   for (const GroupSettings& group : config.engine.groups) groups_.push_back(group.address);
   refresh_device();

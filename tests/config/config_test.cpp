@@ -191,7 +191,7 @@ TEST_F(ConfigTest, ReportsLineKeyAndRemedy) {
       {"relay = \"no\"", ":5: node.relay: is a string; write true or false"},
       {"clock_error_ms = 0", ":5: node.clock_error_ms: 0 is out of range"},
       {"min_delay_fraction = nan", ":5: node.min_delay_fraction: nan is out of range"},
-      {"lan = \"eth0\"", ":5: node.lan: forwards only multicast groups"},
+      {"lan = \"kestrel0\"", ":5: node.lan: is the tunnel's own interface"},
       {"groups = [\n\"10.0.0.1\"]", ":6: node.groups: \"10.0.0.1\" is not a multicast address"},
       {"dashboard = \"7471\"", ":5: node.dashboard: "},
       {"state_directory = \"~/state\"", ":5: node.state_directory: "},
