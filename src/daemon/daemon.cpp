@@ -291,9 +291,11 @@ void Daemon::update_tunnel(std::span<const IpPrefix> obsolete_addresses) {
 // The engine reads a peer's channel only once it has a path, so it cannot see what waits for one.
 void Daemon::report_backlogs(TimePoint now) {
   backlog_report_time_ = now + kBacklogReportInterval;
+  std::set<std::string> peers = files_->list_waiting_peers();
   for (const BulkPeerStatus& peer : bulk_->get_status().peers) {
-    if (peer.usage.stored.count > 0) data_plane_.notify_channel_backlog(peer.name);
+    if (peer.usage.stored.count > 0) peers.insert(peer.name);
   }
+  for (const std::string& peer : peers) data_plane_.notify_channel_backlog(peer);
 }
 
 // The notification passes through the data plane, so it stops if any thread hangs.

@@ -28,6 +28,16 @@ class FileService {
   // Must be called as the bulk service's inbox listener is.
   void handle_readable_stream(const StreamAddress& address) { migration_.handle_readable_stream(address); }
 
+  // The peers for which the outbox directory or a `kestrel send` has files.
+  [[nodiscard]] std::set<std::string> list_waiting_peers() const {
+    std::set<std::string> peers;
+    for (const auto& [peer, count] : channel_.count_commands()) peers.insert(peer);
+    for (const PeerOutboxStatus& outbox : outbox_worker_.get_status().peers) {
+      if (outbox.file_count > 0) peers.insert(outbox.peer);
+    }
+    return peers;
+  }
+
   // For ApiSettings::add_routes. The service must outlive the server, and its routes must precede those of the store.
   void add_routes(Router& router, const std::shared_ptr<TaskQueue>& task_queue);
   // For ApiSettings::list_problems.
