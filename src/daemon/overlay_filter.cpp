@@ -238,8 +238,9 @@ Result<> OverlayFilter::update_rules(const Config& config) {
   FilterTable table{.name = std::string(kTablePrefix) + config.node.interface,
                     .sets = make_sets(config, roles, routes)};
   for (const bool is_input : {true, false}) add_chains(config, roles, is_input, table);
-  if (std::ranges::any_of(list_routed_prefixes(config.engine), is_default_route))
+  if (std::ranges::any_of(list_routed_prefixes(config.engine), is_default_route)) {
     add_forward_chains(config, roles, table);
+  }
   if (table == table_ && socket_->has_table(table)) return {};
   return socket_->replace_table(table).map([&] { table_ = std::move(table); });
 }

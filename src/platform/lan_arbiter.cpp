@@ -62,8 +62,9 @@ bool LanArbiter::admit_packet(ByteView packet, TimePoint expiry_time, TimePoint 
   } else if (due_time <= now) {
     return rank == 0;
   }
-  if (held_.size() < kMaxHeldCount)
+  if (held_.size() < kMaxHeldCount) {
     held_.emplace(due_time, HeldPacket{copy_bytes(packet), info.key, hash, expiry_time});
+  }
   return false;
 }
 
