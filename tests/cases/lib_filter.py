@@ -7,6 +7,8 @@ import time
 
 from lib.load import VethNode
 
+RULE = '[[rule]]\nclass = "voice"\nprotocol = "udp"\nports = "38801"\n'
+
 
 def run_ip(node, commands):
     node.run_command("ip", "-batch", "-", input=commands.replace("; ", "\n") + "\n")

@@ -15,8 +15,6 @@ from lib.load import start_daemons
 from lib_filter import create_trio
 from lib_guards import IS_CONTROL, run_case
 
-RULE = '[[rule]]\nclass = "voice"\nprotocol = "udp"\nports = "38801"\n'
-
 
 def check_case():
     groups = 'groups = ["239.192.41.1"]'

@@ -13,8 +13,6 @@ from lib.load import build_command, start_daemons
 from lib_filter import create_trio
 from lib_guards import IS_CONTROL, run_case
 
-RULE = '[[rule]]\nclass = "voice"\nprotocol = "udp"\nports = "38801"\n'
-
 
 def check_case():
     posts, drone, tablet = create_trio()

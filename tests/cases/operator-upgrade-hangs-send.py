@@ -18,7 +18,9 @@ from lib_operator import IS_CONTROL, create_pair, require, run_case, start_hosts
 def run_scenario():
     previous_directory = Path(os.environ["PREVIOUS_BIN_DIRECTORY"]).resolve()
     post, engine = create_pair()
-    engine.run_command(*["tc", "qdisc", "add", "dev", "mesh", "root", "tbf", "rate", "20mbit", "burst", "16k", "latency", "50ms"])
+    engine.run_command(
+        "tc", "qdisc", "add", "dev", "mesh", "root", "tbf", "rate", "20mbit", "burst", "16k", "latency", "50ms"
+    )
     for host in (post, engine):
         host.daemon_path = previous_directory / "kestreld"
     start_hosts(post, engine)
