@@ -65,15 +65,14 @@ void ReferenceDelay::add_sample(Duration raw_delay, bool is_backlogged, TimePoin
   const Duration previous_value = get_value(now);
   const bool is_large = frame_size > kMaxClearFrameSize;
   cumulative_bytes_ += static_cast<double>(frame_size);
-  if (is_backlogged) backlog_time_ = now;
+  if (is_backlogged || is_large) backlog_time_ = now;
   // A backlogged frame that arrived during this one's wait was still in the queue.
-  add_jitter_sample(raw_delay, is_large || now - backlog_time_ <= std::max(0us, raw_delay - previous_value), now);
+  add_jitter_sample(raw_delay, now - backlog_time_ <= std::max(0us, raw_delay - previous_value), now);
   if (!is_measured_externally_) follow_rise(raw_delay, is_backlogged, is_large, now);
   if (get_value(now) > previous_value) record_rise(previous_value, now);
 }
 
 void ReferenceDelay::record_rise(Duration previous_value, TimePoint now) {
-  rise_time_ = now;
   if (auto& [time, first_value] = rises_[0]; now - time < kConfirmationTime) {
     // The merged rise dates from its larger part.
     if (get_value(now) - previous_value > previous_value - first_value) time = now;
@@ -124,7 +123,7 @@ void ReferenceDelay::follow_rise(Duration raw_delay, bool is_backlogged, bool is
   const TimePoint send_time = now - raw_delay;
   if (is_excessive) {
     rise_start_ = std::min(rise_start_, send_time);
-  } else if (now - rise_time_ > kConfirmationTime || send_time - rise_start_ < kConfirmationTime) {
+  } else if (now - step_time_ > kConfirmationTime || send_time - rise_start_ < kConfirmationTime) {
     // A confirmed rise goes on without a new wait, as long as other traffic's queue keeps growing.
     rise_start_ = kNever;
   }

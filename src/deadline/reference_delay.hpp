@@ -87,7 +87,6 @@ class ReferenceDelay {
   bool is_measured_externally_ = false;
   Interval interval_;
   TimePoint rise_start_ = kNever;  // When the first sample since one near the value was sent, plus the clock offset.
-  TimePoint rise_time_ = kDistantPast;
   TimePoint step_time_ = kDistantPast;
   ClearRun run_;
   double cumulative_bytes_ = 0;
@@ -95,7 +94,7 @@ class ReferenceDelay {
   // How far the recent intervals reached above the base. A queue comes and goes, and jitter is in all of them.
   std::array<Duration, 8> heights_{};
   std::size_t height_count_ = 0;
-  TimePoint backlog_time_ = kDistantPast;  // Of the newest backlogged sample.
+  TimePoint backlog_time_ = kDistantPast;  // Of the newest backlogged or large sample.
   TimePoint start_ = kNever;
   int clear_count_ = 0;  // Up to what confirmation needs.
   bool is_confirmed_ = false;

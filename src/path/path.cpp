@@ -53,7 +53,7 @@ void Path::add_frame(SentFrame frame, std::optional<Duration> ack_allowance) {
   if (frame.has_lower_tier()) lower_tier_time_ = frame.send_time;
   if (!frame.has_lower_tier() || fixed_rate_ > 0) {
     queue_end_time_ = std::clamp(queue_end_time_, frame.send_time, frame.send_time + kMaxAssumedQueue) +
-                      from_seconds(frame.wire_size / get_unqueued_rate());
+                      from_seconds(frame.wire_size / get_unqueued_rate(frame.send_time));
   }
   if (configured_rate_ > 0 && ack_allowance) {
     radio_pause_time_ = frame.send_time + std::min(from_seconds(2 * frame.wire_size / reference.get_max_clear_rate()),
@@ -72,11 +72,13 @@ std::optional<double> Path::get_thin_rate() const {
   return get_capacity() > 0 && get_capacity() < kMaxUnqueuedRate ? std::optional(get_capacity()) : std::nullopt;
 }
 
-double Path::get_unqueued_rate() const {
-  if (const auto rate = get_thin_rate()) return kUnqueuedShare * *rate;
+double Path::get_unqueued_rate(TimePoint now) const {
+  const double drain_rate = drain_.get_rate(now).value_or(HUGE_VAL);
+  if (const auto rate = get_thin_rate()) return std::min(drain_rate, kUnqueuedShare * *rate);
   // On a long path, a pause would take too long to end the marks.
-  return kMaxUnqueuedRate *
-         std::clamp(to_seconds(delay.get_min_round_trip().value_or(0us)) / to_seconds(kShortRoundTrip), 1.0, 3.0);
+  return std::min(drain_rate, kMaxUnqueuedRate * std::clamp(to_seconds(delay.get_min_round_trip().value_or(0us)) /
+                                                                to_seconds(kShortRoundTrip),
+                                                            1.0, 3.0));
 }
 
 bool Path::is_backlogged(TimePoint now) const {
@@ -127,6 +129,10 @@ bool Path::handle_ack(const AckRecord& ack, TimePoint ack_timestamp, TimePoint r
                                                     get_transfer_time(4 * kLargeFrameBytes));
   }
   log.handle_ack(ack, *this, now);
+  // A radio's own estimator confirms its rises.
+  if (has_sample && configured_rate_ == 0) {
+    drain_.add_sample(acknowledged_send_time_ + latest_delay_, get_excess_delay(now) > kMaxUnqueuedDelay, now);
+  }
   const std::size_t previous_mtu = mtu.get_mtu();
   mtu.finish_report(now);
   // A black hole takes whole bursts of repairs, which looks like a policer.
@@ -205,6 +211,7 @@ void Path::handle_item_outcome(const SentItem& item, std::uint64_t packet_number
 }
 
 void Path::handle_frame_outcome(const SentFrame& frame, std::optional<bool> is_lost) {
+  if (frame.is_acknowledged) drain_.add_arrival(frame.wire_size);
   // Abandoned frames count too, because a black hole that takes most frames also fails the path.
   mtu.add_outcome(frame.wire_size, !frame.is_acknowledged);
   if (!is_lost || frame.wire_size > mtu.get_mtu()) return;

@@ -1,6 +1,7 @@
 // Everything that the sender measures and controls on one path.
 #pragma once
 
+#include "deadline/drain_rate_estimator.hpp"
 #include "deadline/reference_delay.hpp"
 #include "path/delay_envelope.hpp"
 #include "path/delay_estimator.hpp"
@@ -100,11 +101,12 @@ class Path : private SendLog::Observer {
   void add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoint now);
   [[nodiscard]] Duration get_transfer_time(double byte_count) const;
   [[nodiscard]] std::optional<double> get_thin_rate() const;
-  [[nodiscard]] double get_unqueued_rate() const;
+  [[nodiscard]] double get_unqueued_rate(TimePoint now) const;
   [[nodiscard]] Duration get_ack_loss_allowance() const;
 
   PolicerDetector& policer_;
   OverloadDetector overload_;
+  DrainRateEstimator drain_;
   SendListener& listener_;
   double fixed_rate_;
   double configured_rate_;
