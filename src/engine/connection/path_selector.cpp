@@ -321,6 +321,7 @@ PathChoice PathSelector::choose_path(const PathRequest& request) {
   for (const PathOption& option : get_paths(request.traffic_class).usable) {
     PeerPath& path = *option.path;
     if (request.required_link.value_or(path.link.get_id()) != path.link.get_id() ||
+        (path.id == request.avoided_path_id && request.avoidance_penalty == Duration::max()) ||
         writer_.get_max_record_size(path, request.traffic_class) < request.min_record_size) {
       continue;
     }

@@ -40,7 +40,7 @@ struct PathRequest {
   Duration advance{};  // By how much the frame may precede its class's turn.
   std::size_t min_record_size = 0;
   std::optional<std::uint8_t> avoided_path_id;
-  Duration avoidance_penalty{};
+  Duration avoidance_penalty{};  // The maximum excludes the path.
   std::optional<LinkId> required_link;
   // If set, the frame waits for the preferred radio from this time, for as long as another path would still be in time.
   std::optional<TimePoint> radio_start_time;

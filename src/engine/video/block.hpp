@@ -17,7 +17,8 @@ struct Block {
     std::uint64_t cumulative_bytes = 0;  // Of its path.
     TimePoint overdue_time;              // Of its report, as expected when it was sent.
     std::uint8_t path_id = 0;
-    std::uint8_t row = 0;  // Parity only.
+    std::uint8_t row = 0;         // Parity only.
+    std::uint64_t last_unit = 0;  // Of a source in fragments. The report of that fragment resolves the shard.
     bool is_resolved = false;
   };
 

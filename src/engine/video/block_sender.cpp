@@ -1,5 +1,7 @@
 #include "engine/video/block_sender.hpp"
 
+#include <bit>
+
 #include "congestion/tuning.hpp"
 
 namespace kestrel {
@@ -139,10 +141,12 @@ void BlockSender::drop_dependent_blocks(const Block& lost) {
 }
 
 bool BlockSender::send_next() {
+  if (send_remainders()) return true;
   for (next_block_ = std::max(next_block_, blocks_.get_begin()); next_block_ < blocks_.get_end(); ++next_block_) {
     Block& block = blocks_[next_block_];
     if (block.has_unsent_shards() && send_shard(block, next_block_)) return true;
-    if (block.has_unsent_shards()) return false;
+    // Parity that waits for a second path must not hold up the newer blocks on the first.
+    if (block.has_unsent_shards() && (block.get_unsent_source_count() > 0 || !block.must_avoid_path)) return false;
   }
   return false;
 }
@@ -157,7 +161,7 @@ bool BlockSender::send_shard(Block& block, std::uint64_t block_index) {
     // A few shards that complete an older frame are worth more than the queue that they add.
     if (block.arrived_count > 0 || block.is_final) request.advance = from_seconds(tuning.repair_advance_seconds);
     request.avoided_path_id = block.avoided_path_id;
-    request.avoidance_penalty = block.must_avoid_path ? 10s : 200ms;
+    request.avoidance_penalty = block.must_avoid_path ? Duration::max() : 200ms;
     request.needs_best_path = block.must_avoid_path;
   }
   const PathChoice choice = context_.selector.choose_path(request);
@@ -176,14 +180,22 @@ bool BlockSender::send_shard(Block& block, std::uint64_t block_index) {
   Block::Shard shard{get_now(), get_now() + path.model.estimate_queue_delay(get_now()),
                      path.model.log.get_cumulative_bytes() + block.symbol_size,
                      path.model.get_presumed_loss_time(get_now()), path.id};
+  std::optional<std::uint64_t> sequence;
   if (is_source) {
     source_shards_.add_value(1, get_now());
-    send_missing_units(path, block.first_sequence + block.sent_source_count++, ByteUse::kSource, tag);
+    sequence = block.first_sequence + block.sent_source_count++;
   } else {
     --block.pending_parity;
     shard.row = block.parity_count++ % kParityRowCount;
     parity_shards_.add_value(1, get_now());
-    send_repair(path, block, shard.row, tag);
+    sequence = choose_resend(path, block);
+  }
+  if (sequence) {
+    const std::uint64_t units = packets_[*sequence].missing_units;
+    if (get_class() != TrafficClass::kVideo) shard.last_unit = std::bit_floor(units);
+    send_fragments(path, {block_index, *sequence, units, is_source ? ByteUse::kSource : ByteUse::kRedundancy, tag});
+  } else {
+    send_parity(path, block.first_sequence, block.source_count, shard.row, tag);
   }
   // The parity is sized for independent losses, so small shards with a deadline must not share a frame.
   if (is_real_time(get_class())) context_.writer.flush_frame(path);
@@ -199,24 +211,51 @@ bool BlockSender::send_shard(Block& block, std::uint64_t block_index) {
   return true;
 }
 
-void BlockSender::send_missing_units(PeerPath& path, std::uint64_t sequence, ByteUse use, std::uint32_t tag) {
-  for (std::uint64_t units = packets_[sequence].missing_units; units != 0;) {
-    units &= ~send_source(path, sequence, units, use, tag);
-  }
+// Video has no small frames. Any other class sends one fragment in each turn, so that commands can pass.
+void BlockSender::send_fragments(PeerPath& path, Remainder remainder) {
+  do {
+    remainder.units &= ~send_source(path, remainder.sequence, remainder.units, remainder.use, remainder.tag);
+  } while (remainder.units != 0 && get_class() == TrafficClass::kVideo);
+  if (remainder.units != 0) remainders_.emplace_back(path.id, remainder);
 }
 
-// Parity that exceeds the MTU is useless unless all of its pieces arrive in order. Each fragment of a source counts by
-// itself, so a block that has time for acknowledgements resends its missing sources in turn.
-void BlockSender::send_repair(PeerPath& path, Block& block, std::uint8_t row, std::uint32_t tag) {
+bool BlockSender::send_remainders() {
+  for (auto* entry = remainders_.begin(); entry != remainders_.end();) {
+    const auto [path_id, remainder] = *entry;
+    const auto& usable = get_paths().usable;
+    const auto* option = std::ranges::find(usable, path_id, [](const PathOption& other) { return other.path->id; });
+    const bool is_needed = blocks_.contains(remainder.block_index) && blocks_[remainder.block_index].is_sendable;
+    if (is_needed && option != usable.end() && !context_.selector.acquire_path(*option->path, get_class())) {
+      ++entry;
+      continue;
+    }
+    entry = remainders_.erase(entry);
+    if (!is_needed) continue;
+    if (option != usable.end()) {
+      send_fragments(*option->path, remainder);
+      return true;
+    }
+    Block& block = blocks_[remainder.block_index];
+    block.shards[remainder.tag % kMaxShardCount].is_resolved = true;
+    if (block.is_closed) state_.schedule_wakeup(block.review_time = get_now() + 1us);
+  }
+  return false;
+}
+
+// Parity that takes several frames is useless unless all of them arrive in order, and they cannot wait for commands.
+// Each fragment of a source counts by itself, so such a block resends its missing sources in turn, unless it is video.
+std::optional<std::uint64_t> BlockSender::choose_resend(const PeerPath& path, Block& block) const {
   // If only one source is missing, it repairs as well as parity does, and may be smaller.
   const bool has_one_gap = block.arrived_count - block.arrived_rows.count() + 1 == block.source_count;
-  if (has_one_gap || (!is_real_time(get_class()) && block.symbol_size > context_.writer.get_frame_capacity(path))) {
-    for (std::size_t count = 0; count < block.source_count; ++count) {
-      const std::uint64_t sequence = block.first_sequence + block.resend_cursor++ % block.source_count;
-      if (packets_[sequence].missing_units != 0) return send_missing_units(path, sequence, ByteUse::kRedundancy, tag);
-    }
+  if (!has_one_gap && (get_class() == TrafficClass::kVideo ||
+                       block.symbol_size <= context_.writer.get_max_record_size(path, get_class()))) {
+    return std::nullopt;
   }
-  send_parity(path, block.first_sequence, block.source_count, row, tag);
+  for (std::size_t count = 0; count < block.source_count; ++count) {
+    const std::uint64_t sequence = block.first_sequence + block.resend_cursor++ % block.source_count;
+    if (packets_[sequence].missing_units != 0) return sequence;
+  }
+  return std::nullopt;
 }
 
 void BlockSender::handle_outcome(PeerPath& path, const SentItem& item, bool has_arrived) {
@@ -227,7 +266,7 @@ void BlockSender::handle_outcome(PeerPath& path, const SentItem& item, bool has_
   if (!has_arrived && !path.is_alive() && is_real_time(get_class())) return;
   Block& block = blocks_[block_index];
   Block::Shard& shard = block.shards[item.tag % kMaxShardCount];
-  shard.is_resolved = true;
+  shard.is_resolved |= (item.units & shard.last_unit) == shard.last_unit;
   if (block.is_closed) block.review_time = kDistantPast;
   if (!has_arrived) return;
   if (item.kind == SentItem::Kind::kParity) {

@@ -28,6 +28,15 @@ class BlockSender final : public FlowSender {
   [[nodiscard]] StreamStatus get_status() const;
 
  private:
+  // The rest of a source that takes several frames of one path.
+  struct Remainder {
+    std::uint64_t block_index = 0;
+    std::uint64_t sequence = 0;
+    std::uint64_t units = 0;
+    ByteUse use{};
+    std::uint32_t tag = 0;
+  };
+
   void handle_outcome(PeerPath& path, const SentItem& item, bool has_arrived) override;
 
   [[nodiscard]] StreamLoad get_load() const;
@@ -36,8 +45,10 @@ class BlockSender final : public FlowSender {
   void release_block(Block& block, std::optional<DropReason> reason);
   void drop_dependent_blocks(const Block& lost);
   bool send_shard(Block& block, std::uint64_t block_index);
-  void send_missing_units(PeerPath& path, std::uint64_t sequence, ByteUse use, std::uint32_t tag);
-  void send_repair(PeerPath& path, Block& block, std::uint8_t row, std::uint32_t tag);
+  void send_fragments(PeerPath& path, Remainder remainder);
+  bool send_remainders();
+  // Returns a source that repairs `block` better than parity would on `path`.
+  std::optional<std::uint64_t> choose_resend(const PeerPath& path, Block& block) const;
 
   std::function<double(const BlockSender&)> get_committed_rate_;
   StreamAdmission admission_;
@@ -45,7 +56,8 @@ class BlockSender final : public FlowSender {
   ParityPlanner planner_;
   StreamDeadline stream_deadline_;
   SequenceRing<Block> blocks_;
-  std::uint64_t next_block_ = 0;  // No earlier block has anything to send.
+  absl::InlinedVector<std::pair<std::uint8_t, Remainder>, 1> remainders_;  // By path id.
+  std::uint64_t next_block_ = 0;                                           // No earlier block has anything to send.
   std::size_t backlog_bytes_ = 0;
   DecayingSum source_shards_{2s};
   DecayingSum parity_shards_{2s};
