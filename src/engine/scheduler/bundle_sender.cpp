@@ -10,6 +10,10 @@ constexpr double kMaxProbeRate = 25'000;
 constexpr Duration kMinBundleSpacing = 2ms;
 // Only the newest packets are repeated, which bounds the work and the bundle of a flow that floods.
 constexpr std::uint64_t kMaxBundleSpan = 64;
+// Commands are policed, so this covers their largest burst.
+constexpr std::uint64_t kMaxCommandBundleSpan = 384;
+// Of a path's rate, for the further frames of one flow's repeats.
+constexpr double kMaxLongRepeatShare = 0.5;
 constexpr std::uint64_t kMaxRepairSpan = 8;
 constexpr Duration kMaxCatchUp = 25ms;
 // Longer repeats at the full rate would only fill the buffer of a radio that has stalled.
@@ -103,7 +107,8 @@ bool BundleSender::needs_repeat(const Packet& packet, const RedundancyPlan::Entr
 }
 
 std::uint64_t BundleSender::get_scan_start() const {
-  return packets_.get_end() - std::min(packets_.size(), kMaxBundleSpan);
+  return packets_.get_end() -
+         std::min(packets_.size(), get_class() == TrafficClass::kCommand ? kMaxCommandBundleSpan : kMaxBundleSpan);
 }
 
 bool BundleSender::send_next() {
@@ -165,7 +170,9 @@ bool BundleSender::send_on_path(const RedundancyPlan::Entry& entry) {
       return false;
     }
     const TimePoint due_time = std::max({progress.send_time, release_time, get_now() - lead_time});
-    if (!path.link.get_traits().repeats_with_parity) send_bundle(entry, progress.next_new);
+    if (!path.link.get_traits().repeats_with_parity && get_now() - progress.bundle_time >= kMinBundleSpacing) {
+      send_bundle(entry, get_scan_start(), progress.next_new);
+    }
     send_packet(entry, progress.next_new++);
     if (lead_time > 0us) progress.send_time = due_time;
     if (get_class() == TrafficClass::kCommand && path.link.get_traits().is_reserved_for_commands) {
@@ -175,6 +182,7 @@ bool BundleSender::send_on_path(const RedundancyPlan::Entry& entry) {
   }
 
   if (!entry.repeat_interval) return false;
+  if (continue_repeat(entry)) return true;
   std::uint64_t first = get_scan_start();
   while (first < packets_.get_end() && !needs_repeat(packets_[first], entry)) ++first;
   if (first == packets_.get_end()) return false;
@@ -194,22 +202,51 @@ bool BundleSender::send_on_path(const RedundancyPlan::Entry& entry) {
   if (lead_time > 0us && std::exchange(progress.bundle_time, kDistantPast) == get_now()) {
     context_.writer.flush_frame(path);
   }
-  path.link.get_traits().repeats_with_parity ? send_serial_repair(entry, first)
-                                             : send_bundle(entry, packets_.get_end());
+  path.link.get_traits().repeats_with_parity ? send_serial_repair(entry, first) : start_repeat(entry);
   // A fragment of another class cannot be preempted, so the repeats that it delayed are made up for.
   progress.send_time = std::max(
       repeat_time, get_now() - (path.link.get_traits().repeats_with_parity ? get_max_catch_up(path.link) : 0us));
   return true;
 }
 
-// Repeats the packets before `end`, oldest first, within about one frame.
-void BundleSender::send_bundle(const RedundancyPlan::Entry& entry, std::uint64_t end) {
-  PeerPath& path = *entry.option.path;
+void BundleSender::start_repeat(const RedundancyPlan::Entry& entry) {
+  const PeerPath& path = *entry.option.path;
   PathProgress& progress = progress_[path.id];
   if (get_now() - progress.bundle_time < kMinBundleSpacing) return;
+  // A repeat that ran out of bytes is finished first.
+  const std::uint64_t first = std::max(progress.repeat_sequence, get_scan_start());
+  const std::uint64_t end = send_bundle(entry, first, packets_.get_end());
+  const bool is_long = get_class() == TrafficClass::kCommand && end < packets_.get_end();
+  progress.repeat_sequence = is_long ? end : 0;
+  progress.repeat_bytes =
+      is_long ? kMaxLongRepeatShare * context_.selector.get_rate(path, get_class()) * to_seconds(*entry.repeat_interval)
+              : 0;
+}
+
+// A burst of commands does not fit one frame, and its newest ones need their repeats as much as its oldest.
+bool BundleSender::continue_repeat(const RedundancyPlan::Entry& entry) {
+  PeerPath& path = *entry.option.path;
+  PathProgress& progress = progress_[path.id];
+  const auto frame_size = static_cast<double>(context_.writer.get_max_record_size(path, get_class()));
+  if (progress.repeat_bytes < frame_size || !context_.selector.acquire_path(path, get_class())) return false;
+  progress.repeat_sequence =
+      send_bundle(entry, std::max(progress.repeat_sequence, get_scan_start()), packets_.get_end());
+  progress.repeat_bytes -= frame_size;
+  if (progress.repeat_sequence == packets_.get_end()) {
+    progress.repeat_sequence = 0;
+    progress.repeat_bytes = 0;
+  }
+  return true;
+}
+
+// Repeats the packets from `first` to `end`, oldest first, within about one frame.
+std::uint64_t BundleSender::send_bundle(const RedundancyPlan::Entry& entry, std::uint64_t first, std::uint64_t end) {
+  PeerPath& path = *entry.option.path;
+  PathProgress& progress = progress_[path.id];
   progress.bundle_time = get_now();
   std::size_t size = 0;
-  for (std::uint64_t sequence = get_scan_start(); sequence < end && progress.partial_units == 0; ++sequence) {
+  std::uint64_t sequence = first;
+  for (; sequence < end && progress.partial_units == 0; ++sequence) {
     const Packet& packet = packets_[sequence];
     const bool is_oldest = size == 0 && packet.send_counts[path.id] < entry.send_count;
     // Transmissions beyond the plan are cheap, because they need no frame of their own, and may outlast a fade.
@@ -221,6 +258,7 @@ void BundleSender::send_bundle(const RedundancyPlan::Entry& entry, std::uint64_t
     size += packet.symbol.size();
     send_packet(entry, sequence);
   }
+  return sequence;
 }
 
 // One parity symbol repairs whichever packet of the window is missing, at the size of one packet.

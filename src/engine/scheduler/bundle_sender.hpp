@@ -21,6 +21,9 @@ class BundleSender final : public FlowSender {
     TimePoint bundle_time = kDistantPast;
     std::size_t probe_size = 0;  // Of the last probe of the failed path.
     std::uint64_t next_new = 0;  // No earlier packet is waiting for its first transmission on the path.
+    // A repeat that takes several frames goes on at this packet, for up to this many bytes.
+    std::uint64_t repeat_sequence = 0;
+    double repeat_bytes = 0;
     // The rest of a packet that takes several frames.
     std::uint64_t partial_sequence = 0;
     std::uint64_t partial_units = 0;
@@ -32,7 +35,10 @@ class BundleSender final : public FlowSender {
   bool send_on_path(const RedundancyPlan::Entry& entry);
   bool send_on_failed_path(PeerPath& path);
   void probe_failed_path(PeerPath& path);
-  void send_bundle(const RedundancyPlan::Entry& entry, std::uint64_t end);
+  // Returns the first packet that did not fit.
+  std::uint64_t send_bundle(const RedundancyPlan::Entry& entry, std::uint64_t first, std::uint64_t end);
+  void start_repeat(const RedundancyPlan::Entry& entry);
+  bool continue_repeat(const RedundancyPlan::Entry& entry);
   void send_serial_repair(const RedundancyPlan::Entry& entry, std::uint64_t first);
   void send_packet(const RedundancyPlan::Entry& entry, std::uint64_t sequence);
   [[nodiscard]] bool is_timely(const Packet& packet, Duration delay) const;

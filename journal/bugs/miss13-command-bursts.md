@@ -1,0 +1,11 @@
+# Bursts of commands were repeated only in part
+
+**Found by** two independent testers (models). On an idle mesh at 30% loss, bursts of 100 small or 25 large commands missed 16 to 29%. Also, the first large upload after a start cost up to 3.8% of the commands; the queue model had already fixed that (`congestion-bulk`).
+
+**Cause.** Only the newest 64 packets were repeated, and a repeat was one frame of the oldest of them.
+
+**Fix.** A repeat of commands covers the largest burst that the policer admits. It takes further frames, up to half of the path's rate, and the next repeat goes on where it ended.
+
+**Left.** Bursts of eight commands of 1,000 bytes still miss 1.7% at 30% loss, against 29% before.
+
+**Test.** `ClassIsolationTest.BurstsOfCommandsAreRepeatedWhole`.
