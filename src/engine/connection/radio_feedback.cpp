@@ -37,7 +37,9 @@ void handle_radio_ack(PeerPath& path, PeerId peer, std::span<const Record> recor
   } else if (model.reference.get_step_time() == now) {
     path.link.handle_delay_rise(path.get_delay_rise(now));
   }
-  path.link.add_queue_sample({peer, model.get_acknowledged_send_time(), std::max(0us, queue_delay)});
+  path.link.add_queue_sample(
+      {peer, model.get_acknowledged_send_time(), std::max(0us, queue_delay),
+       path.link.is_direct_radio() ? std::optional(model.get_latest_net_delay()) : std::nullopt});
   model.set_fixed_rate(path.link.get_rate());
 }
 

@@ -20,6 +20,7 @@ constexpr Duration kConfirmedRateLifetime = 60s;
 // route. The fast growth starts once the measurement has proved too low.
 constexpr double kSlowGrowth = 0.01;
 constexpr double kFastGrowth = 0.15;
+constexpr double kMinRecoveryFactor = 1.5;
 // Queued frames merge into long air packets, which arrive late and are lost together. At the full rate the queue of a
 // stall stands until its report arrives, so a radio that has had a queue keeps some idle time, in which the next
 // drains.
@@ -83,6 +84,21 @@ void RadioRateController::handle_backlog(double max_rate, Duration turn_wait, Pa
   backlog_.clear();
 }
 
+// A frame takes longer on a slow radio, so a delay as short as before a dip shows its end without a probe.
+void RadioRateController::detect_recovery(Duration net_delay, double frame_size, TimePoint now) {
+  if (const double rate = sent_bytes_.get_rate(now); rate >= (1 - kHeadroom) * clear_rate_) {
+    clear_rate_ = std::max(clear_rate_, rate);
+    clear_delay_ = net_delay;
+    return;
+  }
+  const double rate = frame_size / (frame_size / clear_rate_ + std::max(0.0, to_seconds(net_delay - clear_delay_)));
+  if (service_rate_ == 0 || rate < kMinRecoveryFactor * service_rate_) return;
+  service_rate_ = rate;
+  growth_time_ = now - from_seconds(2 * kHeadroom / kSlowGrowth);
+  // The evidence counts once, in case the route or the peer's clock has changed instead.
+  clear_rate_ = 0;
+}
+
 void RadioRateController::handle_delay_rise(Duration rise, Pacer& pacer) {
   for (Sample& sample : backlog_) sample.queue_delay -= rise;
   if (backlog_delay_ == 0us || rise < backlog_delay_ / 2) return;
@@ -93,7 +109,7 @@ void RadioRateController::handle_delay_rise(Duration rise, Pacer& pacer) {
 
 void RadioRateController::add_queue_sample(const RadioQueueSample& sample, double max_rate, Duration turn_wait,
                                            Pacer& pacer, TimePoint now) {
-  const auto& [peer, send_time, queue_delay] = sample;
+  const auto& [peer, send_time, queue_delay, net_delay] = sample;
   // All peers of a multipoint radio wait in one queue, so a queue that only some of them report is not believed.
   std::erase_if(empty_queue_times_,
                 [&](const auto& entry) { return entry.first == sample.peer || now - entry.second > kSampleLifetime; });
@@ -114,6 +130,9 @@ void RadioRateController::add_queue_sample(const RadioQueueSample& sample, doubl
     return;
   }
   backlog_.clear();
+  if (net_delay && next_frame - frames_.begin() >= 2) {
+    detect_recovery(*net_delay, next_frame[-1].cumulative_bytes - next_frame[-2].cumulative_bytes, now);
+  }
   unqueued_service_rate_ = service_rate_;
   backlog_delay_ = 0us;
   if (now - queue_time_ < kQueueMemory) max_rate = unsteady_rate;

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/averages.hpp"
@@ -19,6 +20,7 @@ struct RadioQueueSample {
   PeerId peer{};
   TimePoint send_time;
   Duration queue_delay{};
+  std::optional<Duration> net_delay;  // On a point-to-point radio, the raw delay less the airtime at the usual rate.
 };
 
 class RadioRateController {
@@ -43,6 +45,7 @@ class RadioRateController {
 
   [[nodiscard]] bool has_idle_gap(const Sample& first, const Sample& last, double rate) const;
   [[nodiscard]] double measure_service_rate(Duration turn_wait) const;
+  void detect_recovery(Duration net_delay, double frame_size, TimePoint now);
   void handle_backlog(double max_rate, Duration turn_wait, Pacer& pacer, TimePoint now);
 
   DecayingSum sent_bytes_{250ms};
@@ -51,10 +54,13 @@ class RadioRateController {
   TimePoint sample_time_ = kDistantPast;           // Frames that left earlier say nothing new.
   std::map<PeerId, TimePoint> empty_queue_times_;  // Of the peers whose newest sample met no queue.
   TimePoint queue_time_ = kDistantPast;            // When a sample last met a queue.
-  double service_rate_ = 0;                        // As last measured, or 0.
-  double unqueued_service_rate_ = 0;               // The same when a sample last met no queue.
-  Duration backlog_delay_{};                       // The queue at the last measurement since then, or 0.
-  TimePoint growth_time_;                          // When the pacer's rate starts to rise again.
+  // The highest rate that the radio has carried without a queue, and the net delay at that rate.
+  double clear_rate_ = 0;
+  Duration clear_delay_{};
+  double service_rate_ = 0;           // As last measured, or 0.
+  double unqueued_service_rate_ = 0;  // The same when a sample last met no queue.
+  Duration backlog_delay_{};          // The queue at the last measurement since then, or 0.
+  TimePoint growth_time_;             // When the pacer's rate starts to rise again.
 };
 
 }  // namespace kestrel

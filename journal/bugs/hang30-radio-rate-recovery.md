@@ -1,0 +1,11 @@
+# A radio stayed slow for a minute after a dip
+
+**Found by** an independent tester (a model). After 6 s at 10 kbit/s, up to half of the commands expired for 70 s on an idle radio.
+
+**Cause.** A confirmed rate is kept for 60 s, because each probe above a radio's rate delays commands.
+
+**Fix.** No probe is needed: a frame takes longer on a slow radio. When the delay is again as short as it was at a higher rate, the pacer returns to that rate. This counts once for each dip, since a shorter route or a new clock could look the same.
+
+**Left.** A multipoint radio, and one that never carried a higher rate, still find more capacity only by probing after 60 s.
+
+**Test.** The scenario `serial-rate-dip` (49% to 100%). Dips to 6, 10 and 20 kbit/s of 1 and 6 s, at 0 and 10% loss, all gave 99.9% or more.
