@@ -72,8 +72,9 @@ void DelayEnvelope::finish_measurement(Duration known_jitter, TimePoint now) {
   const Duration gap = probes[1].gap;
   if (gap <= known_jitter + kTimingError) return;
   Range range = *probes.front().delays;
-  for (const Probe& probe : probes)
+  for (const Probe& probe : probes) {
     range = {std::min(range.min, probe.delays->min), std::max(range.max, probe.delays->max)};
+  }
   // What the gaps cannot explain is a queue.
   range_ = {range.min, std::min(range.max, range.min + scale_duration(gap, 1 / kMinGapShare))};
   expiry_time_ = now + kLifetime;

@@ -327,7 +327,7 @@ bool Node::handle_handshake(const ReceivedFrame& frame) {
                                configured_endpoints_.contains({frame.link.get_id(), frame.source});
   HandshakeResult result = context_.sessions.handle_message(frame.bytes, is_known_source, context_.now, frame.source);
   if (result.kind == HandshakeResult::Kind::kRateLimited && !is_known_source && is_validated_source(frame)) {
-    result = context_.sessions.handle_message(frame.bytes, /*is_known_source=*/true, context_.now);
+    result = context_.sessions.handle_message(frame.bytes, /*is_known_source=*/true, context_.now, frame.source);
   }
   switch (result.kind) {
     case HandshakeResult::Kind::kReply:
@@ -361,7 +361,7 @@ bool Node::handle_handshake(const ReceivedFrame& frame) {
     case HandshakeResult::Kind::kIgnored:
       break;
   }
-  return true;
+  return !result.is_failure();
 }
 
 // The primary shard reads the port, so it must know which shard can open short headers.
