@@ -30,6 +30,8 @@ constexpr std::size_t kTrainFrameSize = 1200;
 constexpr int kMaxTrainFrameCount = 24;
 // A train must outlast the jitter to measure anything. That may exceed the queue limit, if commands have another path.
 constexpr double kTrainSeconds = 0.03;
+constexpr double kMaxTrainSeconds = 0.045;
+constexpr std::size_t kMinThinTrainFrameSize = 200;
 // Of the video's rate.
 constexpr double kMaxTrainShare = 0.05;
 constexpr double kMinElasticTrainRate = 30'000;
@@ -323,11 +325,16 @@ void PathProber::send_train(PeerPath& path, const Needs& needs) {
       [&](const PathOption& other) { return other.path != &path && other.queue_delay + other.stall_delay < 5ms; });
   const double min_count =
       std::max(3.0, has_other_path ? kTrainSeconds * estimator.get_bandwidth() / kTrainFrameSize : 0);
+  // The frames of a running stream wait behind the train.
+  const std::size_t frame_size = is_urgent
+                                     ? kTrainFrameSize
+                                     : std::clamp(static_cast<std::size_t>(capacity * kMaxTrainSeconds / min_count),
+                                                  kMinThinTrainFrameSize, kTrainFrameSize);
   int count = 0;
   // The first train must exceed the initial estimate, which is too low for any video.
   while (count < kMaxTrainFrameCount &&
          ((count > 0 && count < min_count) || selector_.is_ready(path, TrafficClass::kVideo))) {
-    writer_.send_padding(path, std::min(kTrainFrameSize, path.model.mtu.get_mtu()), Tier::kVideo);
+    writer_.send_padding(path, std::min(frame_size, path.model.mtu.get_mtu()), Tier::kVideo);
     ++count;
   }
   schedule.train_time =

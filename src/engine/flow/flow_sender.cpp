@@ -222,7 +222,8 @@ bool FlowSender::is_overdue(const Packet& packet, std::size_t backlog_size) cons
   if (!packet.is_new || get_now() - packet.ingress_time <= remaining_time || get_paths().usable.empty()) return false;
   double rate = 0;
   for (const PathOption& option : get_paths().usable) rate += context_.selector.get_rate(*option.path, get_class());
-  return static_cast<double>(backlog_size) > rate * to_seconds(get_deadline(packet) - packet.ingress_time) / 4;
+  return static_cast<double>(backlog_size + queued_bytes_) >
+         rate * to_seconds(get_deadline(packet) - packet.ingress_time) / 4;
 }
 
 // A packet outlives its deadline while the fast paths may have failed unnoticed, because it is then extended.

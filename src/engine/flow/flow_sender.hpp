@@ -19,6 +19,7 @@ struct SendContext {
   FrameWriter& writer;
   PathSelector& selector;
   std::size_t backlog_bytes = 0;  // The unsent shards of all flows of the class whose turn it is.
+  double offered_rate = 0;        // Of the same flows in bytes per second, if their class is urgent.
   MemoryAccount memory{state.node.outbound_flow_bytes,
                        state.node.shards.count};  // Of all flows that are not the channel.
   std::vector<DemandRecord> pending_demands;
@@ -76,6 +77,8 @@ class FlowSender {
   [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_; }
   // Returns bytes per second.
   [[nodiscard]] double get_offered_rate() const;
+  // `byte_count` bytes of the flow wait to be offered.
+  void set_queued_bytes(std::size_t byte_count) { queued_bytes_ = byte_count; }
   // Counts a packet toward the offered rate, whether or not it is then sent.
   void count_offer(std::size_t size);
   [[nodiscard]] std::uint64_t get_acknowledged_bytes() const { return acknowledged_bytes_; }
@@ -172,6 +175,7 @@ class FlowSender {
   TimePoint offer_time_ = kDistantPast;
   DecayingSum offered_bytes_{2s};
   std::size_t held_bytes_ = 0;
+  std::size_t queued_bytes_ = 0;
   std::uint64_t acknowledged_bytes_ = 0;
 };
 

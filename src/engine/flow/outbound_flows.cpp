@@ -17,6 +17,8 @@ constexpr std::size_t kMaxQueuedPacketCount = 2048;
 // A command flow above 400 kbit/s is not control. Each packet also counts its headers.
 constexpr double kMaxCommandRate = 50'000;
 constexpr double kPacketOverhead = 40;
+// Of a radio's rate, for payload. Headers nearly double it.
+constexpr double kMaxLightCommandShare = 0.25;
 constexpr double kMinVideoDemand = 25'000;
 
 bool is_sheddable(const PacketTraits& traits) {
@@ -271,6 +273,7 @@ bool OutboundFlows::read_queue(Flow& flow) {
     QueuedPacket packet = flow.queue.pop_packet(state_.get_now());
     context_.memory.remove_bytes(packet.bytes.size());
     packet.offered.payload = packet.bytes;
+    flow.sender->set_queued_bytes(flow.queue.size() * packet.bytes.size());
     offer_packet(flow, packet.offered);
     has_read = true;
   }
@@ -333,10 +336,26 @@ void OutboundFlows::run_pass() {
   if (state_.get_now() >= retire_time_) retire_idle_flows();
 }
 
+// One flow's repeats can fill a radio, so the flows that fit it together take turns. `flows` are in order of rate.
+void OutboundFlows::merge_light_ranks(std::span<Flow*> flows) {
+  const auto& usable = context_.selector.get_paths(TrafficClass::kCommand).usable;
+  const auto* radio = std::ranges::find_if(
+      usable, [](const PathOption& option) { return option.path->link.get_traits().is_reserved_for_commands; });
+  if (radio == usable.end()) return;
+  double spare_rate = kMaxLightCommandShare * radio->path->link.get_rate();
+  const auto heavy = std::ranges::find_if(flows, [&](const Flow* flow) { return (spare_rate -= flow->rank) < 0; });
+  const std::span light(flows.begin(), heavy);
+  // The flow that has waited longest goes first.
+  std::ranges::stable_sort(light, {}, &Flow::turn_time);
+  for (Flow* flow : light) flow->rank = 0;
+}
+
 void OutboundFlows::send_class(TrafficClass traffic_class) {
   std::vector<Flow*>& flows = active_flows_[to_index(traffic_class)];
   context_.backlog_bytes = 0;
+  context_.offered_rate = 0;
   for (Flow* flow : flows) {
+    if (get_tier(traffic_class) == Tier::kUrgent) context_.offered_rate += flow->sender->get_offered_rate();
     flow->sender->start_pass();
     // A sender plans a pass only if it has packets, which expiry may just have made room for.
     if (read_queue(*flow)) flow->sender->start_pass();
@@ -353,6 +372,7 @@ void OutboundFlows::send_class(TrafficClass traffic_class) {
   if (flows.size() > 1) {
     for (Flow* flow : flows) flow->rank = get_rank(flow);
     if (is_real_time(traffic_class)) std::ranges::stable_sort(flows, {}, &Flow::rank);
+    if (traffic_class == TrafficClass::kCommand) merge_light_ranks(flows);
   }
   for (auto first = flows.begin(); first != flows.end();) {
     const auto last =
@@ -366,6 +386,7 @@ void OutboundFlows::send_class(TrafficClass traffic_class) {
           !waits_for_predecessor(**current) &&
           (sender.send_next() ||
            (*current == channel_ ? !sender.has_unsent_packets() && read_channel() : read_queue(**current)));
+      if (has_sent) (*current)->turn_time = state_.get_now();
       if (++current == last) current = first;
       blocked_count = has_sent ? 0 : blocked_count + 1;
       if (has_sent) next = current;

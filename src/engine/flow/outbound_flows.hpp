@@ -81,6 +81,7 @@ class OutboundFlows final : public ItemListener {
     std::optional<UdpTemplate> udp_template;
     Pacer policer;
     bool is_active = false;
+    TimePoint turn_time = kDistantPast;  // When it last sent.
     double rank = 0;                     // In the current pass. The lowest sends first.
     bool is_last_packet_urgent = false;  // Of those that the sender has.
     // Packets that may be shed wait here, without a sequence number, until the sender has sent all of its own.
@@ -111,6 +112,7 @@ class OutboundFlows final : public ItemListener {
   void offer_packet(Flow& flow, const OfferedPacket& offered);
   void activate_flow(Flow& flow);
   void deliver_feedback(const std::optional<Bytes>& packet);
+  void merge_light_ranks(std::span<Flow*> flows);
   void send_class(TrafficClass traffic_class);
   bool read_channel();
   void report_channel_state();

@@ -8,6 +8,11 @@ namespace {
 
 constexpr Duration kLastAttemptSpacing = 25ms;
 constexpr double kRealTimeMissTarget = 1e-4;
+// Loss can rise without notice.
+constexpr double kMinPlannedLoss = 0.05;
+// Of a path's capacity, for the attempts that wait for no acknowledgement: at the measured loss, and at that minimum.
+constexpr double kMaxAttemptShare = 0.7;
+constexpr double kMaxPrecautionaryAttemptShare = 0.4;
 // With this much unsent payload, one more packet would not fit a serial frame.
 constexpr std::size_t kSharedFrameBytes = 110;
 // The type, age and size of a record that follows its predecessor in the flow.
@@ -248,7 +253,13 @@ void RetransmitSender::finish_attempt(Packet& packet, const PathOption& option) 
   if (get_tier(get_class()) == Tier::kUrgent && !path.link.get_traits().has_paced_acks() &&
       !packet.get_payload().empty() && !is_deferred) {
     // Where waiting for acknowledgements would leave too few attempts, the attempts are spread over the time left.
-    const auto needed = static_cast<int>(compute_shard_count(1, std::max(loss, 0.05), kRealTimeMissTarget));
+    const auto count_attempts = [&](double planned_loss, double max_share) {
+      const double capacity = path.model.get_capacity();
+      return static_cast<int>(std::min(static_cast<double>(compute_shard_count(1, planned_loss, kRealTimeMissTarget)),
+                                       capacity > 0 ? max_share * capacity / (context_.offered_rate + 1) : HUGE_VAL));
+    };
+    const int needed = std::max(count_attempts(loss, kMaxAttemptShare),
+                                count_attempts(kMinPlannedLoss, kMaxPrecautionaryAttemptShare));
     const Duration window = get_deadline(packet) - get_now() - option.get_delay();
     if (needed > packet.attempt_count) {
       const int remaining_count = needed - packet.attempt_count;
