@@ -10,4 +10,4 @@ address changes. Cost: those queries leave in plaintext. Test: `LinkDnsTest`.
 unanswered attempts it now alternates with the kernel's choice. Never using a deprecated address was rejected, because the peer's firewall may accept only that one. Test:
 `ReplyAddressTable.AlternatesWithTheKernelsSourceOnlyWhileTheEndpointDoesNotAnswer`.
 
-**A port that is blocked one way.** The probe from the alternate port was overtaken by a ping. The tester's case has passed since the probes cover all four pairs of ports.
+**A port that is blocked one way.** The probe from the alternate port was overtaken by a ping. The tester's case passes with the probes that cover all four pairs of ports; which part of that change ended it was not traced. Test: `PortBlockTest`.

@@ -6,5 +6,6 @@
 While another pair has the lease, idle pairs share 8 frames a second, so a few keep their routes for a later command and many cannot fill the radio.
 Releasing idle routes was rejected, because the next lone command would expire during the search. Test: `RouteSearchTest.AnIdlePairLeavesTheRelaysRadioToAnother`.
 
-**The first command after 85 s, one after an idle relay stopped, and 20 s after a hop's queue drained.** The tester's cases have passed since the
-[deadline rule](../../docs/promises.md#p2-never-late) stopped depending on a fresh clock bound, and routes follow the state of their first hop.
+**The first command after 85 s, one after an idle relay stopped, and 20 s after a hop's queue drained.** The tester's cases pass with the
+[deadline rule](../../docs/promises.md#p2-never-late) and the checks of idle routes in [relays.md](../relays.md); they were not traced further. Tests in `RouteSearchTest`:
+`DeliversALoneCommandOnAnIdleRoute`, `ReplacesAnIdleRouteWhoseRelayHasStopped`, `ResumesWhenTheQueueOfAMeteredHopHasDrained`.

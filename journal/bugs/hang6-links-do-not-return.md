@@ -11,4 +11,4 @@
 | A NAT change on a metered link stopped inbound commands | The next ping was 25 s away | A stream that stops causes a ping |
 | `default` traffic stalled after an MTU black hole | Resends kept their size | They are split |
 
-**Tests.** `tests/daemon/link_manager_test.cpp`, `tests/daemon/config_update_test.cpp` and `tests/engine/path_change_test.cpp`.
+**Tests.** `tests/daemon/link_manager_test.cpp`, `tests/daemon/config_update_test.cpp`, `tests/engine/path_change_test.cpp` and `scenarios/nat-metered-rebinding.toml`.

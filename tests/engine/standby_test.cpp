@@ -126,7 +126,7 @@ TEST(UnequalStandbyTest, EachClassStaysWithThePostThatCanCarryIt) {
   network.start_engines(6s);
   std::vector<TestFlow> flows;
   for (const auto traffic_class :
-       {TrafficClass::kCommand, TrafficClass::kPosition, TrafficClass::kVideo, TrafficClass::kDefault}) {
+       {TrafficClass::kCommand, TrafficClass::kDefault, TrafficClass::kVideo, TrafficClass::kPosition}) {
     flows.push_back({.destination = shared_index, .traffic_class = traffic_class});
   }
   network.run_traffic(flows, 40, 100ms, 10s);
