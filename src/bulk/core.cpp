@@ -112,6 +112,7 @@ class BulkCore::Driver {
       is_committed = true;
       committed_counters = counters_;
       schedule_.record_commit();
+      has_spent_reserve_ = false;
       publish_status(store_->publish_step());
       if (std::exchange(is_failing_, false)) environment_.log_event("the store is available again");
     } catch (const StoreError& error) {
@@ -203,12 +204,10 @@ class BulkCore::Driver {
     const bool is_disk_full = error.get_failure() == StoreFailure::kDiskFull;
     if (is_disk_full) {
       schedule_.record_full_disk(now);
+      // A second failure in a row gets no immediate attempt, since the reserve did not help.
       is_reserve_needed_ = was_open && volume_.get_reserve_bytes() > 0;
-      if (is_reserve_needed_) {
-        schedule_.request_attempt();
-      } else {
-        volume_.release_reserve();
-      }
+      if (!is_reserve_needed_) volume_.release_reserve();
+      if (is_reserve_needed_ && !std::exchange(has_spent_reserve_, true)) schedule_.request_attempt();
     } else {
       schedule_.record_other_error(now);
     }
@@ -261,6 +260,7 @@ class BulkCore::Driver {
   bool can_open_read_only_ = false;  // Once after each failed write.
   bool is_repair_due_ = false;
   bool is_reserve_needed_ = false;
+  bool has_spent_reserve_ = false;         // Since the last commit.
   bool has_answered_from_memory_ = false;  // In the current sessions.
 
   mutable std::mutex status_mutex_;

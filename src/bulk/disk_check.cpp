@@ -134,14 +134,13 @@ LogScan scan_log(VolumeFile& log) {
   }
 
   bool is_commit_intact = true;
-  bool is_current = true;
   for (std::uint64_t offset = kLogHeaderBytes; log.read_bytes(offset, frame); offset += kFrameBytes) {
     const LogChecksum expected(frame_header);
     const LogChecksum from_stored = stored.add_frame(frame);
     const bool has_checksum = from_stored == expected || computed.add_frame(frame) == expected;
     const bool has_salt = std::ranges::equal(frame_salt, salt);
-    // The checksum does not cover the salt, and a frame of an earlier log does not continue a current one's.
-    is_current = has_salt || (is_current && has_checksum);
+    // The checksum does not cover the salt, and a frame of an earlier log does not continue an intact one's.
+    const bool is_current = has_salt || (is_log_intact && has_checksum);
     stored = expected;
     computed = from_stored;
     is_log_intact = is_log_intact && has_salt && has_checksum;

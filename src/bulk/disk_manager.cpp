@@ -59,7 +59,11 @@ void DiskManager::update_reserve() {
   while (reserve_bytes < size) {
     const std::uint64_t next_size = std::max(kMinReserveBytes, reserve_bytes + kCheckpointBytes);
     if (volume_.get_available_bytes() < next_size - reserve_bytes + kMarginBytes) break;
-    if (!volume_.allocate_reserve(next_size)) break;
+    if (!volume_.allocate_reserve(next_size)) {
+      // A failed allocation can leave a part, which would take the last of a user's quota.
+      if (reserve_bytes < kMinReserveBytes) volume_.release_reserve();
+      break;
+    }
     reserve_bytes = next_size;
   }
   context_.has_reserve = reserve_bytes >= kMinReserveBytes;

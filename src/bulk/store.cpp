@@ -127,8 +127,8 @@ std::array<std::uint64_t, 3> Store::find_file_ids() const {
           volume_.find_file_id(kPayloadFileName)};
 }
 
-std::optional<StoreHeader> Store::load_header(std::uint64_t key) {
-  Query query = database_.start_query("SELECT * FROM header WHERE key = ?", key);
+std::optional<StoreHeader> Store::load_header(std::uint64_t index) {
+  Query query = database_.start_query("SELECT * FROM header LIMIT 1 OFFSET ?", index);
   if (!query.fetch_row()) return std::nullopt;
   const auto [store_time, wall_time, monotonic_time] = get_integers<3>(query, 1);
   const auto [next_key, downtime, commit_number, recovery_key, lost_count, checksum] = get_integers<6>(query, 5);
@@ -142,7 +142,9 @@ std::optional<StoreHeader> Store::load_header(std::uint64_t key) {
                      recovery_key,
                      lost_count};
   const bool is_format_1 = (downtime | commit_number | recovery_key | lost_count | checksum) == 0;
-  if (!is_format_1 && checksum != compute_header_checksum(header)) report_corruption("the header has a wrong checksum");
+  if (query.get_integer(0) != index + 1 || (!is_format_1 && checksum != compute_header_checksum(header))) {
+    report_corruption("the header has a wrong key or checksum");
+  }
   return header;
 }
 

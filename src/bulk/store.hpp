@@ -38,8 +38,8 @@ class Store {
   // Not inside a transaction.
   void flush_log() { kestrel::flush_log(database_, volume_); }
 
-  // The row with `key` 2 is a copy, for a repair.
-  std::optional<StoreHeader> load_header(std::uint64_t key = 1);
+  // The row with `index` 1 is a copy, for a repair.
+  std::optional<StoreHeader> load_header(std::uint64_t index = 0);
   void save_header(const StoreHeader& header);
 
   PeerRecord load_peer(const std::string& name);

@@ -57,8 +57,8 @@ class StoreCopier {
 
   void copy_store() {
     std::optional<StoreHeader> header;
-    for (const std::uint64_t key : {1, 2}) {
-      if (!header) try_reading([&] { header = source_.load_header(key); });
+    for (const std::uint64_t index : {0, 1}) {
+      if (!header) try_reading([&] { header = source_.load_header(index); });
     }
     header_ = header.value_or(StoreHeader{});
     std::map<std::uint64_t, StoredEpoch> epochs = load_epochs();

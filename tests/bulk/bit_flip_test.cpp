@@ -172,6 +172,8 @@ TEST_P(BulkRowFlipTest, DamagedStoreHeaderCostsNothing) {
     SCOPED_TRACE(fmt::format("offset {}", offset));
     FlippedPair pair(GetParam(), false);
     Bytes& database = pair.get_file(kDatabaseName);
+    // The log holds only a later copy of the header.
+    pair.get_file(kLogName).clear();
     database.at(find_cells(database, "header").at(0) + offset) ^= 1 << offset % 3;
     ASSERT_EQ(pair.deliver_messages().missing_count, 0);
   }
@@ -179,22 +181,23 @@ TEST_P(BulkRowFlipTest, DamagedStoreHeaderCostsNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Nodes, BulkRowFlipTest, testing::Values(0, 1));
 
+// The cell of a chunk starts with two bytes of size and four of key. A page split can leave a second copy of it.
+void flip_chunk_bits(Bytes& database, std::size_t index, std::ptrdiff_t cell_offset, std::uint8_t mask) {
+  const Bytes prefix = make_payload(FlippedPair::get_size(index), 16);
+  const Bytes key_end = {0x80, 0x00, 0x08};  // With the size of the row's header.
+  for (auto payload = database.begin(); database.end() - payload >= std::ssize(prefix); ++payload) {
+    if (!std::equal(prefix.begin(), prefix.end(), payload)) continue;
+    const auto key = std::ranges::find_end(payload - 20, payload, key_end.begin(), key_end.end());
+    if (!key.empty()) key.begin()[cell_offset - 4] ^= mask;
+  }
+}
+
 TEST(BulkBitFlipTest, DamagedKeyOfAChunkCostsOnlyItsMessage) {
   for (std::size_t index = 0; index < kMessageCount; ++index) {
     for (const std::uint8_t mask : {0x01, 0x08, 0x40}) {
       SCOPED_TRACE(fmt::format("message {}, mask {}", index, mask));
       FlippedPair pair(0, false);
-      Bytes& database = pair.get_file(kDatabaseName);
-      // The key ends in three bytes for the offset. A page split can leave a second copy of the row.
-      const Bytes prefix = make_payload(FlippedPair::get_size(index), 16);
-      const Bytes key_end = {0x80, 0x00, 0x08};
-      for (auto payload = database.begin(); payload != database.end(); ++payload) {
-        if (database.end() - payload < std::ssize(prefix) || !std::equal(prefix.begin(), prefix.end(), payload)) {
-          continue;
-        }
-        const auto key = std::ranges::find_end(payload - 20, payload, key_end.begin(), key_end.end());
-        if (!key.empty()) key.begin()[-2] ^= mask;
-      }
+      flip_chunk_bits(pair.get_file(kDatabaseName), index, 2, mask);
       ASSERT_EQ(pair.deliver_messages().missing_count, 1);
     }
   }
@@ -225,12 +228,39 @@ TEST(BulkBitFlipTest, DamagedSchemaCostsNothing) {
   }
 }
 
-TEST(BulkBitFlipTest, DamagedPageNumberIsNotTakenForAFullDisk) {
-  FlippedPair pair(1, false);
-  Bytes& database = pair.get_file(kDatabaseName);
-  // The root of the chunks is an interior page, whose header ends with its last child.
-  database.at(find_root_offset(database, "chunks") + 8) ^= 0x40;
-  EXPECT_TRUE(pair.deliver_messages().is_noticed);
+// With a larger size, four bytes of the payload are read as the number of an overflow page.
+TEST(BulkBitFlipTest, DamagedSizeOfAChunkIsNotTakenForAFullDisk) {
+  for (std::size_t index = 0; index < kMessageCount; ++index) {
+    for (const std::uint8_t mask : {0x20, 0x40}) {
+      SCOPED_TRACE(fmt::format("message {}, mask {}", index, mask));
+      FlippedPair pair(1, false);
+      flip_chunk_bits(pair.get_file(kDatabaseName), index, 0, mask);
+      ASSERT_TRUE(pair.deliver_messages().is_noticed);
+    }
+  }
+}
+
+// Of an incomplete commit, only one frame's header reaches the disk, over a frame of the log's previous pass that has
+// the same page number.
+TEST_F(BulkTransferTest, PowerLossInAReusedLogIsNotTakenForDamage) {
+  network_.set_connected(0, 1, false);
+  std::uint64_t count = 0;
+  for (; get_volume(0).open_file(kLogName, StoreAccess::kReadOnly)->get_size() < kCheckpointBytes; ++count) {
+    post_message(0);
+  }
+  for (int index = 0; index < 3; ++index, ++count) post_message(0);
+  const MemoryVolume::Snapshot snapshot = get_volume(0).take_snapshot();
+  for (std::size_t frame = 40; frame < 50; ++frame) {
+    MemoryVolume::Snapshot disk = snapshot;
+    const MutableByteView log = disk.at(kLogName);
+    // The salt and the checksum of the first frame.
+    copy_bytes(log.subspan(32 + 8, 16), log.subspan(32 + frame * kFrameBytes + 8));
+    network_.cut_power(0);
+    network_.restart_node(0, disk);
+    network_.advance_time(10ms);
+    EXPECT_EQ(get_status(0).counters.corrupt_store_count, 0) << "frame " << frame;
+    EXPECT_EQ(get_status(0).usage.stored.count, count) << "frame " << frame;
+  }
 }
 
 TEST_F(BulkTransferTest, RestoredStoreIsDurableBeforeItConfirmsAMessage) {

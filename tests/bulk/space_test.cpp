@@ -219,17 +219,17 @@ TEST_F(BulkSpaceTest, StatusShowsAFullOutboxWhateverLimitsIt) {
 }
 
 TEST_F(BulkSpaceTest, RaisedQuotaResumesAnUnreadStream) {
-  network_.update_settings(1, {.max_bytes = 170'000'000});
+  network_.update_settings(1, {.max_bytes = 200'000'000});
   network_.get_channel(0, 1).rate = 5e7;
-  const Bytes payload(4'000'000);
-  for (int count = 0; count < 17; ++count) {
+  const Bytes payload(kMebibyte);
+  for (int count = 0; count < 70; ++count) {
     ASSERT_TRUE(network_.get_core(0).post_message({"node-1", "log"}, payload, {}, network_.get_time(0)));
   }
   network_.run_for(6s, 50ms);
-  ASSERT_LT(get_status(1).usage.inbox.count, 17);
+  ASSERT_LT(get_status(1).usage.inbox.count, 70);
   network_.update_settings(1, {});
   network_.run_for(3s, 50ms);
-  EXPECT_EQ(get_status(1).usage.inbox.count, 17);
+  EXPECT_EQ(get_status(1).usage.inbox.count, 70);
 }
 
 TEST_F(BulkSpaceTest, ShortMessageDoesNotWaitForWhatAFasterLinkLeftInTheQueue) {
