@@ -1,0 +1,18 @@
+# A backlog expired whole after an outage
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** 0 of 30 messages arrived although the link carried 21.
+
+**Cause.** The oldest message was always started, with too little lifetime to finish.
+
+**Fix.** When a stream expires faster than its share of the link, late messages are skipped up to one that can finish. Late
+messages of other streams lose their priority.
+
+**Attempts and cost.** The first rule skipped a message with 9 minutes left while a radio was the only link, as a reviewer
+showed. A skip now starts only in the last quarter of a lifetime. A skipped message is reported as expired before its lifetime
+ends.
+
+**Test.** `BulkLifetimeTest.OverloadedLinkCarriesMessagesThatStillArriveAfterAnOutage`,
+`DipOfTheRateSkipsNoMessageThatHasAQuarterOfItsLifetimeLeft`; the cases `store-outage-backlog-all-expires`,
+`store-skipped-with-lifetime-left`.
