@@ -87,7 +87,7 @@ TEST(ClassIsolationTest, LightCommandFlowsShareALossyRadio) {
   std::map<std::uint16_t, std::size_t> counts;
   count_deliveries(network, counts);
   const std::array rates_hz = {1, 1, 2, 2, 5, 5, 10};
-  for (std::uint16_t port = 0; port < rates_hz.size(); ++port) {
+  for (std::size_t port = 0; port < rates_hz.size(); ++port) {
     const Duration phase = from_seconds(network.random.draw_uniform() / rates_hz[port]);
     for (int count = 0; count < 60 * rates_hz[port]; ++count) {
       network.schedule_action(phase + Duration(1s) * count / rates_hz[port], [&, port] {

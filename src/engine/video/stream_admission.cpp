@@ -46,6 +46,7 @@ StreamAdmission::Supply StreamAdmission::assess_supply(const StreamLoad& load) c
     }
     const double rate = selector_.get_nominal_rate(*option.path, TrafficClass::kVideo) * get_efficiency(*option.path);
     supply.private_rate += rate;
+    supply.elastic_rate += option.path->elastic_bytes.get_rate(state_.get_now()) * get_efficiency(*option.path);
     const double useful_rate = std::min(rate, kLoneStreamFactor * load.offered_rate);
     if (useful_rate < best_rate) continue;
     // Streams of this size make a queue of about one keyframe long before they fill the link.
@@ -124,6 +125,8 @@ std::optional<ShedReason> StreamAdmission::admit_group(const StreamLoad& load, D
                : std::nullopt;
   }
   const double seconds = std::min(2.0, to_seconds(group_duration));
+  // The wait leaves capacity to other senders' video, and not to this peer's own lower classes.
+  if (supply.elastic_rate > load.offered_rate + kMinYieldingRate) remaining_wait_seconds_ = 0;
   if (remaining_wait_seconds_ > 0) {
     // A small stream waits for minutes, in case it has hundreds of competitors. A medium that stays calm has none.
     calm_seconds_ = supply.contention_level < kCalmLevel ? calm_seconds_ + seconds : 0;

@@ -61,6 +61,7 @@ class StreamAdmission {
   // What the usable paths offer to the stream's source data.
   struct Supply {
     double private_rate = 0;
+    double elastic_rate = 0;  // What default and bulk traffic to the peer takes of the private rate.
     double shared_rate = 0;
     double missing_rate = 0;  // What the stream needs of shared_rate.
     // Other senders' queue over what the stream tolerates, on the quietest private path that could carry it.
