@@ -84,6 +84,28 @@ TEST(SlowPathTest, FirstCommandCrossesAMeteredLinkThatHasReturned) {
   }
 }
 
+TEST(SlowPathTest, MeteredLinkThatBecomesFastTakesOverWithinASecond) {
+  for (const TrafficClass traffic_class : {kCommand, kVoice, kVideo}) {
+    for (const Duration initial_delay : {30ms, 500ms}) {
+      SCOPED_TRACE(testing::Message() << kClassNames[to_index(traffic_class)] << " " << initial_delay.count());
+      EngineNetwork network(2, {make_lte(), make_satellite()});
+      network.media[0].delay = initial_delay;
+      for (const std::size_t index : {0, 1}) network.get_host(index).settings.links[0].is_metered = true;
+      network.start_engines();
+      network.media[0].delay = 500ms;
+      measure_flow(network, traffic_class, 10s);
+      // The checker judges a link by its present delay.
+      network.media[0].delay = 30ms;
+      measure_flow(network, traffic_class, 1s);
+      network.run_for(600ms);
+      network.checker = {};
+      measure_flow(network, traffic_class, 3s);
+      network.run_for(1s);
+      expect_delivery(network, 1);
+    }
+  }
+}
+
 TEST(SlowPathTest, ChatBesideTracksSurvivesALossySatellite) {
   for (const bool has_radio : {false, true}) {
     EngineNetwork network(

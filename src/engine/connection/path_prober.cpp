@@ -141,6 +141,33 @@ bool PathProber::has_recent_offer(TrafficClass last_class, Duration age) const {
   return state_.get_now() - *std::max_element(times.begin(), times.begin() + to_index(last_class) + 1) < age;
 }
 
+// True if a class has traffic on a slow path, and `path` is metered and was slower still when it was last measured.
+// That traffic would be late 1 s after `path` has become fast, which is worth the pings.
+bool PathProber::may_replace_slow_path(const PeerPath& path) const {
+  const TimePoint now = state_.get_now();
+  const std::optional<OffsetBounds> bounds = state_.clock.get_outbound_bounds(now);
+  const auto is_candidate = [](const PeerPath& other) {
+    return other.is_alive() && !other.link.get_traits().is_reserved_for_commands;
+  };
+  if (!path.link.get_settings().is_metered || !bounds || !is_candidate(path) || path.link.is_relayed()) return false;
+  Duration min_reference = Duration::max();
+  for (const auto& other : state_.paths) {
+    if (is_candidate(*other)) min_reference = std::min(min_reference, other->get_path_delay(now).reference);
+  }
+  if (path.get_path_delay(now).reference <= min_reference) return false;
+  for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
+    if (now - state_.offer_times[index] > 1s) continue;
+    const auto traffic_class = static_cast<TrafficClass>(index);
+    const auto is_fast = [&](const PathOption& option) {
+      return option.path->get_path_delay(now).reference + bounds->opposite_delay <=
+             state_.node.get_class(traffic_class).deadline * 3 / 2;
+    };
+    const ClassPaths& paths = selector_.get_paths(traffic_class);
+    if (paths.is_extended || (!paths.usable.empty() && std::ranges::none_of(paths.usable, is_fast))) return true;
+  }
+  return false;
+}
+
 // Returns the longest silence of `path` at which the receiver can still confirm a new delay, and does not take a fast
 // path that works for a failed one.
 Duration PathProber::get_evidence_interval(const PeerPath& path) const {
@@ -161,7 +188,7 @@ Duration PathProber::get_evidence_interval(const PeerPath& path) const {
                                !path.link.get_settings().is_metered &&
                                !path.link.get_traits().is_reserved_for_commands &&
                                std::ranges::none_of(state_.paths, has_short_round_trip);
-  return may_become_best ? kCandidateInterval : Duration::max();
+  return may_become_best || may_replace_slow_path(path) ? kCandidateInterval : Duration::max();
 }
 
 // If a NAT at this end has changed its mapping, the peer's packets stop until a frame from here shows the new one. So a

@@ -47,6 +47,7 @@ class PathProber {
   };
 
   [[nodiscard]] bool has_recent_offer(TrafficClass last_class, Duration age) const;
+  [[nodiscard]] bool may_replace_slow_path(const PeerPath& path) const;
   [[nodiscard]] Duration get_evidence_interval(const PeerPath& path) const;
   [[nodiscard]] TimePoint get_ping_time(const PeerPath& path, const Needs& needs) const;
   [[nodiscard]] TimePoint get_silence_probe_time(const PeerPath& path) const;
