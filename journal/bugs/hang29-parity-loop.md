@@ -6,6 +6,6 @@
 
 **Wrong guess.** The tester's case passed before this fix, so the bug seemed gone. At 0.1 kbit/s it still let only 5 of 600 commands through.
 
-**Fix.** The path is excluded. Parity that waits for the second path does not hold up newer blocks.
+**Fix.** The path is excluded. Parity that waits for the second path does not hold up newer blocks. Video still waits, since it gives up parity that would be late: passing it raised the delay of `video-link-protection` by 26 ms.
 
 **Test.** `ClassIsolationTest.ParityForLinkLossNeitherLoopsNorWaitsBesideAVerySlowLink`.

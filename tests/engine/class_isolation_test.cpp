@@ -56,13 +56,14 @@ TEST(ClassIsolationTest, BulkUnderFecLetsCommandsPassAfterAFailoverToTheRadio) {
 
 TEST(ClassIsolationTest, ParityForLinkLossNeitherLoopsNorWaitsBesideAVerySlowLink) {
   for (const double rate_kbit : {0.1, 1.0, 20.0}) {
-    EngineNetwork network(2, {{"mesh", 20ms}, {"slow", 1ms}});
+    EngineNetwork network(2, {{"mesh", 5ms}, {"slow", 1ms}});
     configure_class(network, kCommand, Policy::kFec, true);
     network.get_host(0).settings.links[1].rate_kbit = rate_kbit;
     network.start_engines();
     std::size_t byte_count = 0;
     network.filter_frame = [&](const WireFrame& frame) { return (byte_count += frame.bytes.size()) < 10'000'000; };
     network.run_traffic({{0, 1}}, 600, 20ms, 12s);
+    EXPECT_FALSE(network.get_host(0).get_peer_status(1).streams.at(0).meets_minimum_protection) << rate_kbit;
     network.run_for(1s);
     expect_delivery(network, 1);
     EXPECT_LT(byte_count, 4 * 600 * 600) << rate_kbit;

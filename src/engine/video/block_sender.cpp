@@ -145,8 +145,10 @@ bool BlockSender::send_next() {
   for (next_block_ = std::max(next_block_, blocks_.get_begin()); next_block_ < blocks_.get_end(); ++next_block_) {
     Block& block = blocks_[next_block_];
     if (block.has_unsent_shards() && send_shard(block, next_block_)) return true;
-    // Parity that waits for a second path must not hold up the newer blocks on the first.
-    if (block.has_unsent_shards() && (block.get_unsent_source_count() > 0 || !block.must_avoid_path)) return false;
+    // Parity that waits for a second path must not hold up newer blocks. Video waits only if it can be in time.
+    const bool is_passed =
+        block.must_avoid_path && block.get_unsent_source_count() == 0 && get_class() != TrafficClass::kVideo;
+    if (block.has_unsent_shards() && !is_passed) return false;
   }
   return false;
 }

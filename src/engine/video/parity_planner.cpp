@@ -169,7 +169,11 @@ ParityPlanner::Outcome ParityPlanner::judge_unsendable_block(Block& block) const
 ParityPlanner::Outcome ParityPlanner::review_block(Block& block) {
   const TimePoint now = state_.get_now();
   const std::size_t deficit = block.get_deficit();
-  if (deficit == 0) return Outcome::kArrived;
+  if (deficit == 0) {
+    // The block has arrived before a second path took its parity.
+    if (block.must_avoid_path) unprotected_time_ = now;
+    return Outcome::kArrived;
+  }
   const bool has_path = !get_paths().usable.empty();
   const TimePoint last_chance = block.deadline - (has_path ? conditions_.min_delay : 20ms);
   // The queue may be shorter than estimated.
