@@ -82,7 +82,8 @@ std::optional<Duration> get_settle_time(const FileDescriptor& file, WallTime now
   return std::max(settle_time - std::chrono::abs(age), Duration{});
 }
 
-void check_outside_inbox(const FileDescriptor& directory, const std::filesystem::path& inbox_path) {
+void check_outside_inbox(const FileDescriptor& directory, const std::filesystem::path& inbox_path,
+                         bool checks_ancestors) {
   const auto is_same_directory = [](const struct stat& first, const struct stat& second) {
     return first.st_dev == second.st_dev && first.st_ino == second.st_ino;
   };
@@ -90,6 +91,7 @@ void check_outside_inbox(const FileDescriptor& directory, const std::filesystem:
   if (stat(inbox_path.c_str(), &inbox) < 0) return;
   struct stat status = read_file_status(directory);
   for (std::string path = ".."; !is_same_directory(status, inbox); path += "/..") {
+    if (!checks_ancestors) return;
     const struct stat child = status;
     if (fstatat(directory.get_number(), path.c_str(), &status, 0) < 0 || is_same_directory(status, child)) return;
   }

@@ -22,8 +22,9 @@ FileDescriptor open_outbox_file(const FileDescriptor& directory, const std::stri
 // Fails if the kernel does not reveal the writers.
 std::optional<Duration> get_settle_time(const FileDescriptor& file, WallTime now = std::chrono::system_clock::now());
 
-// Fails if `directory` is `inbox_path` or lies inside it, whatever links or mounts lead there.
-void check_outside_inbox(const FileDescriptor& directory, const std::filesystem::path& inbox_path);
+// Fails if `directory` is `inbox_path`, or with `checks_ancestors` lies inside it, whatever links or mounts lead there.
+void check_outside_inbox(const FileDescriptor& directory, const std::filesystem::path& inbox_path,
+                         bool checks_ancestors);
 
 // The name holds all that the deletion needs after a restart.
 std::string format_staged_name(const FileIds& ids, const FileHash& hash);

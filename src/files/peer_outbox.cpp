@@ -113,8 +113,8 @@ void PeerOutbox::scan_entry(const FileDescriptor& directory, const std::string& 
   }
   if (name.empty() || S_ISDIR(status->st_mode)) {
     const FileDescriptor child = open_entry(directory, entry_name, O_RDONLY | O_DIRECTORY);
-    check_outside_inbox(child, context_.inbox_directory);
-    if (name.empty()) check_outside_inbox(child, context_.inbox_directory / peer_);
+    check_outside_inbox(child, context_.inbox_directory, name.empty());
+    if (name.empty()) check_outside_inbox(child, context_.inbox_directory / peer_, true);
     context_.watch_directory(peer_, child);
     return scan_directory(child, name.empty() ? "" : name + "/");
   }
