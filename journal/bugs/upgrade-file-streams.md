@@ -11,4 +11,7 @@ command's stored requests are delivered and applied under the id that a rerun us
 files remain and resume, and its new ids cannot be derived from the old requests, so applying both could publish a file
 twice.
 
+**A wrong guess.** The first decoder took the version byte of 0.1.0 for a trailer, and so did its unit test. An upgrade of two real daemons
+showed that the stored file did not arrive. In that run the ledger is kept too, and a 30 MB file with 22 MB at the peer takes 8 MB more.
+
 Tests: `StoreMigrationTest`, `StoredRequestTest` and `WaitFilesTest.RefusesOnlyTheStreamsThatVersion01Reserved`.

@@ -28,4 +28,4 @@ longer, and has the directory's name.
 
 **Tests.** `PeerOutboxTest.SendsAFileOnceWhateverHappensToItsOtherLinks`, `AddsAFileEachTimeOneInodeIsLinkedAgain`,
 `SendsAFileAgainThatAnotherHasReplacedBeforeItsConfirmation` and `RandomSourceTest`. The last has 12 seeds, and passed
-with 400. It allows a second arrival from a later command if the source's change time was set in between.
+with 1,500. It allows a second arrival from a later command if the source's change time was set in between.

@@ -13,3 +13,6 @@ failed.
 **Cost.** Each file is read and hashed twice, or three times. During that read a command prints no progress, and the
 outbox serves no other peer. Tests: `SourceChangeTest.ReportsAChangeAtAnyTimeBeforeTheConfirmation` and
 `PublishesNoMixtureOfAMappedFile`.
+
+Six transfers of 200 MB on an unshaped link and a busy machine took 0.8 to 2.2 s before the fix, and 1.0 to 2.0 s after it,
+so the noise hides the cost for a cached file. A slow disk was not measured.

@@ -75,25 +75,6 @@ Result<FileRequest> decode_request_version(ByteView body, std::uint8_t version) 
   return request;
 }
 
-Result<Bytes> unpack_body_version(Bytes payload, std::uint8_t version) {
-  if (payload.size() < kTrailerBytes || payload.back() != version) {
-    return make_error("the message is not in format version {}", version);
-  }
-  const auto compression = static_cast<Compression>(payload[payload.size() - kTrailerBytes]);
-  payload.resize(payload.size() - kTrailerBytes);
-  if (compression == Compression::kNone) return payload;
-  // The library's two error values also exceed the limit.
-  const std::uint64_t size = ZSTD_getFrameContentSize(payload.data(), payload.size());
-  if (compression != Compression::kZstd || size > kMaxBodyBytes) {
-    return make_error("the body's size is unknown or exceeds {} bytes", kMaxBodyBytes);
-  }
-  Bytes body(size);
-  if (ZSTD_decompress(body.data(), body.size(), payload.data(), payload.size()) != size) {
-    return make_error("the body is not a valid zstd frame");
-  }
-  return body;
-}
-
 bool has_hash(RecordStatus status) { return status == RecordStatus::kComplete || status == RecordStatus::kDuplicate; }
 
 }  // namespace
@@ -211,7 +192,32 @@ Bytes pack_body(Bytes body) {
   return body;
 }
 
-Result<Bytes> unpack_body(Bytes payload) { return unpack_body_version(std::move(payload), kFormatVersion); }
-Result<Bytes> unpack_version_1_body(Bytes payload) { return unpack_body_version(std::move(payload), 1); }
+Result<Bytes> unpack_body(Bytes payload) {
+  if (payload.size() < kTrailerBytes || payload.back() != kFormatVersion) {
+    return make_error("the message is not in format version {}", kFormatVersion);
+  }
+  const auto compression = static_cast<Compression>(payload[payload.size() - kTrailerBytes]);
+  payload.resize(payload.size() - kTrailerBytes);
+  if (compression == Compression::kNone) return payload;
+  // The library's two error values also exceed the limit.
+  const std::uint64_t size = ZSTD_getFrameContentSize(payload.data(), payload.size());
+  if (compression != Compression::kZstd || size > kMaxBodyBytes) {
+    return make_error("the body's size is unknown or exceeds {} bytes", kMaxBodyBytes);
+  }
+  Bytes body(size);
+  if (ZSTD_decompress(body.data(), body.size(), payload.data(), payload.size()) != size) {
+    return make_error("the body is not a valid zstd frame");
+  }
+  return body;
+}
+
+// Version 1 has the version and the compression before the body.
+Result<Bytes> unpack_version_1_body(Bytes payload) {
+  if (payload.size() < kTrailerBytes || payload[0] != 1) return make_error("the message is not in format version 1");
+  const std::uint8_t compression = payload[1];
+  payload.erase(payload.begin(), payload.begin() + kTrailerBytes);
+  payload.insert(payload.end(), {compression, kFormatVersion});
+  return unpack_body(std::move(payload));
+}
 
 }  // namespace kestrel

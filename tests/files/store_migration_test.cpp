@@ -49,6 +49,7 @@ class StoredRequestTest : public testing::Test, public OutboxFixture {
     file.set_status(read_file_status(open_path(source / name, O_RDONLY)));
     Bytes payload(content.size() + 200);
     ByteWriter writer(payload);
+    writer.write_integer(0x0100, 2);  // Version 1, and no compression.
     writer.write_varint(1);
     writer.write_varint(to_index(RecordType::kData));
     writer.write_bytes(make_old_id(source, name));
@@ -60,7 +61,6 @@ class StoredRequestTest : public testing::Test, public OutboxFixture {
     writer.write_varint(size);
     writer.write_bytes(to_bytes(content).subspan(offset, size));
     if (offset + size == content.size()) writer.write_bytes(compute_hash(to_bytes(content)));
-    writer.write_integer(1, 2);  // No compression, and version 1.
     payload.resize(writer.get_size());
     return {"drone", payload};
   }
