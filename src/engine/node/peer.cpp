@@ -87,6 +87,14 @@ void Peer::update_settings(const PeerSettings& settings, std::vector<ConfiguredP
   multipoint_links_ = std::move(multipoint_links);
   if (settings.paths != settings_.paths) attempts_.clear();
   for (const ConfiguredPath& path : paths) path.link->get_overhead_budget().add_peer(id_);
+  // Each end would learn a removed path again from the other's probes. A new connection has only the configured ones.
+  const auto is_removed = [&](const ConfiguredPath& path) {
+    return !path.link->is_relayed() && std::ranges::count(paths, path.link, &ConfiguredPath::link) == 0;
+  };
+  if (connection_ && std::ranges::any_of(configured_paths_, is_removed)) {
+    has_obsolete_connection_ = true;
+    node_.sessions.renew_incarnation(id_);
+  }
   settings_ = settings;
   std::ranges::copy_if(configured_paths_, std::back_inserter(paths),
                        [](const ConfiguredPath& path) { return path.link->is_relayed(); });
@@ -271,6 +279,7 @@ void Peer::adopt_session(Session& session) {
     node_.log_event(fmt::format("peer {}: {}", settings_.name, connection_ ? "restarted" : "connected"));
     // Whatever was queued for the old incarnation is stale, and may have been delivered to it.
     connection_.reset();
+    has_obsolete_connection_ = false;
     initial_bulk_bytes_ = counters_[to_index(TrafficClass::kBulk)].offered_bytes;
     connection_ = std::make_unique<Connection>(node_, session, settings_.name, counters_);
     connection_->get_path_table().set_configured_paths(configured_paths_);
@@ -302,7 +311,7 @@ void Peer::request_handshake() {
 
 bool Peer::needs_handshake() const {
   if (!connection_ || node_.now - handshake_request_time_ < kHandshakeRequestLifetime) return true;
-  if (connection_->has_clock_step()) return true;
+  if (connection_->has_clock_step() || has_obsolete_connection_) return true;
   const ConnectionState& state = connection_->get_state();
   // The responder waits longer, so that the two do not rekey at once.
   const double limit = state.session->is_initiator() ? 1 : 1.2;

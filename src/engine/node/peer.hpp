@@ -105,6 +105,7 @@ class Peer {
   std::vector<Link*> multipoint_links_;
   std::array<ClassCounters, kClassCount> counters_{};
   std::unique_ptr<Connection> connection_;
+  bool has_obsolete_connection_ = false;
   TimePoint prefetch_time_;
   std::optional<std::uint32_t> remote_index_;
   Timer timer_;

@@ -1,0 +1,44 @@
+// A reload has the effect of a restart with the same settings.
+#include "network_assertions.hpp"
+
+namespace kestrel {
+namespace {
+
+TEST(ReloadTest, PathThatBothEndsRemoveCarriesNothing) {
+  for (const Duration interval : {0ms, 10ms, 100ms, 700ms, 4000ms}) {
+    for (const TestMedium& removed : {make_satellite(), make_lte(), make_radio(), TestMedium{"wire", 1ms}}) {
+      SCOPED_TRACE(testing::Message() << removed.name << " interval_ms=" << interval / 1ms);
+      EngineNetwork network(2, {make_mesh(), removed});
+      network.start_engines();
+      for (std::size_t index = 0; index < 2; ++index) {
+        network.get_host(index).settings.peers[0].paths.pop_back();
+        network.get_host(index).reload_settings();
+        network.run_for(interval);
+      }
+      network.run_for(5s);
+      std::size_t frame_count = 0;
+      network.filter_frame = [&](const WireFrame& frame) {
+        frame_count += frame.medium;
+        return true;
+      };
+      network.run_traffic({{0, 1}, {1, 0}}, 23, 20ms, 3s);
+      network.run_for(1s);
+      EXPECT_EQ(frame_count, 0U);
+      expect_delivery(network, 1);
+    }
+  }
+}
+
+TEST(ReloadTest, PathThatOneEndKeepsIsLearned) {
+  EngineNetwork network(2, {make_mesh()});
+  network.start_engines();
+  network.get_host(0).settings.peers[0].paths.clear();
+  network.get_host(0).reload_settings();
+  network.run_for(3s);
+  network.run_traffic({{0, 1}, {1, 0}}, 23, 20ms, 3s);
+  network.run_for(1s);
+  expect_delivery(network, 1);
+}
+
+}  // namespace
+}  // namespace kestrel
