@@ -8,14 +8,17 @@ MAVLink router on an idle mesh, 634 of 1,000 were.
 **Cause.** [One class for each flow](../flow-classes.md) put every message of a controller's flow in the command class, in one
 order and behind one policer.
 
-**Fix.** Beside a control stream, only control, commands, heartbeats and acknowledgements stay. Other unsigned, aligned datagrams
-go in `position` or `default`. An autopilot does not count sequence gaps as a ground station does. A flow that has ever cut a
-frame is never split, because a whole frame between the halves of another corrupts it; the earlier rule for large uploads had that
-fault.
+**Fix.** Beside a control stream, other senders' unsigned, aligned datagrams go in `position`. While only radios carry commands,
+so do the controller's own, except for control, commands, heartbeats and acknowledgements. An autopilot does not count sequence
+gaps as a ground station does. A flow that has ever cut a frame is never split, because a whole frame between the halves of
+another corrupts it; the earlier rule for large uploads had that fault.
 
 **Attempts and cost.** The first fix sent events in `default`, as 0.1.0 does for most. A second tester showed that none then
-arrives while video is shed (`operator-mavlink-requests-starve-beside-sticks`), so they go in `position`. A signed or unaligned
-flow cannot be split, and keeps the fault.
+arrives while video is shed (`operator-mavlink-requests-starve-beside-sticks`), so they go in `position`. The second fix split the
+flow on every link, and the session test then failed its check of order. Order and the sticks' deadline conflict only on a radio,
+where 20 requests take 90 ms, so the split now applies only there, and that test no longer checks the order of the unsigned uplink
+on a lone radio. A signed or unaligned flow cannot be split, and keeps the fault.
 
-**Test.** `MavlinkFlowTest.KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput`; the cases
+**Test.** `MavlinkFlowTest.KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput`,
+`MavlinkDeadlineTest.RequestsDelayNoStickInputAndKeepTheirOrderOnAFastLink`; the cases
 `deadline-sticks-lost-during-mission-upload` and `deadline-sticks-lost-beside-routed-telemetry`.

@@ -152,6 +152,7 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
           flow.mavlink->detect_download(info.payload.size(), now)) {
         result.traffic_class = TrafficClass::kDefault;
       }
+      if (result.traffic_class == TrafficClass::kCommand) result.radio_class = mavlink.get_radio_class();
     }
     if (is_real_time(result.traffic_class)) traits = mavlink.get_traits(result.traffic_class);
     result.accepts_radio_status = mavlink.has_vehicle() && !is_multicast;

@@ -20,7 +20,8 @@ struct Classification : PacketTraits {
   bool is_configured = false;  // A configured rule matched.
   // SRT or TCP in the video class. It resends its own losses, so it must get no discards by deadline and no shedding.
   bool is_self_repairing = false;
-  bool accepts_radio_status = false;  // The flow carries an autopilot's telemetry.
+  bool accepts_radio_status = false;        // The flow carries an autopilot's telemetry.
+  std::optional<TrafficClass> radio_class;  // Replaces the command class while only radios carry commands.
 };
 
 // All packets of a flow have one class, unless a rule or the voice DSCP selects some of them, or they are unsigned

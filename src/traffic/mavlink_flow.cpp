@@ -18,7 +18,7 @@ constexpr std::uint32_t kCommandAckId = 77;
 void MavlinkFlow::parse_datagram(ByteView datagram) {
   highest_kind_ = MavlinkKind::kTransfer;
   may_be_overtaken_ = true;
-  has_urgent_frame_ = has_failsafe_frame_ = false;
+  has_urgent_frame_ = has_failsafe_frame_ = has_controller_frame_ = false;
   first_state_key_ = 0;
   const std::size_t skipped_size =
       parser_.parse_datagram(datagram, [this](const MavlinkFrame& frame) { handle_frame(frame); });
@@ -65,23 +65,29 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   const bool is_control = kind == kControl && !(is_vehicle && frame.component_id == kAutopilotComponentId);
   has_controller_ |= is_control || (kind == kCommand && !is_vehicle);
   has_control_stream_ |= is_control;
+  const std::pair sender(frame.system_id, frame.component_id);
+  if (is_control) control_sender_ = sender;
+  has_controller_frame_ |= sender == control_sender_ || frame.is_from_ground_station();
 }
 
-// An autopilot ignores the order of what it receives, so other messages need not wait in the way of its commands.
 TrafficClass MavlinkFlow::get_datagram_class(std::size_t size) const {
   if (traffic_class_ != TrafficClass::kCommand || has_command() || !may_be_overtaken_) return *traffic_class_;
-  if (has_control_stream_ && !has_failsafe_frame_) {
-    return highest_kind_ == MavlinkKind::kTransfer ? TrafficClass::kDefault : TrafficClass::kPosition;
-  }
+  // Each sender numbers its own messages, so those that a router adds to a controller's flow need not keep its order.
+  if (has_control_stream_ && !has_controller_frame_) return TrafficClass::kPosition;
   // A slow radio cannot carry an upload or a correction within the command deadline.
   return !has_vehicle() && size > kMaxCommandDatagramSize ? TrafficClass::kDefault : TrafficClass::kCommand;
+}
+
+// A radio cannot carry a burst of requests between two stick packets, and an autopilot ignores their order.
+std::optional<TrafficClass> MavlinkFlow::get_radio_class() const {
+  if (!has_control_stream_ || has_command() || has_failsafe_frame_ || !may_be_overtaken_) return std::nullopt;
+  return highest_kind_ == MavlinkKind::kTransfer ? TrafficClass::kDefault : TrafficClass::kPosition;
 }
 
 PacketTraits MavlinkFlow::get_traits(TrafficClass traffic_class) const {
   const bool is_command_class = traffic_class == TrafficClass::kCommand;
   if (highest_kind_ == MavlinkKind::kControl) return {.is_urgent = has_urgent_frame_};
-  if (has_urgent_frame_)
-    return {.is_urgent = true, .is_deferrable = (is_command_class || has_control_stream_) && !has_command()};
+  if (has_urgent_frame_) return {.is_urgent = true, .is_deferrable = is_command_class && !has_command()};
   // A key guarantees state a turn under overload, which would delay stick input.
   return {.supersession_key = has_control_stream_ ? 0 : first_state_key_,
           .is_deferrable = is_command_class || first_state_key_ == 0};

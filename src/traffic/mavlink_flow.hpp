@@ -19,6 +19,8 @@ class MavlinkFlow {
   // Returns the class of the last datagram, which has `size` bytes. The flow's own is kCommand for a ground station,
   // and kPosition for a vehicle. Requires is_recognized().
   [[nodiscard]] TrafficClass get_datagram_class(std::size_t size) const;
+  // Returns a lower class for the last datagram, if it must leave the command class while only radios carry that.
+  [[nodiscard]] std::optional<TrafficClass> get_radio_class() const;
   // The flow carries an autopilot's telemetry.
   [[nodiscard]] bool has_vehicle() const { return vehicle_systems_.any(); }
   // The last datagram has a command or control message.
@@ -42,11 +44,13 @@ class MavlinkFlow {
   bool has_controller_ = false;
   bool has_control_stream_ = false;
   bool has_split_frames_ = false;
+  std::optional<std::pair<std::uint8_t, std::uint8_t>> control_sender_;  // Its system and component.
 
   // Of the last datagram.
   MavlinkKind highest_kind_ = MavlinkKind::kTransfer;
-  bool may_be_overtaken_ = false;    // It is unsigned, and no datagram of the flow has cut a frame.
-  bool has_failsafe_frame_ = false;  // A heartbeat or a command's acknowledgement.
+  bool may_be_overtaken_ = false;      // It is unsigned, and no datagram of the flow has cut a frame.
+  bool has_failsafe_frame_ = false;    // A heartbeat or a command's acknowledgement.
+  bool has_controller_frame_ = false;  // From a ground station, or from the sender of the control messages.
   bool has_urgent_frame_ = false;
   std::uint64_t first_state_key_ = 0;
 };

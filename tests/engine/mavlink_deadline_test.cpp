@@ -53,6 +53,24 @@ class MavlinkDeadlineTest : public testing::Test {
   std::map<std::uint32_t, std::vector<Duration>> ages_;             // By message id.
 };
 
+TEST_F(MavlinkDeadlineTest, RequestsDelayNoStickInputAndKeepTheirOrderOnAFastLink) {
+  for (const TestMedium& medium : {make_radio(), make_mesh()}) {
+    SCOPED_TRACE(medium.name);
+    start_network({medium});
+    for (std::size_t step = 0; step < 1000; ++step, network_->run_for(20ms)) {
+      send_message(kMavlinkPort, kManualControl, kGroundStation, 11);
+      for (int count = step % 250 == 100 ? 20 : 0; count > 0; --count) {
+        send_message(kMavlinkPort, kParamRequestList, kGroundStation, 20);
+      }
+    }
+    network_->run_for(1s);
+    EXPECT_EQ(std::ranges::count_if(ages_[kManualControl], [](Duration age) { return age <= 80ms; }), 1000);
+    EXPECT_EQ(ages_[kParamRequestList].size(), 80U);
+    const PeerStatus status = network_->get_host(0).get_peer_status(1);
+    EXPECT_EQ(status.classes[to_index(kCommand)].offered_packets, medium.type == LinkType::kSerial ? 1000U : 1080U);
+  }
+}
+
 TEST_F(MavlinkDeadlineTest, NoMessageOfAGroundStationIsLateBesideAFastLink) {
   for (const std::uint16_t port : {kMavlinkPort, get_class_port(kCommand)}) {
     expect_deadline(port, kGroundStation, {kHeartbeat, kUnknownMessage, kMissionItemInt, kAttitude}, kCommand);

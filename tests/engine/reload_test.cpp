@@ -40,5 +40,34 @@ TEST(ReloadTest, PathThatOneEndKeepsIsLearned) {
   expect_delivery(network, 1);
 }
 
+TEST(ReloadTest, BulkTakesANewPolicyAndKeepsItsByteStream) {
+  for (const double loss : {0.0, 0.2}) {
+    EngineNetwork network(2, {{"mesh", 20ms, loss, 4000}, {"lte", 35ms, loss, 4000}});
+    TestHost& sender = network.get_host(0);
+    sender.set_channel_size(1'000'000'000);
+    network.start_engines();
+    std::uint64_t sent_bytes = 0;
+    network.filter_frame = [&](const WireFrame& frame) {
+      sent_bytes += frame.source == 0 ? frame.bytes.size() : 0;
+      return true;
+    };
+    for (const Policy policy : {Policy::kDuplicate, Policy::kBest, Policy::kFec, Policy::kDuplicate, Policy::kStripe}) {
+      SCOPED_TRACE(testing::Message() << kPolicyNames[to_index(policy)] << " loss=" << loss);
+      sender.settings.classes[to_index(TrafficClass::kBulk)].policy = policy;
+      sender.reload_settings();
+      network.run_for(10s);
+      const std::uint64_t initial_bytes = network.get_host(1).channels[0].received_bytes;
+      sent_bytes = 0;
+      network.run_for(5s);
+      const std::uint64_t received_bytes = network.get_host(1).channels[0].received_bytes - initial_bytes;
+      EXPECT_GT(received_bytes, 0U);
+      if (loss == 0) {
+        EXPECT_EQ(sent_bytes > received_bytes * 3 / 2, policy == Policy::kDuplicate);
+      }
+    }
+    EXPECT_THAT(network.checker.get_violations(), testing::IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -23,8 +23,11 @@ class SessionChecks:
             # A datagram that is lost takes part of a frame with it.
             self.assertLessEqual(receiver["corrupt"], receiver["sequence_gap"] if session.bridge_chunk_size else 0)
             self.assertEqual(receiver["stale_signature"], 0)
-            # The displayed loss is no more than the true loss, so no message was overtaken or repeated.
-            self.assertLessEqual(receiver["sequence_gap"], sender["sent"] - receiver["received"])
+            self.assertLessEqual(receiver["received"], sender["sent"])
+            # On a lone radio, stick input overtakes the ground station's unsigned requests, as its deadline requires.
+            if receiver is station or is_signed or self.links != "radio":
+                # The displayed loss is no more than the true loss, so no message was overtaken or repeated.
+                self.assertLessEqual(receiver["sequence_gap"], sender["sent"] - receiver["received"])
         self.assertLess(result.max_heartbeat_gap_s, LINK_TIMEOUT_S)
         self.assertTrue(result.station["attitude_ages_ms"])
         self.assertGreater(result.get_stick_ratio(1500), 0.5)

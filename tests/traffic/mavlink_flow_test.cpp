@@ -69,7 +69,7 @@ TEST_F(MavlinkFlowTest, KeepsAGroundStationsFlowInTheCommandClassSignedOrNot) {
               is_signed ? kCommand : kDefault);
     EXPECT_NE(get_traits(kFollowTarget, sender).supersession_key, 0U);
     EXPECT_EQ(get_traits(kManualControl, sender), PacketTraits());
-    EXPECT_EQ(get_traits(kFollowTarget, sender) == kTransferTraits, is_signed);
+    EXPECT_EQ(get_traits(kFollowTarget, sender), kTransferTraits);
   }
 }
 
@@ -86,8 +86,11 @@ TEST_F(MavlinkFlowTest, MovesAFlowToTheCommandClassOnceWhenItCarriesAControllers
 }
 
 TEST_F(MavlinkFlowTest, KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput) {
+  // Returns the class on a radio.
   const auto get_class = [&](std::uint32_t id, MavlinkSender sender) {
-    return classify_mavlink(make_mavlink_frame(id, sender)).traffic_class;
+    const Classification result = classify_mavlink(make_mavlink_frame(id, sender));
+    EXPECT_EQ(result.traffic_class == kCommand, sender.system_id == kGroundStation.system_id) << "message " << id;
+    return result.radio_class.value_or(result.traffic_class);
   };
   for (const auto id : {kManualControl, kHeartbeat, kCommandLong, kCommandAck}) {
     EXPECT_EQ(get_class(id, kGroundStation), kCommand) << "message " << id;
@@ -100,7 +103,7 @@ TEST_F(MavlinkFlowTest, KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput) {
 
   const Bytes item = make_mavlink_frame(kMissionItemInt, kGroundStation);
   for (const Bytes& part : split_bytes(item, 15)) EXPECT_EQ(classify_mavlink(part).traffic_class, kCommand);
-  EXPECT_EQ(classify_mavlink(item).traffic_class, kCommand);
+  EXPECT_EQ(get_class(kMissionItemInt, kGroundStation), kCommand);
 }
 
 TEST_F(MavlinkFlowTest, IgnoresAnAutopilotsEchoOfTheSticks) {

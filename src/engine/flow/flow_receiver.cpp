@@ -24,7 +24,6 @@ std::unique_ptr<FlowReceiver> FlowReceiver::create_receiver(ReceiveContext& cont
   auto receiver = std::make_unique<FlowReceiver>(context, description);
   const bool is_channel = description.kind == FlowKind::kChannel;
   if (is_channel != (receiver->traffic_class_ == TrafficClass::kBulk) ||
-      (is_channel && description.flow != make_flow_id(TrafficClass::kBulk, 0)) ||
       (description.kind == FlowKind::kUdpPayloads && !receiver->udp_template_)) {
     return nullptr;
   }

@@ -10,6 +10,7 @@ namespace {
 constexpr std::array<std::size_t, kClassCount> kMaxFlowCounts = {192, 64, 96, 256, 896, 1};
 constexpr Duration kIdleFlowLifetime = 20s;
 constexpr Duration kPredecessorCheckInterval = 2ms;
+constexpr Duration kChannelDrainInterval = 100ms;
 constexpr std::size_t kMaxFlowBytes = std::size_t{12} << 20;
 // By class: it may add a packet while all classes together hold less. So none can use up the memory of a higher one.
 constexpr std::array<std::size_t, kClassCount> kMaxHeldMebibytes = {30, 28, 26, 24, 16, 16};
@@ -136,6 +137,13 @@ bool OutboundFlows::may_defer_packet(const Classification& classification, std::
   };
   const auto& usable = context_.selector.get_paths(TrafficClass::kCommand).usable;
   return !usable.empty() && std::ranges::all_of(usable, is_too_thin);
+}
+
+bool OutboundFlows::has_only_command_radios() {
+  const auto& usable = context_.selector.get_paths(TrafficClass::kCommand).usable;
+  return !usable.empty() && std::ranges::all_of(usable, [](const PathOption& option) {
+    return option.path->link.get_traits().is_reserved_for_commands;
+  });
 }
 
 void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
@@ -408,10 +416,18 @@ bool OutboundFlows::read_channel() {
   if (paths.usable.empty() || (channel_ != nullptr && channel_->sender->is_window_full(kChannelWindowBytes))) {
     return false;
   }
-  if (channel_ == nullptr) {
-    channel_ = &create_flow({{}, TrafficClass::kBulk}, state_.node.get_class(TrafficClass::kBulk).policy,
-                            FlowKind::kChannel, {});
+  const Policy policy = state_.node.get_class(TrafficClass::kBulk).policy;
+  if (channel_ != nullptr && channel_->get_policy() != policy) {
+    // The byte stream continues in a new flow once the peer has all of the old one.
+    if (channel_->is_active) {
+      state_.schedule_wakeup(state_.get_now() + kChannelDrainInterval);
+      return false;
+    }
+    unregister_flow(*channel_);
+    flows_.erase(FlowId(std::exchange(channel_, nullptr)->sender->get_description().id));
+    channel_period_start_ = kNever;
   }
+  if (channel_ == nullptr) channel_ = &create_flow({{}, TrafficClass::kBulk}, policy, FlowKind::kChannel, {});
   std::size_t size = kMaxPayloadSize;
   for (const PathOption& option : paths.usable) {
     size = std::min(size, context_.writer.get_max_record_size(*option.path, TrafficClass::kBulk));

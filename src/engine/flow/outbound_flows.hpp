@@ -31,6 +31,7 @@ class OutboundFlows final : public ItemListener {
   OutboundFlows(ConnectionState& state, FrameWriter& writer, PathSelector& selector)
       : state_(state), context_{state, writer, selector} {}
 
+  [[nodiscard]] bool has_only_command_radios();
   void offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                        TimePoint ingress_time);
   void offer_service_packet(const ServicePacket& packet);

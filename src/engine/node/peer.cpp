@@ -120,6 +120,11 @@ void Peer::remove_link(const Link& link) {
 void Peer::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                            TimePoint ingress_time) {
   prefetch_state();
+  if (classification.radio_class && connection_ && connection_->get_outbound_flows().has_only_command_radios()) {
+    Classification lower{.traffic_class = *classification.radio_class};
+    if (is_real_time(lower.traffic_class)) static_cast<PacketTraits&>(lower) = classification;
+    return offer_ip_packet(packet, info, lower, ingress_time);
+  }
   const std::size_t class_index = to_index(classification.traffic_class);
   ++counters_[class_index].offered_packets;
   counters_[class_index].offered_bytes += packet.size();
