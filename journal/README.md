@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the
 code at the time of writing. *(Replaced: ...)* marks a value that a later decision changed, and [docs/](../docs) describes the present.
 
+[bugs/](bugs) has one entry for each bug: who found it, its cause, the fix, the attempts that failed, and its test.
+
 ## Deadlines and commands
 
 | Entry | Question |
