@@ -6,6 +6,8 @@
 
 **Fix.** A repeat of commands covers the largest burst that the policer admits. It takes further frames, up to half of the path's rate, and the next repeat goes on where it ended.
 
-**Left.** Bursts of eight commands of 1,000 bytes still miss 1.7% at 30% loss, against 29% before.
+**Left.** The first burst on a path meets the initial guess of its rate, 400 kbit/s, and still loses about 40%. With real daemons on a loaded host, the tester's case then misses 0.35 to 7% in all, and its limit is 1%. Bursts of eight commands of 1,000 bytes miss 1.7% in virtual time, against 29% before.
+
+**Failed attempt.** Letting the repeats take nearly the whole rate changed nothing, because the rate is unknown at the first burst.
 
 **Test.** `ClassIsolationTest.BurstsOfCommandsAreRepeatedWhole`.

@@ -6,6 +6,6 @@
 
 **Fix.** The lightest flows take turns, as long as their payload fits a quarter of the radio. Heavier ones still get only what those leave.
 
-**Left.** Each flow plans its repeats alone, so packets of several flows that coincide get fewer. The test requires 95% for each flow, not 99.9%. When all seven flows sent within the same 100 ms, the worst got 87%.
+**Left.** Each flow plans its repeats alone, so packets of several flows that coincide get fewer. The test requires 95% for each flow, not 99.9%. When all seven flows sent within the same 100 ms, the worst got 87%. With real daemons, the busy flows got 94 to 97%.
 
 **Test.** `ClassIsolationTest.LightCommandFlowsShareALossyRadio`.
