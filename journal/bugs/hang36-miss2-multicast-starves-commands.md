@@ -10,6 +10,9 @@ controller started at 6 Mbit/s, and it took a second to come down.
 
 That alone lost 1 to 4 packets of a burst of 40 at 10% loss, so a burst also gets the rate that its repeats need.
 
+**Still open.** On real daemons the feed left 96.8 to 100% of commands on time in six runs, four of them on a loaded machine, and 100% without broadcasts.
+The repeats still fill the link, and the rate probably overshoots each time that it grows.
+
 **Cost.** A new feed has fewer repeats for about a second.
 
 **Test.** `GroupDeliveryTest.TheRepeatsOfAPositionFeedDoNotDelayCommands`.

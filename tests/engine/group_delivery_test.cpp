@@ -96,6 +96,7 @@ TEST(GroupDeliveryTest, TheNewestPositionOfABurstArrives) {
       }
       network.run_for(1s);
       EXPECT_TRUE(has_last_packet) << has_broadcasts << ", " << burst_size;
+      EXPECT_GT(network.get_host(0).get_drop_count(TrafficClass::kPosition, DropReason::kSuperseded), 0);
     }
   }
 }

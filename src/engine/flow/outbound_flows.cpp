@@ -291,7 +291,8 @@ bool OutboundFlows::read_queue(Flow& flow) {
 void OutboundFlows::drop_queued_packet(const Flow& flow, const QueuedPacket& packet, QueueDrop reason) {
   constexpr std::array kReasons = {DropReason::kSuperseded, DropReason::kExpired, DropReason::kPoliced};
   context_.memory.remove_bytes(packet.bytes.size());
-  if (!flow.key.service) state_.count_drop(flow.key.traffic_class, kReasons[to_index(reason)]);
+  if (flow.key.service && flow.key.service != Service::kGroupPacket) return;
+  state_.count_drop(flow.key.traffic_class, kReasons[to_index(reason)]);
 }
 
 void OutboundFlows::offer_packet(Flow& flow, const OfferedPacket& offered) {
