@@ -10,8 +10,8 @@
 messages of other streams lose their priority.
 
 **Attempts and cost.** The first rule skipped a message with 9 minutes left while a radio was the only link, as a reviewer
-showed. A skip now starts only in the last quarter of a lifetime. A skipped message is reported as expired before its lifetime
-ends.
+showed. A skip now starts only in the last quarter of a lifetime. A recorded run of seven nodes then showed skipped messages as `expired` up to
+1.6 s early, so their state now stays `stored` until the lifetime ends. The totals count them at once.
 
 **Test.** `BulkLifetimeTest.OverloadedLinkCarriesMessagesThatStillArriveAfterAnOutage`,
 `DipOfTheRateSkipsNoMessageThatHasAQuarterOfItsLifetimeLeft`; the cases `store-outage-backlog-all-expires`,

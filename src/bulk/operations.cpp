@@ -70,7 +70,8 @@ MessageInfo describe_message(const StoreContext& context, PeerEndpoint& peer, co
     info.state = MessageState::kDelivered;
   } else if (row.state == RowState::kRetryPending) {
     info.remaining_lifetime = context.settings.lifetime;
-  } else if (row.state == RowState::kStored) {
+  } else if (row.state == RowState::kStored ||
+             (row.state == RowState::kExpired && row.expiry_time > context.get_store_time())) {
     info.remaining_lifetime = row.expiry_time - context.get_store_time();
   } else {
     info.state = MessageState::kExpired;

@@ -149,11 +149,12 @@ void Outbox::mark_delivered(Epoch& epoch, const MessageRow& row) {
   context_.counters.delivered.bytes += row.size;
 }
 
-void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arrived) {
+void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arrived, bool keeps_lifetime) {
   if (row.state == RowState::kExpired) return;
   MessageRow new_row = row;
   new_row.state = RowState::kExpired;
   new_row.may_have_arrived |= may_have_arrived || row.state == RowState::kDelivered;
+  if (!keeps_lifetime) new_row.expiry_time = std::min(row.expiry_time, context_.get_store_time());
   epochs_.replace_message(epoch, row, new_row);
   if (row.state == RowState::kStored || row.state == RowState::kDelivered) ++context_.counters.outbox_expired_count;
   // Format 1 left a pending retry at its first position, which the receiver may have skipped.
@@ -182,6 +183,7 @@ void Outbox::mark_forgotten(Epoch& epoch, const MessageRow& row) {
   MessageRow new_row = row;
   new_row.state = RowState::kExpired;
   new_row.may_have_arrived = true;
+  new_row.expiry_time = std::min(row.expiry_time, context_.get_store_time());
   epochs_.replace_message(epoch, row, new_row);
   if (get_row_usage(row).expired.count == 0) ++context_.counters.outbox_expired_count;
 }

@@ -43,7 +43,8 @@ class Outbox {
 
   // Records that the receiver has committed or skipped a message.
   void mark_delivered(Epoch& epoch, const MessageRow& row);
-  void mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arrived);
+  // A skip ends the lifetime, unless `keeps_lifetime`.
+  void mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arrived, bool keeps_lifetime = false);
   // For the first copy of a message that a retry has moved from `epoch` to `location`: the receiver has committed it,
   // or does not know.
   void mark_first_copy_delivered(Epoch& epoch, const MessageLocation& location);

@@ -192,7 +192,13 @@ void BulkSender::resolve_message(Epoch& epoch, Transfer& transfer, std::uint64_t
   EpochSet& epochs = outbox_.get_epochs();
   if (const auto row = epochs.find_message(epoch, sequence)) {
     transfer.in_flight_cost = subtract_saturating(transfer.in_flight_cost, get_message_cost(row->size));
-    if (is_skipped) return outbox_.mark_skipped(epoch, *row, row->payload_key <= uncertain_number);
+    if (is_skipped) {
+      // A message that has made way for another does not read as expired before the end of its lifetime.
+      const bool keeps_lifetime =
+          row->state == RowState::kStored && sequence > transfer.ack.lost_sequence &&
+          get_remaining_seconds(*row) <= kMaxSkippedFraction * to_seconds(context_.settings.lifetime);
+      return outbox_.mark_skipped(epoch, *row, row->payload_key <= uncertain_number, keeps_lifetime);
+    }
     return is_delivered ? outbox_.mark_delivered(epoch, *row) : outbox_.mark_forgotten(epoch, *row);
   }
   if (is_skipped && uncertain_number == 0) return;

@@ -136,6 +136,17 @@ TEST_F(BulkLifetimeTest, DipOfTheRateSkipsNoMessageThatHasAQuarterOfItsLifetimeL
   }
 }
 
+TEST_F(BulkLifetimeTest, MessageThatMakesWayReadsAsStoredUntilItsLifetimeEnds) {
+  network_.get_channel(0, 1).rate = 1000;
+  const std::vector ids = {post_message(1'000'000), post_message(1000)};
+  network_.run_for(kLifetime - 1s, 100ms);
+  EXPECT_THAT(consume_inbox(), ElementsAre(ids[1]));
+  EXPECT_EQ(get_info(ids[0]).state, MessageState::kStored);
+  network_.run_for(1s, 100ms);
+  EXPECT_EQ(get_info(ids[0]).state, MessageState::kExpired);
+  EXPECT_EQ(retry_messages(), 1);
+}
+
 TEST_F(BulkLifetimeTest, RetriedMessageExpiresDuringTheSameOutage) {
   network_.set_connected(0, 1, false);
   const MessageId id = post_message(10);
