@@ -19,6 +19,8 @@ constexpr Duration kMaxAssumedQueue = 100ms;
 // Below the interval of a radio's pings, which would otherwise take every frame of a pause.
 constexpr Duration kMaxRadioPauseInterval = 90ms;
 constexpr double kMaxIdleShare = 0.25;  // Of the capacity.
+// Several cycles of a TCP sender.
+constexpr Duration kForeignQueueMemory = 10s;
 constexpr Duration kMinRise = 10ms;
 constexpr double kMaxStarvedRate = 4000;  // In bytes per second.
 constexpr Duration kMaxFadeDuration = 200ms;
@@ -73,7 +75,9 @@ std::optional<double> Path::get_thin_rate() const {
 }
 
 double Path::get_unqueued_rate(TimePoint now) const {
-  const double drain_rate = drain_.get_rate(now).value_or(HUGE_VAL);
+  // A rise that outlasted the drain rate is other traffic's queue. The reference must follow that as it grows again.
+  const bool has_foreign_queue = now - reference.get_step_time() < kForeignQueueMemory;
+  const double drain_rate = has_foreign_queue ? HUGE_VAL : drain_.get_rate(now).value_or(HUGE_VAL);
   if (const auto rate = get_thin_rate()) return std::min(drain_rate, kUnqueuedShare * *rate);
   // On a long path, a pause would take too long to end the marks.
   return std::min(drain_rate, kMaxUnqueuedRate * std::clamp(to_seconds(delay.get_min_round_trip().value_or(0us)) /
