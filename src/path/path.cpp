@@ -54,8 +54,10 @@ void Path::add_frame(SentFrame frame, std::optional<Duration> ack_allowance) {
   sent_bytes_.add_value(frame.wire_size, frame.send_time);
   if (frame.has_lower_tier()) lower_tier_time_ = frame.send_time;
   if (!frame.has_lower_tier() || fixed_rate_ > 0) {
+    // No pause holds acknowledgements back, so they alone could exceed the drain rate for good.
+    const double rate = ack_allowance ? get_drain_rate(frame.send_time) : get_unqueued_rate();
     queue_end_time_ = std::clamp(queue_end_time_, frame.send_time, frame.send_time + kMaxAssumedQueue) +
-                      from_seconds(frame.wire_size / get_unqueued_rate(frame.send_time));
+                      from_seconds(frame.wire_size / rate);
   }
   if (configured_rate_ > 0 && ack_allowance) {
     radio_pause_time_ = frame.send_time + std::min(from_seconds(2 * frame.wire_size / reference.get_max_clear_rate()),
@@ -74,19 +76,23 @@ std::optional<double> Path::get_thin_rate() const {
   return get_capacity() > 0 && get_capacity() < kMaxUnqueuedRate ? std::optional(get_capacity()) : std::nullopt;
 }
 
-double Path::get_unqueued_rate(TimePoint now) const {
-  // A rise that outlasted the drain rate is other traffic's queue. The reference must follow that as it grows again.
-  const bool has_foreign_queue = now - reference.get_step_time() < kForeignQueueMemory;
-  const double drain_rate = has_foreign_queue ? HUGE_VAL : drain_.get_rate(now).value_or(HUGE_VAL);
-  if (const auto rate = get_thin_rate()) return std::min(drain_rate, kUnqueuedShare * *rate);
+double Path::get_unqueued_rate() const {
+  if (const auto rate = get_thin_rate()) return kUnqueuedShare * *rate;
   // On a long path, a pause would take too long to end the marks.
-  return std::min(drain_rate, kMaxUnqueuedRate * std::clamp(to_seconds(delay.get_min_round_trip().value_or(0us)) /
-                                                                to_seconds(kShortRoundTrip),
-                                                            1.0, 3.0));
+  return kMaxUnqueuedRate *
+         std::clamp(to_seconds(delay.get_min_round_trip().value_or(0us)) / to_seconds(kShortRoundTrip), 1.0, 3.0);
+}
+
+double Path::get_drain_rate(TimePoint now) const {
+  // A rise that outlasted the drain rate is other traffic's queue. The reference must follow that as it grows again.
+  if (now - reference.get_step_time() < kForeignQueueMemory) return get_unqueued_rate();
+  return std::min(get_unqueued_rate(), drain_.get_rate(now).value_or(HUGE_VAL));
 }
 
 bool Path::is_backlogged(TimePoint now) const {
-  const Duration tolerance = get_thin_rate() ? kMaxUnqueuedDelay : from_seconds(kMaxClearFrameSize / kMaxUnqueuedRate);
+  const Duration tolerance = get_thin_rate()
+                                 ? kMaxUnqueuedDelay
+                                 : from_seconds(kMaxClearFrameSize / std::min(kMaxUnqueuedRate, get_drain_rate(now)));
   return (lower_tier_time_ > acknowledged_send_time_ && now - lower_tier_time_ < kMaxLoadQueue) ||
          queue_end_time_ > now + tolerance;
 }

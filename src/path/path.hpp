@@ -101,7 +101,9 @@ class Path : private SendLog::Observer {
   void add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoint now);
   [[nodiscard]] Duration get_transfer_time(double byte_count) const;
   [[nodiscard]] std::optional<double> get_thin_rate() const;
-  [[nodiscard]] double get_unqueued_rate(TimePoint now) const;
+  [[nodiscard]] double get_unqueued_rate() const;
+  // The same, or less while a queue of this path's own may stand.
+  [[nodiscard]] double get_drain_rate(TimePoint now) const;
   [[nodiscard]] Duration get_ack_loss_allowance() const;
 
   PolicerDetector& policer_;
