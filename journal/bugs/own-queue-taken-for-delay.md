@@ -14,19 +14,28 @@ large one does not measure jitter.
 
 | Seeds with a late packet | Before | After |
 | --- | --- | --- |
-| The rate falls to 60 to 160 kbit/s for each flow | 80 of 400 | 1 of 1,000 |
-| A new path starts under overload | 13 of 400 | 3 of 1,000 |
-| The random engine test | 11 of 2,000 | 9 of 2,000 |
+| The rate falls to 60 to 160 kbit/s for each flow | 80 of 400 | 7 of 400 |
+| A new path starts under overload | 13 of 400 | 3 of 400 |
+| The random engine test | 3 of 500 | 5 of 500 |
 
-**Cost.** A real rise is confirmed a little later. On 200 draws each, the worst pair's commands fell by 0.07 points on
-`lone-link` and 0.16 on `link-pair`, and 6 `lone-link` draws missed a bound instead of 4.
+**The first version caused blackouts.** It was late in only 1 of 1,000 seeds of the first row, but the reference could
+not follow a foreign TCP queue, which cost 15% of commands, and acknowledgements kept a path marked after a real rise.
+Now the drain rate is suspended for 10 s after a confirmed step, and does not apply to acknowledgements.
+`timing-foreign-queue` tests that.
 
-**Not kept.** Limiting the first jitter estimate to three times the mean excess gave 1 of 1,000 in the second row, but
+**Cost.** Behind foreign TCP, 1 of 32 seeds has a gap of 4 s in commands; before, the longest in 8 seeds was 0.5 s. The
+cause is not established.
+
+**Not kept.** Limiting the first jitter estimate to three times the mean excess helped a little, but
 `video-intra-refresh` then missed its floor.
+
+**Open: broadcast voice.** No path counts a node's group frames, and they do not pause, so their queue still passes for
+the link's delay: 160 of 1,486 commands were late at 150 kbit/s. Marking a path's frames until the group rate has
+reached its minimum only halved the late seeds, and was not kept.
 
 **Open.** The random test's remaining seeds have several causes: a first jitter estimate that includes a queue (2 ms
 late), a queue that other peers' frames share, a first round trip that was measured behind a queue, and a keyframe
 allowance, which that checker does not excuse. A real fleet once delivered 1,676 late commands on its radios during a
 stall of the emulator; that was not reproduced.
 
-**Test.** `OwnQueueTest`. `KESTREL_SEED_COUNT=1000` shows the remaining seeds.
+**Test.** `OwnQueueTest`. `tests/cases/deadline-late-under-overload.sh` shows what remains.

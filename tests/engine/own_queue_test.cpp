@@ -1,6 +1,7 @@
 // A queue of the sender's own urgent traffic must not pass for the link's delay.
 #include <fmt/core.h>
 
+#include "../traffic/packet_builder.hpp"
 #include "network_assertions.hpp"
 #include "seed_range.hpp"
 
@@ -29,6 +30,30 @@ TEST_P(OwnQueueTest, FallOfTheRateMakesNoPacketLate) {
   network.run_traffic(flows, 40, 20ms, 4s);
   network.media[0].rate_kbit = rate_kbit;
   network.run_traffic(flows, 40, 20ms, 15s);
+  network.run_for(3s);
+  expect_delivery(network, 0);
+}
+
+// An open bug with `broadcast`; see tests/cases/deadline-late-under-overload.sh.
+TEST_P(OwnQueueTest, DISABLED_FallOfTheRateUnderMulticastVoiceMakesNoPacketLate) {
+  SeededRandom random(GetParam());
+  TestMedium medium = make_mesh(0.2 * random.draw_uniform());
+  medium.delay = 12ms;
+  medium.jitter = 3ms;
+  medium.buffer_duration = 2s;
+  EngineNetwork network(2, {medium}, GetParam());
+  network.enable_multicast(0);
+  for (const std::size_t index : {0, 1}) {
+    if (GetParam() % 2 == 0) network.get_host(index).settings.links[0].broadcast_endpoint.reset();
+  }
+  network.start_engines();
+  UdpTemplate header = TestFlow{0, 1, kVoice}.make_template();
+  header.key.destination = get_group_address();
+  for (int step = 0; step < 1000; ++step) {
+    if (step == 200) network.media[0].rate_kbit = 120 + 150 * random.draw_uniform();
+    network.send_packet(0, make_udp_packet(header, network.make_payload(60)));
+    network.run_traffic({{0, 1}}, 23, 20ms, 20ms);
+  }
   network.run_for(3s);
   expect_delivery(network, 0);
 }

@@ -42,6 +42,16 @@ TEST_P(SteadyLinkTest, DeliversEveryClass) {
   EXPECT_THAT(network.checker.get_violations(), testing::IsEmpty());
 }
 
+// An open bug; see tests/cases/deadline-large-jitter.sh.
+TEST(LargeJitterTest, DISABLED_DeliversCommands) {
+  EngineNetwork network(2, {make_mesh()});
+  network.media[0].jitter = 70ms;
+  network.start_engines(10s);
+  network.run_traffic({{0, 1}}, 30, 20ms, 60s);
+  network.run_for(3s);
+  expect_delivery(network, 0.999);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SteadyLinkTest, make_seed_range(30), testing::PrintToStringParamName());
 
 }  // namespace
