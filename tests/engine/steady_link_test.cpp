@@ -47,7 +47,7 @@ TEST(LargeJitterTest, DISABLED_DeliversCommands) {
   EngineNetwork network(2, {make_mesh()});
   network.media[0].jitter = 70ms;
   network.start_engines(10s);
-  network.run_traffic({{0, 1}}, 30, 20ms, 60s);
+  network.run_traffic({{0, 1}, {0, 1, TrafficClass::kVoice}, {0, 1, TrafficClass::kVideo}}, 30, 20ms, 60s);
   network.run_for(3s);
   expect_delivery(network, 0.999);
 }
