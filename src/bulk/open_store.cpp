@@ -8,10 +8,6 @@ constexpr std::size_t kStepInputBytes = std::size_t{4} << 20;
 // Freed space is offered to the peers that wait for it after this delay.
 constexpr Duration kCreditDelay = 250ms;
 
-void add_use(PeerUse& use, const BulkUsage& epoch_usage) {
-  use = std::max(use, count_messages(epoch_usage) > 0 ? PeerUse::kHasMessages : PeerUse::kHasEpochs);
-}
-
 }  // namespace
 
 OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironment& environment,
@@ -42,14 +38,14 @@ OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironm
 }
 
 bool OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
-  std::map<std::string, PeerUse> uses;
+  std::set<std::string> used_names;
   for (auto& [name, peer] : peers_) {
     for (const Mailbox mailbox : {Mailbox::kOutbox, Mailbox::kInbox}) {
       const EpochSet& epochs = peer.get_epochs(mailbox);
-      if (epochs.get_epoch_count() > 0) add_use(uses[epochs.get_peer()], epochs.get_usage());
+      if (epochs.get_epoch_count() > 0) used_names.insert(epochs.get_peer());
     }
   }
-  if (peer_names_.bind_peers(peers, uses)) return false;
+  if (peer_names_.bind_peers(peers, used_names)) return false;
   std::unordered_map<PeerId, PeerEndpoint*> peers_by_id;
   for (const BulkPeer& peer : peers) peers_by_id[peer.id] = &open_peer(peer.name);
   for (const auto& [id, peer] : peers_by_id_) {
@@ -185,9 +181,9 @@ void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers) {
   if (outbox_count != store_.count_epoch_copies() || (!epochs.empty() && epochs.back().position >= context_.next_key)) {
     report_corruption("the epochs do not match their copies or the header");
   }
-  std::map<std::string, PeerUse> uses;
-  for (const StoredEpoch& stored : epochs) add_use(uses[stored.peer], stored.epoch.usage);
-  peer_names_.bind_peers(peers, uses);
+  std::set<std::string> used_names;
+  for (const StoredEpoch& stored : epochs) used_names.insert(stored.peer);
+  peer_names_.bind_peers(peers, used_names);
   for (StoredEpoch& stored : epochs) {
     open_peer(peer_names_.get_name(stored.peer)).restore_epoch(stored.mailbox, std::move(stored.epoch));
   }

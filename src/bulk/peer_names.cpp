@@ -52,7 +52,7 @@ void PeerNames::add_stored_peer(const std::string& storage_name) {
   if (!records_.contains(storage_name)) add_record(storage_name, storage_name);
 }
 
-bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::map<std::string, PeerUse>& uses) {
+bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::set<std::string>& used_names) {
   std::map<Key, PeerName*> records_by_key;
   std::multimap<std::string, PeerName*> records_by_name;
   for (auto& [storage_name, record] : records_) {
@@ -72,10 +72,6 @@ bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::map<st
     record.public_key = public_key;
     modified_names_.insert(record.storage_name);
   };
-  const auto get_use = [&](const PeerName& record) {
-    const auto entry = uses.find(record.storage_name);
-    return entry == uses.end() ? PeerUse::kUnused : entry->second;
-  };
   std::set<Key> configured_keys;
   for (const BulkPeer& peer : peers) configured_keys.insert(peer.public_key);
   for (const BulkPeer& peer : peers) {
@@ -84,7 +80,7 @@ bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::map<st
     PeerName& record = *by_key->second;
     const auto by_name = records_by_name.find(peer.name);
     if (by_name != records_by_name.end() && !configured_keys.contains(by_name->second->public_key) &&
-        get_use(*by_name->second) >= get_use(record)) {
+        used_names.contains(by_name->second->storage_name) && !used_names.contains(record.storage_name)) {
       // A spare node has taken the place of the one with this name.
       record.public_key = {};
       modified_names_.insert(record.storage_name);

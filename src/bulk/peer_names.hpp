@@ -19,8 +19,6 @@ struct PeerName {
   Key public_key{};
 };
 
-enum class PeerUse : std::uint8_t { kUnused, kHasEpochs, kHasMessages };
-
 // Returns the first row at or after `key`.
 std::optional<PeerName> find_next_peer_name(Database& database, std::uint64_t key);
 void save_peer_name(Database& database, const PeerName& record);
@@ -32,10 +30,10 @@ class PeerNames {
   // Adds a record for a peer that has rows, unless it has one. Format 1 has none.
   void add_stored_peer(const std::string& storage_name);
   // Gives each of `peers` a record: the one with its key, else the one with its name, else a new one. If no peer has
-  // the key of the one with its name, that one is preferred unless the other has a higher entry in `uses`, by storage
-  // name. Any other record whose name is taken gets a suffix. Returns whether a name or a key has moved to another
-  // record.
-  bool bind_peers(const std::vector<BulkPeer>& peers, const std::map<std::string, PeerUse>& uses);
+  // the key of the one with its name, that one is preferred if it is in `used_names`, the storage names with
+  // epochs, and the other is not. Any other record whose name is taken gets a suffix. Returns whether a name or a key
+  // has moved to another record.
+  bool bind_peers(const std::vector<BulkPeer>& peers, const std::set<std::string>& used_names);
   // Inside a transaction.
   void save_changes();
 

@@ -95,18 +95,28 @@ TEST_F(BulkStreamRecordTest, MessagesFollowSwappedNamesAndStayWithANameWhoseKeyC
   EXPECT_THAT(consume_sizes(2, "node-0"), ElementsAre(2, 20));
 }
 
-TEST_F(BulkStreamRecordTest, NodeThatTakesAnotherOnesNameGetsTheMessagesOfWhicheverHasAny) {
-  for (const std::string addressee : {"node-2", "node-1"}) {
-    network_.restart_node(0, {});
-    for (const std::size_t node : {1, 2}) network_.set_connected(0, node, false);
-    ASSERT_TRUE(post_to_peer(addressee, 2));
-    const std::vector<BulkPeer> peers = {{PeerId{1}, "node-2", network_.get_node(1).public_key}};
-    network_.get_core(0).update_settings({}, peers, network_.get_time(0));
-    ASSERT_TRUE(post_to_peer("node-2", 3));
-    network_.set_connected(0, 1, true);
-    network_.run_for(3s);
-    EXPECT_THAT(consume_sizes(1, "node-0"), ElementsAre(2, 3)) << addressee;
-  }
+TEST_F(BulkStreamRecordTest, SpareThatTakesAnotherNodesNameGetsItsMessages) {
+  for (const std::size_t node : {1, 2}) network_.set_connected(0, node, false);
+  ASSERT_TRUE(post_to_peer("node-2", 2));
+  const std::vector<BulkPeer> peers = {{PeerId{1}, "node-2", network_.get_node(1).public_key}};
+  network_.get_core(0).update_settings({}, peers, network_.get_time(0));
+  ASSERT_TRUE(post_to_peer("node-2", 3));
+  network_.set_connected(0, 1, true);
+  network_.run_for(3s);
+  EXPECT_THAT(consume_sizes(1, "node-0"), ElementsAre(2, 3));
+}
+
+TEST_F(BulkStreamRecordTest, NodeWithMessagesKeepsThemWhenItTakesARemovedPeersName) {
+  for (const std::size_t node : {1, 2}) network_.set_connected(0, node, false);
+  ASSERT_TRUE(post_to_peer("node-1", 1));
+  ASSERT_TRUE(post_to_peer("node-2", 2));
+  const std::vector<BulkPeer> peers = {{PeerId{1}, "node-2", network_.get_node(1).public_key}};
+  network_.get_core(0).update_settings({}, peers, network_.get_time(0));
+  ASSERT_TRUE(post_to_peer("node-2", 3));
+  network_.set_connected(0, 1, true);
+  network_.run_for(3s);
+  EXPECT_THAT(consume_sizes(1, "node-0"), ElementsAre(1, 3));
+  EXPECT_EQ(purge_messages(0, {.peer = "node-2~1"}), 1);
 }
 
 TEST_F(BulkStreamRecordTest, GapIsMarkedOnlyAfterALossHoweverManyStreamsThereAre) {
