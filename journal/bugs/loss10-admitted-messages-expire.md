@@ -13,5 +13,9 @@ oldest first. Above 2 MiB of backlog, a response waits for the first measurement
 **Attempts and cost.** Admission by share was dropped, since later streams shrink the share. Streams are unequal while messages
 are at risk, and a burst can pause for up to 3 s. A link that slows after a post can still let it expire.
 
+The first wait cut the goodput of four clear links from 56 to 38 Mbit/s: it held the backlog at 2 MiB, all of it in flight, so the
+channel was never backlogged and never measured. Extra disk syncs were the wrong first guess. Waiting only once per backlog gave
+46 Mbit/s. Waiting only while the channel has unsent output gave 57 (one run each).
+
 **Test.** `BulkLifetimeTest.AdmittedMessages*`, `BurstThatWaitsForTheRateIsRefusedBeforeItExpires`; the cases
 `store-admitted-messages-expire`, `store-admitted-small-messages-expire`.

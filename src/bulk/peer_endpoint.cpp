@@ -14,7 +14,7 @@ constexpr Duration kOutputStallTime = 2s;
 constexpr std::size_t kMinStalledOutputBytes = 16'384;
 constexpr std::size_t kStalledOutputFactor = 8;
 // A serial radio carries this much in half the default lifetime. A larger backlog waits for a measured rate, but no
-// longer than the timeout, since a channel that lacks credit is never measured.
+// longer than the timeout, since a channel that stalls is never measured.
 constexpr std::uint64_t kMaxUnmeasuredBacklogBytes = std::uint64_t{2} << 20;
 constexpr Duration kMeasurementTimeout = 3s;
 
@@ -52,10 +52,11 @@ bool PeerEndpoint::is_measuring_rate() {
   const ChannelSnapshot channel = get_channel();
   const std::uint64_t backlog_bytes = get_total_cost(outbox_.get_epochs().get_usage().stored);
   const bool is_unmeasured = channel.is_reachable && channel.recent_rate <= 0;
-  if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes / 2) measurement_timeout_ = kNever;
+  if (!is_unmeasured || backlog_bytes == 0) measurement_timeout_ = kNever;
   if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes) return false;
   measurement_timeout_ = std::min(measurement_timeout_, context_.now + kMeasurementTimeout);
-  return context_.now < measurement_timeout_;
+  // A channel is measured only while it has output. Without any, a wait would throttle a fast link.
+  return context_.now < measurement_timeout_ && channel.output_bytes > 0;
 }
 
 void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {

@@ -102,11 +102,24 @@ TEST_F(BulkLifetimeTest, BurstThatWaitsForTheRateIsRefusedBeforeItExpires) {
 }
 
 TEST_F(BulkLifetimeTest, PostsStopWaitingForARateThatIsNeverMeasured) {
-  network_.update_settings(1, {.max_bytes = 0});
   network_.run_for(1s);
+  network_.get_channel(0, 1).rate = 0;
+  ASSERT_TRUE(try_post(1'000'000));
+  network_.run_for(100ms);
   EXPECT_TRUE(try_post(3'000'000)->is_measuring_rate);
   network_.run_for(3s);
   EXPECT_FALSE(try_post(3'000'000)->is_measuring_rate);
+}
+
+TEST_F(BulkLifetimeTest, PostsDoNotWaitForABacklogThatIsAllInFlight) {
+  network_.run_for(1s);
+  network_.get_channel(0, 1).rate = 1e8;
+  network_.get_channel(0, 1).delay = 2s;
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_TRUE(try_post(100'000));
+    network_.run_for(50ms);
+    EXPECT_FALSE(network_.get_core(0).is_measuring_rate("node-1", network_.get_time(0)).value()) << count;
+  }
 }
 
 TEST_F(BulkLifetimeTest, OverloadedLinkCarriesMessagesThatStillArriveAfterAnOutage) {
