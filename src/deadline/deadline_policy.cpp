@@ -80,7 +80,9 @@ AgeLimit DeadlinePolicy::make_limit(const PathDelay* path, Duration window, bool
                                             max_deadline_ + estimated_offset);
     raw_age = std::max(raw_age, std::min(path->reference + window, max_raw_age));
     // estimated_offset assumes symmetry at the lowest delays, which a rise in this direction may only have restored.
-    if (path->reference + bounds_.opposite_delay <= 2 * (max_deadline_ - get_repair_window())) {
+    // The rise itself is a delay that the path certainly has.
+    const Duration max_delay = max_deadline_ - get_repair_window();
+    if (path->reference + bounds_.opposite_delay <= 2 * max_delay && path->reference - bounds_.delay <= max_delay) {
       raw_age = std::max(raw_age, path->reference + get_repair_window());
     }
   }

@@ -66,6 +66,14 @@ TEST(DeadlinePolicyTest, NothingArrivesBeyondMaxDeadline) {
   EXPECT_LT(compute_command_limit({1600ms}, 1600ms).raw_age, 1500ms);
 }
 
+RC_GTEST_PROP(DeadlinePolicyTest, FailedFastPathDoesNotLiftMaxDeadline, ()) {
+  const Duration fast_delay = 1ms * *rc::gen::inRange(1, 50);
+  const Duration max_deadline = 1ms * *rc::gen::inRange(200, 1500);
+  const Duration slow_delay = max_deadline + fast_delay + 1ms * *rc::gen::inRange(0, 1500);
+  const DeadlinePolicy policy(TrafficClass::kCommand, 80ms, max_deadline, {fast_delay, fast_delay});
+  RC_ASSERT(policy.compute_limit({{{slow_delay, true}}}).raw_age < max_deadline);
+}
+
 TEST(DeadlinePolicyTest, PathIsCertainlySlowOnlyByItsDistanceFromTheLowestDelay) {
   const DeadlinePolicy policy(TrafficClass::kCommand, 80ms, 1500ms, {20ms, 20ms});
   EXPECT_FALSE(policy.compute_limit({{{80ms, true}}}).is_extended);

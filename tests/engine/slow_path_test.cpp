@@ -25,32 +25,6 @@ Outcome measure_flow(EngineNetwork& network, TrafficClass traffic_class, Duratio
   return outcome;
 }
 
-TEST(SlowPathTest, MeshThatLosesMostFramesDoesNotKeepPacketsOffTheSatellite) {
-  std::uint64_t seed = 0;
-  for (const TrafficClass traffic_class : {kCommand, kVoice}) {
-    for (const double loss : {0.85, 0.9, 0.95, 0.98}) {
-      for (const double later_loss : {0.0, 0.3}) {
-        SCOPED_TRACE(testing::Message() << kClassNames[to_index(traffic_class)] << " loss=" << loss);
-        EngineNetwork network(2, {make_mesh(), make_satellite()}, ++seed);
-        network.start_engines();
-        measure_flow(network, traffic_class, 2s);
-        network.media[0].loss = loss;
-        measure_flow(network, traffic_class, 8s);
-        const Outcome outcome = measure_flow(network, traffic_class, 30s);
-        EXPECT_GT(outcome.delivered_ratio, 0.95);
-        // The checker takes the mesh for fast at any loss, so it starts once the mesh has worked for 1 s.
-        network.media[0].loss = later_loss;
-        measure_flow(network, traffic_class, 1s);
-        network.run_for(400ms);
-        network.checker = {};
-        measure_flow(network, traffic_class, 3s);
-        network.run_for(1s);
-        expect_delivery(network, 0.98);
-      }
-    }
-  }
-}
-
 TEST(SlowPathTest, MeshThatRepeatsCanRepairKeepsItsDeadline) {
   std::uint64_t seed = 0;
   for (const double loss : {0.3, 0.5, 0.6}) {

@@ -220,7 +220,6 @@ bool AckScheduler::append_acks(PeerPath& path, bool only_serial) {
   for (std::uint8_t path_id = 0; path_id < kPathIdCount; ++path_id) {
     InboundPath* inbound = state_.inbound_paths[path_id].get();
     if (inbound == nullptr || inbound->log.get_largest() == 0 || (only_serial && !inbound->is_serial)) continue;
-    if (state_.is_abandoned(*inbound)) continue;
     const bool is_slow = inbound->reverse != nullptr && inbound->reverse != &path && slow_paths_[inbound->reverse->id];
     if (is_slow && path.model.get_contention() > 1ms) continue;
     if (inbound->remaining_report_count == 0 && now - inbound->receive_time > 100ms) continue;

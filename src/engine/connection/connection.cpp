@@ -140,8 +140,7 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
     frame.link.shared_queue.add_load(state_.peer, excess, now);
     if (excess >= kMinLateExcess) inbound.late_load_time = now;
   }
-  inbound.heavy_loss.add_frame(header.packet_number, now);
-  if (!state_.is_abandoned(inbound)) inbound.outage.handle_contact(now - inbound.reference.get_value(now), now);
+  inbound.outage.handle_contact(now - inbound.reference.get_value(now), now);
   if (inbound.log.get_largest() == 0) inbound.outage.report_recovery();
   // It follows the packets whose deadline it decides.
   for (const Record& record : records) {
@@ -220,7 +219,7 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
 void Connection::handle_contact(const Link& link) {
   for (const auto& inbound : state_.inbound_paths) {
     if (inbound && inbound->reverse != nullptr && &inbound->reverse->link == &link &&
-        state_.get_now() - inbound->receive_time < kMaxIndirectContact && !state_.is_abandoned(*inbound)) {
+        state_.get_now() - inbound->receive_time < kMaxIndirectContact) {
       inbound->outage.handle_contact(state_.get_now() - inbound->reference.get_value(state_.get_now()),
                                      state_.get_now());
     }

@@ -7,8 +7,6 @@ constexpr Duration kSuspectDuration = 1s;
 constexpr Duration kAppliedLimitLifetime = 2s;
 constexpr Duration kReleaseCheckInterval = 5ms;
 constexpr Duration kMinBlockedDuration = 150ms;
-// Above the interval of an idle path's pings.
-constexpr Duration kMaxAlternativeSilence = 2s;
 // For the serialization of a probe, and the error of the estimate.
 constexpr Duration kFastDelayTolerance = 5ms;
 
@@ -157,13 +155,6 @@ void ConnectionState::record_delivery_window(TrafficClass traffic_class, const D
   if (window.get_guaranteed_age() >= limit.guaranteed_age || node.now - limit.time > kAppliedLimitLifetime) {
     limit = {window.get_guaranteed_age(), node.now};
   }
-}
-
-bool ConnectionState::is_abandoned(const InboundPath& inbound) const {
-  return inbound.heavy_loss.is_lossy() && std::ranges::any_of(inbound_paths, [&](const auto& other) {
-           return other && !other->is_serial && !other->heavy_loss.is_lossy() &&
-                  node.now - other->receive_time < kMaxAlternativeSilence;
-         });
 }
 
 bool ConnectionState::needs_pause(const InboundPath& inbound) const {

@@ -6,7 +6,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "deadline/deadline_policy.hpp"
-#include "deadline/heavy_loss_detector.hpp"
 #include "engine/link/link.hpp"
 #include "path/path.hpp"
 #include "path/receive_log.hpp"
@@ -96,7 +95,6 @@ struct InboundPath {
   Duration excess_delay{};              // Of the last frame, above `reference`.
   TimePoint queue_time = kDistantPast;  // Of the last frame that waited for kMinCongestionDelay.
   OutageDetector outage;
-  HeavyLossDetector heavy_loss;
   CompactSlots compact_slots;
   PieceAssembler pieces;
   PeerPath* reverse = nullptr;  // The path that leads back to where these frames come from.
@@ -164,10 +162,6 @@ struct ConnectionState {
   void record_delivery_window(TrafficClass traffic_class, const DeliveryWindow& window);
   // Returns the age that no delivered packet of the class exceeds, or nothing until the clock offset is bounded.
   [[nodiscard]] std::optional<Duration> get_guaranteed_age(TrafficClass traffic_class) const;
-
-  // True if `inbound` loses most frames while another path works. It is then neither acknowledged nor taken for a sign
-  // of life, so that both ends treat it as failed.
-  [[nodiscard]] bool is_abandoned(const InboundPath& inbound) const;
 
   // True if every packet of a class is being discarded, and a pause could end that or confirm the delay of `inbound`.
   [[nodiscard]] bool needs_pause(const InboundPath& inbound) const;
