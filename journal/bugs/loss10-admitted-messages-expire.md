@@ -15,7 +15,7 @@ are at risk, and a burst can pause for up to 3 s. A link that slows after a post
 
 The first wait cut the goodput of four clear links from 56 to 38 Mbit/s: it held the backlog at 2 MiB, all of it in flight, so the
 channel was never backlogged and never measured. Extra disk syncs were the wrong first guess. Waiting only once per backlog gave
-46 Mbit/s. Waiting only while the channel has unsent output gave 57 (one run each).
+46 Mbit/s (one run). Waiting only while the channel has unsent output gave 56 to 57 (three seeds).
 
 **Test.** `BulkLifetimeTest.AdmittedMessages*`, `BurstThatWaitsForTheRateIsRefusedBeforeItExpires`; the cases
 `store-admitted-messages-expire`, `store-admitted-small-messages-expire`.

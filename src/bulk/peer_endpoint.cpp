@@ -52,7 +52,7 @@ bool PeerEndpoint::is_measuring_rate() {
   const ChannelSnapshot channel = get_channel();
   const std::uint64_t backlog_bytes = get_total_cost(outbox_.get_epochs().get_usage().stored);
   const bool is_unmeasured = channel.is_reachable && channel.recent_rate <= 0;
-  if (!is_unmeasured || backlog_bytes == 0) measurement_timeout_ = kNever;
+  if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes / 2) measurement_timeout_ = kNever;
   if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes) return false;
   measurement_timeout_ = std::min(measurement_timeout_, context_.now + kMeasurementTimeout);
   // A channel is measured only while it has output. Without any, a wait would throttle a fast link.

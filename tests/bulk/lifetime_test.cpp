@@ -111,6 +111,17 @@ TEST_F(BulkLifetimeTest, PostsStopWaitingForARateThatIsNeverMeasured) {
   EXPECT_FALSE(try_post(3'000'000)->is_measuring_rate);
 }
 
+TEST_F(BulkLifetimeTest, LaterBurstWaitsForTheRateAgain) {
+  network_.get_channel(0, 1).reports_rate = false;
+  ASSERT_TRUE(try_post(3'000'000));
+  network_.run_for(10s);
+  ASSERT_EQ(count_stored_messages("log"), 0);
+  network_.get_channel(0, 1).rate = 0;
+  ASSERT_TRUE(try_post(100'000));
+  network_.run_for(100ms);
+  EXPECT_TRUE(try_post(3'000'000)->is_measuring_rate);
+}
+
 TEST_F(BulkLifetimeTest, PostsDoNotWaitForABacklogThatIsAllInFlight) {
   network_.run_for(1s);
   network_.get_channel(0, 1).rate = 1e8;
