@@ -152,15 +152,23 @@ Finding check_reverse_path_filter(const Config& config, const filesystem::path& 
 Finding check_forwarding(const Config& config, const filesystem::path& sysctl_directory) {
   std::set<std::string> lan_interfaces;
   if (!config.node.lan_interface.empty()) lan_interfaces.insert(config.node.lan_interface);
+  std::set<std::string> filtered_interfaces;
   for (const InterfaceAddress& address : list_interface_addresses()) {
-    if (address.broadcast && std::ranges::count(config.links, address.interface_name, &LinkConfig::interface) == 0) {
-      lan_interfaces.insert(address.interface_name);
-    }
+    if (!address.broadcast || address.interface_name == config.node.lan_interface) continue;
+    const bool is_link = std::ranges::count(config.links, address.interface_name, &LinkConfig::interface) > 0;
+    (is_link ? filtered_interfaces : lan_interfaces).insert(address.interface_name);
+  }
+  const bool is_forwarding = read_sysctl(sysctl_directory / "net/ipv4/ip_forward") != 0;
+  if (is_forwarding && !filtered_interfaces.empty()) {
+    const std::string message =
+        "net.ipv4.ip_forward is 1, but hosts on a link's interface cannot reach the overlay unless `lan` names it: " +
+        format_names({filtered_interfaces.begin(), filtered_interfaces.end()});
+    if (!lan_interfaces.empty()) return {"forwarding", "ok", message};
+    return {"forwarding", "warning", message,
+            "if this node serves a LAN there, and all of its hosts are trusted, set `lan` in [node] to that interface"};
   }
   if (lan_interfaces.empty()) return {"forwarding", "ok", "this node has no LAN"};
-  if (read_sysctl(sysctl_directory / "net/ipv4/ip_forward") != 0) {
-    return {"forwarding", "ok", "net.ipv4.ip_forward is 1"};
-  }
+  if (is_forwarding) return {"forwarding", "ok", "net.ipv4.ip_forward is 1"};
   return {"forwarding", "warning",
           "net.ipv4.ip_forward is 0, so peers cannot reach the hosts on " +
               format_names({lan_interfaces.begin(), lan_interfaces.end()}),

@@ -71,6 +71,27 @@ TEST_F(DoctorDaemonTest, FindsAnyDifferenceFromTheRunningConfiguration) {
 
 using DoctorNetworkTest = NetworkNamespaceTest;
 
+TEST_F(DoctorNetworkTest, NamesALinkInterfaceWhoseHostsAreNotForwarded) {
+  run_command("ip link add eth0 type veth peer name eth1 && ip address add 192.168.1.1/24 dev eth0");
+  Config config{.links = {{.interface = "eth0"}}};
+  const auto check_forwarding = [&](int ip_forward) {
+    run_command(fmt::format("echo {} > /proc/sys/net/ipv4/ip_forward", ip_forward));
+    const Findings findings = diagnose_host(config, "/proc/sys");
+    return *std::ranges::find(findings, "forwarding", &Finding::check);
+  };
+  EXPECT_EQ(check_forwarding(0).state, "ok");
+  EXPECT_EQ(check_forwarding(1).state, "warning");
+  EXPECT_THAT(check_forwarding(1).message, HasSubstr("unless `lan` names it: eth0"));
+  config.node.lan_interface = "eth0";
+  EXPECT_EQ(check_forwarding(1).message, "net.ipv4.ip_forward is 1");
+
+  // Another LAN explains why forwarding is enabled.
+  config.node.lan_interface.clear();
+  run_command("ip address add 192.168.2.1/24 dev eth1");
+  EXPECT_EQ(check_forwarding(1).state, "ok");
+  EXPECT_THAT(check_forwarding(1).message, HasSubstr("unless `lan` names it: eth0"));
+}
+
 TEST_F(DoctorNetworkTest, FindsLinkWithoutAddressOrRoute) {
   run_command(
       "set -e; ip link add lte type veth peer name far; ip link set far up; ip link set lte up;"
