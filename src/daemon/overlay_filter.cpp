@@ -25,9 +25,6 @@ IpPrefix get_host_prefix(const IpAddress& address) {
   return {address, static_cast<std::uint8_t>(address.get_bytes().size() * 8)};
 }
 
-// VPN programs write a default route as its two halves.
-bool is_default_route(const IpPrefix& prefix) { return prefix.length <= 1; }
-
 // Returns the first address after `network`, unless it ends the address space.
 std::optional<IpAddress> get_end_address(const IpPrefix& network) {
   IpAddress address = network.address;
@@ -224,6 +221,13 @@ void add_forward_chains(const Config& config, const InterfaceRoles& roles, Filte
   }
 }
 
+// IPv4 would deliver the packets of a sink route to this host's own sockets.
+void add_sink_chain(FilterTable& table) {
+  std::vector<FilterRule>& base = table.chains[FilterTable::kOutputChain];
+  *std::ranges::find(base, "lo", &FilterRule::value) = {Field::kOutputInterface, "lo", 0, Verdict::kGoToChain, "sink"};
+  table.chains["sink"] = {{.field = Field::kRemoteDestination, .verdict = Verdict::kDrop}};
+}
+
 }  // namespace
 
 Result<> OverlayFilter::update_rules(const Config& config) {
@@ -231,7 +235,8 @@ Result<> OverlayFilter::update_rules(const Config& config) {
   const auto tunnel_index = static_cast<int>(if_nametoindex(config.node.interface.c_str()));
   std::vector<Route> routes = RouteSocket().list_routes();
   std::erase_if(routes, [&](const Route& route) {
-    return route.interface_index == tunnel_index || is_tunnel_route(route) || !route.is_reachable;
+    return route.interface_index == tunnel_index || is_tunnel_route(route) || is_sink_route(route) ||
+           !route.is_reachable;
   });
   const InterfaceRoles roles = get_interface_roles(config, routes);
 
@@ -240,6 +245,7 @@ Result<> OverlayFilter::update_rules(const Config& config) {
   for (const bool is_input : {true, false}) add_chains(config, roles, is_input, table);
   if (std::ranges::any_of(list_routed_prefixes(config.engine), is_default_route)) {
     add_forward_chains(config, roles, table);
+    add_sink_chain(table);
   }
   if (table == table_ && socket_->has_table(table)) return {};
   return socket_->replace_table(table).map([&] { table_ = std::move(table); });

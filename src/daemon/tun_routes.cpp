@@ -1,5 +1,6 @@
 #include "daemon/tun_routes.hpp"
 
+#include <net/if.h>
 #include <spdlog/spdlog.h>
 
 #include "daemon/overlay_filter.hpp"
@@ -9,6 +10,7 @@ namespace kestrel {
 namespace {
 
 constexpr std::string_view kAliasPrefix = "kestreld ";
+constexpr int kLoopbackIndex = 1;  // In every network namespace.
 
 // Marks a device as that of one configuration file.
 std::string get_interface_alias(const std::filesystem::path& config_path) {
@@ -23,6 +25,16 @@ std::vector<IpPrefix> list_addresses(const std::string& interface_name) {
     if (address.interface_name == interface_name) prefixes.push_back(address.prefix);
   }
   return prefixes;
+}
+
+// Removes the sink routes of the interfaces that no longer exist.
+Result<> remove_unused_sink_routes(RouteSocket& route_socket) {
+  for (const Route& route : route_socket.list_routes(kLoopbackIndex)) {
+    std::array<char, IF_NAMESIZE> name{};
+    if (!is_sink_route(route) || if_indextoname(route.metric - kSinkRouteMetric, name.data()) != nullptr) continue;
+    if (Result<> result = route_socket.change_route(Change::kRemove, route); !result) return result;
+  }
+  return {};
 }
 
 }  // namespace
@@ -49,6 +61,11 @@ bool is_tunnel_route(const Route& route) {
   return route.metric == kTunnelRouteMetric && (route.table == Route::kMainTable || route.table == Route::kLocalTable);
 }
 
+bool is_sink_route(const Route& route) {
+  return route.interface_index == kLoopbackIndex && route.table == Route::kMainTable && route.destination.length == 1 &&
+         route.metric > kSinkRouteMetric;
+}
+
 Result<std::unique_ptr<TunDevice>> open_tunnel(const Config& config, const std::filesystem::path& config_path) {
   auto tun = TunDevice::open_device(config.node.interface, config.node.mtu);
   if (!tun) return tun;
@@ -71,7 +88,7 @@ Result<> remove_unused_tunnels(const std::filesystem::path& config_path) {
     if (interface.alias != alias || interface.has_carrier) continue;
     if (Result<> result = route_socket.remove_interface(interface.index); !result) return result;
   }
-  return OverlayFilter().remove_unused_filters();
+  return remove_unused_sink_routes(route_socket).and_then([] { return OverlayFilter().remove_unused_filters(); });
 }
 
 Result<> remove_stopped_tunnel(const std::filesystem::path& config_path) {
@@ -109,9 +126,16 @@ Result<> configure_tunnel(int interface_index, const Config& config, std::span<c
   }
 
   std::set<IpPrefix> missing_prefixes = list_routed_prefixes(config.engine);
+  std::set<IpPrefix> missing_sinks;
+  std::ranges::copy_if(missing_prefixes, std::inserter(missing_sinks, missing_sinks.end()), is_default_route);
+  const std::uint32_t sink_metric = kSinkRouteMetric + interface_index;
   std::vector<Route> obsolete_routes;
-  for (const Route& route : route_socket.list_routes(interface_index)) {
-    if (is_tunnel_route(route) && missing_prefixes.erase(route.destination) == 0) obsolete_routes.push_back(route);
+  for (const Route& route : route_socket.list_routes()) {
+    const bool is_own_sink = is_sink_route(route) && route.metric == sink_metric;
+    if (!is_own_sink && (route.interface_index != interface_index || !is_tunnel_route(route))) continue;
+    if ((is_own_sink ? missing_sinks : missing_prefixes).erase(route.destination) == 0) {
+      obsolete_routes.push_back(route);
+    }
   }
   for (const IpPrefix& prefix : missing_prefixes) {
     // IPv6 looks up a multicast destination in the local table, where every interface has a route to ff00::/8.
@@ -120,6 +144,15 @@ Result<> configure_tunnel(int interface_index, const Config& config, std::span<c
                                                            .interface_index = interface_index,
                                                            .table = is_local ? Route::kLocalTable : Route::kMainTable,
                                                            .metric = kTunnelRouteMetric}));
+  }
+  for (const IpPrefix& prefix : missing_sinks) {
+    // This fails while the loopback interface is down, which must not keep the tunnel from working.
+    const Result<> result = route_socket.change_route(
+        Change::kAdd, {.destination = prefix, .interface_index = kLoopbackIndex, .metric = sink_metric});
+    if (!result) {
+      spdlog::warn("lo: {}; its traffic is unprotected while {} is down", result.error().message,
+                   config.node.interface);
+    }
   }
   for (const Route& route : obsolete_routes) record_result(route_socket.change_route(Change::kRemove, route));
   return first_result;

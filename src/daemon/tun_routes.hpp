@@ -13,18 +13,28 @@ namespace kestrel {
 // serves the same prefix.
 inline constexpr std::uint32_t kTunnelRouteMetric = 2000;
 
+// The kernel deletes the routes of an interface that goes down, and the packet filter cannot tell the traffic for a
+// default route from that of a socket which is bound to a link. So each half of a default route also has a sink route
+// to the loopback interface, which such a socket ignores. Its metric is this plus the index of the tunnel's interface.
+inline constexpr std::uint32_t kSinkRouteMetric = 0x4B00'0000;
+
+// VPN programs write a default route as its two halves.
+inline bool is_default_route(const IpPrefix& prefix) { return prefix.length <= 1; }
+
 // Returns the prefixes that the host must route into the tunnel. A default route is split into two halves, which take
 // precedence over the host's own default route without replacing it.
 std::set<IpPrefix> list_routed_prefixes(const EngineSettings& settings);
 
 // Whether configure_tunnel adds routes of this kind.
 bool is_tunnel_route(const Route& route);
+bool is_sink_route(const Route& route);
 
 // Opens the TUN device of `config`, with its addresses, routes and packet filter. Removes the devices that the file at
 // `config_path` named earlier.
 Result<std::unique_ptr<TunDevice>> open_tunnel(const Config& config, const std::filesystem::path& config_path);
 
-// Removes the devices that were opened for the file at `config_path`, and their filters, unless they are in use.
+// Removes the devices that were opened for the file at `config_path`, with their filters and sink routes, unless they
+// are in use.
 Result<> remove_unused_tunnels(const std::filesystem::path& config_path);
 
 // The same, but fails if the file's device is in use, or if it has none and another file has one.

@@ -141,6 +141,43 @@ TEST_P(OverlayFilterTest, SendsNoOverlayAddressWithoutTheTunnelsRoutes) {
   EXPECT_TRUE(is_delivered(1, kWan, kPeerLan));
 }
 
+TEST_P(OverlayFilterTest, SendsNothingForTheTunnelsDefaultRouteWithoutItsInterface) {
+  constexpr int kRemote = 77;
+  setns(other_namespace_.get_number(), CLONE_NEWNET);
+  add_address("lo", get_address(kRemote, 2));
+  setns(node_namespace_.get_number(), CLONE_NEWNET);
+  const Config split_config = config_;
+  config_.engine.peers[0].allowed_ips.push_back(*parse_prefix(GetParam() ? "::/0" : "0.0.0.0/0"));
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  const std::string destination = format_endpoint({*parse_address(get_address(kRemote, 2)), 9});
+  for (const std::string command : {"true", "ip link set kestrel0 down", "ip link set kestrel0 up"}) {
+    SCOPED_TRACE(command);
+    run_command(command);
+    expect_local_traffic();
+    const TestSocket local_receiver = open_socket(1, GetParam() ? "::" : "0.0.0.0", 14550);
+    for (const int source : {kWan, kLan}) EXPECT_TRUE(is_blocked(1, source, kRemote, 14551));
+    const TestSocket sender = open_socket(1, get_address(kWan, 1), 9);
+    const SocketAddress address = to_socket_address({*parse_address(get_address(kRemote, 2)), 14550});
+    sendto(sender.get_descriptor().get_number(), "x", 1, 0, &address.generic, sizeof address);
+    EXPECT_FALSE(local_receiver.receive_datagram(50ms));
+    sender.send_datagram(format_endpoint({*parse_address(get_address(kLan, 1)), 14550}), Bytes(1));
+    EXPECT_TRUE(local_receiver.receive_datagram(kTestTimeout));
+
+    const TestSocket remote_receiver = open_socket(2, get_address(kRemote, 2), 9);
+    ASSERT_EQ(setsockopt(sender.get_descriptor().get_number(), SOL_SOCKET, SO_BINDTODEVICE, "wan0", 4), 0);
+    sender.send_datagram(destination, Bytes(1));
+    EXPECT_TRUE(remote_receiver.receive_datagram(kTestTimeout));
+  }
+  ASSERT_TRUE(open_tunnel(split_config, "/a.toml"));
+  EXPECT_TRUE(is_delivered(1, kWan, kRemote));
+
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  run_command("ip link delete kestrel0");
+  EXPECT_TRUE(is_blocked(1, kWan, kRemote));
+  ASSERT_TRUE(remove_unused_tunnels("/a.toml"));
+  EXPECT_TRUE(is_delivered(1, kWan, kRemote));
+}
+
 TEST_P(OverlayFilterTest, ARouteOnALinkDoesNotExemptANode) {
   run_command(fmt::format("ip route add {} via {}", get_address(kOverlay, 2), get_address(kMesh, 2)));
   ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
