@@ -9,6 +9,6 @@
 **Fix.** The message is stored again under its id. Purged ranges replace a single watermark, so earlier acknowledged messages
 keep their state.
 
-**Attempts and cost.** Only an epoch's newest 64 purged runs are known.
+**Attempts and cost.** Only an epoch's newest 64 purged runs were kept, which was [LOSS30](loss30-many-purges.md).
 
 **Test.** `BulkStreamRecordTest.RepeatedKeyStoresAPurgedMessageAgainAndArrivesOnce`; the case of this name.

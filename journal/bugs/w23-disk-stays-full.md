@@ -8,8 +8,7 @@
 
 **Fix.** The reserve is renamed to the log, which is then reused in place.
 
-**Attempts and cost.** Each commit then needs a checkpoint. **Partly open:** without a reserve, or on a copy-on-write file
-system, the store is still read-only. The read-only tests now use a copy-on-write volume.
+**Attempts and cost.** Each commit then needs a checkpoint. The read-only tests now use a copy-on-write volume. The rest is
+[HANG48](hang48-full-disk-without-reserve.md).
 
-**Test.** `BulkSpaceTest.InboxDrainsAndOutboxIsPurgedWhileAnotherProgramTakesAllFreedSpace`. The case
-`store-full-disk-without-reserve` still fails.
+**Test.** `BulkSpaceTest.InboxDrainsAndOutboxIsPurgedWhileAnotherProgramTakesAllFreedSpace`.

@@ -53,7 +53,9 @@ class BulkCore::Driver {
 
   void flush_log() {
     try {
-      if (is_writable()) store_->get_context().store.flush_log();
+      if (!is_writable()) return;
+      store_->get_context().store.flush_log();
+      allocate_empty_log(volume_);
     } catch (const StoreError& error) {
       handle_write_error(error, store_->get_context().now);
     }

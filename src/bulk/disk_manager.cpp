@@ -51,14 +51,15 @@ void DiskManager::update_reserve() {
       kMinReserveBytes + message_count * kReserveBytesPerMessage / kCheckpointBytes * kCheckpointBytes;
   std::uint64_t reserve_bytes = volume_.get_reserve_bytes();
   if (reserve_bytes > size + (message_count == 0 ? 0 : kCheckpointBytes) &&
-      volume_.get_available_bytes() >= kMarginBytes) {
-    volume_.release_reserve();
-    reserve_bytes = 0;
+      volume_.get_available_bytes() >= kMarginBytes && volume_.allocate_reserve(size)) {
+    reserve_bytes = size;
   }
   // The reserve grows in steps, so that a disk with little space has at least the minimum.
   while (reserve_bytes < size) {
     const std::uint64_t next_size = std::max(kMinReserveBytes, reserve_bytes + kCheckpointBytes);
-    if (volume_.get_available_bytes() < next_size - reserve_bytes + kMarginBytes) break;
+    // Without a reserve the log has kept its space, which is the margin.
+    const std::uint64_t log_bytes = reserve_bytes < kMinReserveBytes ? get_log_bytes(volume_) : 0;
+    if (volume_.get_available_bytes() < next_size - reserve_bytes + subtract_saturating(kMarginBytes, log_bytes)) break;
     if (!volume_.allocate_reserve(next_size)) {
       // A failed allocation can leave a part, which would take the last of a user's quota.
       if (reserve_bytes < kMinReserveBytes) volume_.release_reserve();

@@ -184,7 +184,8 @@ std::uint64_t DiskVolume::get_available_bytes() const {
 bool DiskVolume::allocate_reserve(std::uint64_t size) {
   const FileDescriptor file(
       openat(descriptor_.get_number(), kReserveName, O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  return file.is_open() && posix_fallocate(file.get_number(), 0, static_cast<off_t>(size)) == 0;
+  return file.is_open() && posix_fallocate(file.get_number(), 0, static_cast<off_t>(size)) == 0 &&
+         ftruncate(file.get_number(), static_cast<off_t>(size)) == 0;
 }
 
 void DiskVolume::release_reserve() { unlinkat(descriptor_.get_number(), kReserveName, 0); }

@@ -85,7 +85,7 @@ void Inbox::acknowledge_absent_message(const std::string& stream, MessageId id) 
 
 bool Inbox::purge_message(Epoch& epoch, std::uint64_t sequence) {
   std::vector<SequenceRange> ranges = epoch.inbound.skipped_ranges;
-  merge_ranges(ranges, {{sequence, sequence}});
+  insert_sequence(ranges, sequence);
   // A purge from the start of the epoch adds only one range.
   const std::size_t max_range_count = kMaxSkippedRangeCount / (sequence == get_consumed_sequence(epoch) + 1 ? 1 : 2);
   if (ranges.size() > std::max(max_range_count, epoch.inbound.skipped_ranges.size())) return false;

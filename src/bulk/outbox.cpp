@@ -8,7 +8,8 @@ constexpr std::size_t kKeptEpochCount = 256;
 // A retry opens an epoch before it has emptied the old one, so it must be able to pass the limit.
 constexpr std::size_t kMaxRetryEpochCount = kMaxOutboundEpochCount + 256;
 constexpr Duration kMinExpiryInterval = 1s;
-constexpr std::size_t kMaxPurgedRangeCount = 64;
+// Each commit rewrites the purged ranges of an epoch that it changes, so one with this many takes no more messages.
+constexpr std::size_t kMaxCurrentPurgedRangeCount = 64;
 
 }  // namespace
 
@@ -65,11 +66,8 @@ bool Outbox::retry_message(Epoch& epoch, const MessageRow& row) {
 void Outbox::purge_message(Epoch& epoch, const MessageRow& row) {
   const MessageId id = epoch.get_message_id(row);
   modify_progress(id.epoch, [&](OutboundProgress& progress) {
-    std::vector<SequenceRange>& ranges = progress.purged_ranges;
-    merge_ranges(ranges, {{id.sequence, id.sequence}});
-    if (ranges.size() <= kMaxPurgedRangeCount) return;
-    progress.purged_sequence = std::max(progress.purged_sequence, ranges.front().last);
-    ranges.erase(ranges.begin());
+    insert_sequence(progress.purged_ranges, id.sequence);
+    progress.is_current &= progress.purged_ranges.size() < kMaxCurrentPurgedRangeCount;
   });
   epochs_.delete_message(epoch, row);
 }
@@ -84,9 +82,12 @@ void Outbox::modify_progress(std::uint64_t id, const std::function<void(Outbound
   }
 }
 
-bool Outbox::is_purged(MessageId id) {
-  const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
-  return epoch && contains_sequence(epoch->outbound.purged_ranges, id.sequence);
+bool Outbox::is_discarded(const std::string& stream, const PostedKey& key) {
+  const std::optional<Epoch> epoch = epochs_.load_epoch(key.id.epoch);
+  if (!epoch) return false;
+  if (contains_sequence(epoch->outbound.purged_ranges, key.id.sequence)) return true;
+  // A key of format 1 did not travel with its message, so the receiver could not discard a second copy.
+  return key.body_hash != 0 && !is_acknowledged(stream, key.id) && !epochs_.find_message(stream, key.id);
 }
 
 void Outbox::detect_lost_retry(MessageId position) {

@@ -20,7 +20,7 @@ class Outbox {
   void restore_epoch(Epoch epoch);
 
   // Returns nothing if the message needs a new epoch and there are kMaxOutboundEpochCount. A nonzero `id` is that of a
-  // purged message which is posted again.
+  // discarded message which is posted again.
   std::optional<MessageId> append_message(const std::string& stream, ByteView payload, const MessageKey& key,
                                           MessageId id);
   // Moves an expired message to the end of its stream. The receiver discards it there if the first copy has arrived.
@@ -32,8 +32,8 @@ class Outbox {
 
   // Whether the message `id`, which the outbox does not hold, is known to have been acknowledged.
   bool is_acknowledged(const std::string& stream, MessageId id);
-  // Whether the message `id` is known to have been purged.
-  bool is_purged(MessageId id);
+  // Whether the message of `key` has been purged, or may have been lost to damage.
+  bool is_discarded(const std::string& stream, const PostedKey& key);
   // `position` is where the receiver last got a retried message.
   void detect_lost_retry(MessageId position);
   // Whether any copy of a message that is not known to be delivered may have reached the receiver.

@@ -59,6 +59,19 @@ void merge_ranges(std::vector<SequenceRange>& ranges, std::vector<SequenceRange>
   for (const SequenceRange& range : added_ranges) append_range(ranges, range);
 }
 
+void insert_sequence(std::vector<SequenceRange>& ranges, std::uint64_t sequence) {
+  const auto range = std::ranges::lower_bound(ranges, sequence - 1, {}, &SequenceRange::last);
+  if (range == ranges.end() || range->first > sequence + 1) {
+    ranges.insert(range, {sequence, sequence});
+    return;
+  }
+  *range = {std::min(range->first, sequence), std::max(range->last, sequence)};
+  if (const auto next = std::next(range); next != ranges.end() && next->first == range->last + 1) {
+    range->last = next->last;
+    ranges.erase(next);
+  }
+}
+
 void remove_sequence(std::vector<SequenceRange>& ranges, std::uint64_t sequence) {
   for (const auto [first, last] : std::exchange(ranges, {})) {
     if (first < sequence) ranges.push_back({first, std::min(last, sequence - 1)});

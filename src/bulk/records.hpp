@@ -78,8 +78,8 @@ struct SequenceRange {
 
 struct OutboundProgress {
   std::uint64_t consumed_sequence = 0;       // Up to here every message is expired, or acknowledged and deleted.
-  std::uint64_t purged_sequence = 0;         // Up to here a missing message may have been purged.
-  std::vector<SequenceRange> purged_ranges;  // The purged messages after purged_sequence.
+  std::uint64_t purged_sequence = 0;         // Up to here a missing row may be lost, or purged by format 1.
+  std::vector<SequenceRange> purged_ranges;  // The purged messages.
   std::uint64_t acknowledged_sequence = 0;   // Of the last message that the application is known to have acknowledged.
   MessageId predecessor;                     // The stream's last message before this epoch, or zero.
 
@@ -174,6 +174,7 @@ struct PeerRecord {
 void append_range(std::vector<SequenceRange>& ranges, SequenceRange range);
 // Adds `added_ranges` to the ascending `ranges`, and joins those that touch.
 void merge_ranges(std::vector<SequenceRange>& ranges, std::vector<SequenceRange> added_ranges);
+void insert_sequence(std::vector<SequenceRange>& ranges, std::uint64_t sequence);
 void remove_sequence(std::vector<SequenceRange>& ranges, std::uint64_t sequence);
 bool contains_sequence(const std::vector<SequenceRange>& ranges, std::uint64_t sequence);
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint64_t kApplicationId = 0x4b53544c;  // "KSTL"
 constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint64_t kMaxKeptLogBytes = 8 * kCheckpointBytes;
 
 constexpr std::string_view kFormat1Tables = R"(
 CREATE TABLE header (key INTEGER PRIMARY KEY, store_time INTEGER, wall_time INTEGER, monotonic_time INTEGER,
@@ -93,12 +94,24 @@ std::uint64_t read_format_version(Database& database) {
 }  // namespace
 
 void flush_log(Database& database, Volume& volume) {
-  const std::uint64_t log_bytes = volume.open_file(kLogName, StoreAccess::kReadOnly)->get_size();
-  if (volume.get_reserve_bytes() > 0 || volume.get_available_bytes() + log_bytes >= kMinReserveBytes + kMarginBytes) {
-    database.flush_log();
-  } else {
-    database.execute_statement("PRAGMA wal_checkpoint(RESTART)");
+  if (volume.get_reserve_bytes() >= kMinReserveBytes) return database.flush_log();
+  std::uint64_t frame_count = 0;
+  if (Query query = database.start_query("PRAGMA wal_checkpoint(RESTART)"); query.fetch_row()) {
+    frame_count = query.get_integer(1);
   }
+  if (frame_count <= 1 && get_log_bytes(volume) <= kCheckpointBytes) return;
+  // The old frames stay valid until the next commit, and damage to one would replay those before it over newer pages.
+  // This commit changes nothing, and frees the log's space above the limit.
+  database.execute_script(
+      fmt::format("PRAGMA journal_size_limit = {}; PRAGMA user_version = {}; PRAGMA journal_size_limit = {}",
+                  kCheckpointBytes, database.query_integer("PRAGMA user_version"), kMaxKeptLogBytes));
+}
+
+std::uint64_t get_log_bytes(Volume& volume) { return volume.open_file(kLogName, StoreAccess::kReadOnly)->get_size(); }
+
+void allocate_empty_log(Volume& volume) {
+  if (get_log_bytes(volume) > 0 || volume.get_available_bytes() < kCheckpointBytes) return;
+  volume.open_file(kLogName, StoreAccess::kReadWrite)->write_bytes(0, Bytes(kCheckpointBytes));
 }
 
 Database open_database(Volume& volume, const std::string& name, StoreAccess access) {
@@ -126,7 +139,7 @@ Database open_database(Volume& volume, const std::string& name, StoreAccess acce
   database.execute_script(
       fmt::format("PRAGMA journal_mode = WAL; PRAGMA cache_size = -2048; PRAGMA wal_autocheckpoint = {};"
                   "PRAGMA journal_size_limit = {}",
-                  kCheckpointBytes / kPageBytes, 8 * kCheckpointBytes));
+                  kCheckpointBytes / kPageBytes, kMaxKeptLogBytes));
   flush_log(database, volume);
   if (version < kFormatVersion) {
     database.execute_script(fmt::format("BEGIN; {} {} {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT",

@@ -16,8 +16,11 @@ inline constexpr std::uint64_t kMinReserveBytes = 2 * kCheckpointBytes;
 // Left free for the log, beyond the reserve.
 inline constexpr std::uint64_t kMarginBytes = kCheckpointBytes;
 
-// As Database::flush_log, but the log keeps its space if that stands in for the reserve.
+// As Database::flush_log, but without a reserve the log keeps kCheckpointBytes of its space.
 void flush_log(Database& database, Volume& volume);
+std::uint64_t get_log_bytes(Volume& volume);
+// Fills an empty log with zeros, so that a copy of the store without the reserve can commit on a full disk.
+void allocate_empty_log(Volume& volume);
 
 // Throws StoreError if it fails. A read-only database of format 1 is not migrated: the later tables are empty, and
 // `SELECT *` reads the later columns as 0.

@@ -56,7 +56,7 @@ class Volume {
   [[nodiscard]] virtual std::uint64_t get_available_bytes() const = 0;
 
   // The reserve is space that the store holds back, so that it can still commit deletions on a full file system.
-  // Returns whether the reserve is now allocated. Neither throws.
+  // Returns whether the reserve now has `size` bytes. Neither throws.
   virtual bool allocate_reserve(std::uint64_t size) = 0;
   virtual void release_reserve() = 0;
   [[nodiscard]] virtual std::uint64_t get_reserve_bytes() const = 0;

@@ -56,6 +56,11 @@ void TestNetwork::kill_node(std::size_t index) {
   }
 }
 
+void TestNetwork::stop_node(std::size_t index) {
+  if (nodes_[index].core) get_core(index).flush_log();
+  kill_node(index);
+}
+
 void TestNetwork::cut_power(std::size_t index, double survival_probability) {
   kill_node(index);
   TestNode& node = nodes_[index];

@@ -56,6 +56,8 @@ class TestNetwork {
 
   void start_node(std::size_t index);
   void kill_node(std::size_t index);
+  // As SIGTERM does.
+  void stop_node(std::size_t index);
   // Kills the node, drops its unsynced writes, and restarts its monotonic clock.
   void cut_power(std::size_t index, double survival_probability = 0);
   void restart_node(std::size_t index);
