@@ -10,6 +10,10 @@ command bypassed it.
 [ref2-commands-reordered-at-start.md](ref2-commands-reordered-at-start.md). Selecting every fragment was rejected,
 because fragmented video would then fill the commands' own queue.
 
-**Left.** Behind more than 512 queued packets, a command still overtakes a fragmented one.
+**In a flood.** Behind more than 512 queued packets, a command still overtook a fragmented one. After a first fragment,
+the next command of that flow now waits until the queue has reached its ingress time, by which the sender had written every
+fragment. Other flows still bypass the queue. Releasing it when the queue reaches the first fragment's copy was considered,
+and is wrong when a batch ends between the fragments. The filter also did not parse IPv6's fragment header, so it saw
+no part of such a datagram.
 
-**Test.** `TunQueueTest.CommandDoesNotOvertakeAFragmentedOne`. The tester's script now gets 200 of 200 in order.
+**Test.** `TunQueueTest.CommandDoesNotOvertakeAFragmentedOne` and `OnlyCommandsOfOtherFlowsOvertakeAFragmentedOneInAFlood`. The tester's script now gets 200 of 200 in order.

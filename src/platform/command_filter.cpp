@@ -1,6 +1,7 @@
 #include "platform/command_filter.hpp"
 
 #include <linux/if_packet.h>
+#include <netinet/ip6.h>
 
 #include "platform/packet_filter.hpp"
 #include "traffic/ip_packet.hpp"
@@ -47,11 +48,18 @@ Program compile_parser() {
   Program ipv6 = {make_statement(BPF_LD | BPF_H | BPF_ABS, 0), make_statement(BPF_ALU | BPF_RSH, 6),
                   make_statement(BPF_ALU | BPF_AND, 0x3f), make_statement(BPF_ST, kDscp),
                   make_statement(BPF_LDX | BPF_IMM, kIpv6HeaderSize)};
-  append_program(ipv6, compile_field_load(BPF_B | BPF_ABS, 6, kProtocol));
   for (const auto& [offset, field] : {std::pair{8U, kSource}, {24U, kDestination}}) {
     append_program(ipv6, compile_field_load(BPF_W | BPF_ABS, offset, field + 1));
     append_program(ipv6, compile_field_load(BPF_W | BPF_ABS, offset + 12, field + 2));
   }
+  append_program(ipv6, compile_field_load(BPF_B | BPF_ABS, 6, kProtocol));
+  // A fragment header names the protocol, and only the first fragment has ports.
+  Program fragment = compile_field_load(BPF_B | BPF_ABS, kIpv6HeaderSize, kProtocol);
+  append_program(fragment, {make_statement(BPF_LDX | BPF_IMM, kIpv6HeaderSize + sizeof(ip6_frag)),
+                            make_statement(BPF_LD | BPF_H | BPF_ABS, kIpv6HeaderSize + 2),
+                            make_jump(BPF_JSET, 0xfff8, ports.size(), 0)});
+  ipv6.push_back(make_jump(BPF_JEQ, IPPROTO_FRAGMENT, 0, fragment.size()));
+  append_program(ipv6, fragment);
 
   Program ipv4 = {make_statement(BPF_LD | BPF_B | BPF_ABS, 1), make_statement(BPF_ALU | BPF_RSH, 2),
                   make_statement(BPF_ST, kDscp), make_statement(BPF_LDX | BPF_B | BPF_MSH, 0)};

@@ -128,6 +128,7 @@ Result<> TunDevice::read_packets(bool is_readable, const PacketHandler& handle_p
       next_timeout_ = std::min(next_timeout_, change_end);
     } else {
       pass_held_commands(held_commands_.size(), handle_packet);
+      fragmented_flows_.clear();
     }
   } else {
     bypass_queue(handle_packet);
@@ -151,6 +152,7 @@ Result<bool> TunDevice::read_queue(bool is_readable, const PacketHandler& handle
     read_command_tap();
     const TimePoint now = read_clock();
     const TimePoint ingress_time = ingress_clock_.take_ingress_time(now);
+    queue_ingress_time_ = ingress_time;
     if (next_filter_ && ingress_time > filter_change_time_) finish_filter_change();
     const MutableByteView bytes = MutableByteView(read_buffer_).first(size);
     const ByteView packet = bytes.subspan(sizeof(OffloadHeader));
@@ -176,7 +178,9 @@ void TunDevice::read_command_tap() {
     if (count == 2 * kCommandQueueLength) return;
     const ByteView bytes = ByteView(command_buffer_).first(command_tap_->read_oldest_packet(command_buffer_));
     const TimePoint ingress_time = command_clock_.take_ingress_time(read_clock());
-    if (!bytes.empty()) held_commands_.push_back({{bytes.begin(), bytes.end()}, ingress_time});
+    if (bytes.empty()) continue;
+    const PacketInfo info = parse_ip_packet(bytes.subspan(sizeof(OffloadHeader))).value_or(PacketInfo{});
+    held_commands_.push_back({{bytes.begin(), bytes.end()}, ingress_time, info.key, info.is_first_fragment});
   }
   command_clock_.handle_empty_timestamps();
 }
@@ -184,18 +188,29 @@ void TunDevice::read_command_tap() {
 std::size_t TunDevice::pass_held_commands(std::size_t count, const PacketHandler& handle_packet) {
   std::size_t packet_count = 0;
   for (; count > 0; --count, held_commands_.pop_front()) {
-    HeldCommand& command = held_commands_.front();
-    if (!command_filter_.accepts_packet(command.get_packet())) continue;
-    packet_count += pass_packets(command.bytes, command.ingress_time, read_clock(), handle_packet);
+    packet_count += pass_command(held_commands_.front(), handle_packet);
   }
   return packet_count;
+}
+
+std::size_t TunDevice::pass_command(HeldCommand& command, const PacketHandler& handle_packet) {
+  if (!command_filter_.accepts_packet(command.get_packet())) return 0;
+  fragmented_flows_.erase(command.flow);
+  if (command.is_first_fragment) fragmented_flows_.insert(command.flow);
+  return pass_packets(command.bytes, command.ingress_time, read_clock(), handle_packet);
 }
 
 // During a change of the filter, a command could overtake earlier ones of its flow that the tap has not seen.
 void TunDevice::bypass_queue(const PacketHandler& handle_packet) {
   if (next_filter_) return;
   read_command_tap();
-  pass_held_commands(held_commands_.size(), handle_packet);
+  for (HeldCommand& command : std::exchange(held_commands_, {})) {
+    if (fragmented_flows_.contains(command.flow) && command.ingress_time >= queue_ingress_time_) {
+      held_commands_.push_back(std::move(command));
+    } else {
+      pass_command(command, handle_packet);
+    }
+  }
 }
 
 // The device's queue dropped what the tap saw, the daemon did not read, and the queue cannot still hold.

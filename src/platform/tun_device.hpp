@@ -2,12 +2,14 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <string>
 
 #include "platform/command_filter.hpp"
 #include "platform/drop_counter.hpp"
 #include "platform/offload.hpp"
 #include "platform/transmit_tap.hpp"
+#include "traffic/ip_packet.hpp"
 
 namespace kestrel {
 
@@ -47,6 +49,8 @@ class TunDevice {
 
     Bytes bytes;  // An OffloadHeader and the packet.
     TimePoint ingress_time;
+    FlowKey flow;
+    bool is_first_fragment = false;
   };
 
   TunDevice(FileDescriptor descriptor, int interface_index, std::unique_ptr<TransmitTap> timestamp_tap,
@@ -57,7 +61,8 @@ class TunDevice {
   // Removes the first `count` of held_commands_, and passes those that command_filter_ selects. The device's queue
   // supplies the others. Returns the number of packets.
   std::size_t pass_held_commands(std::size_t count, const PacketHandler& handle_packet);
-  // Passes the commands that wait behind more than a batch.
+  std::size_t pass_command(HeldCommand& command, const PacketHandler& handle_packet);
+  // Passes the commands that wait behind more than a batch, unless they would overtake fragments of their flow.
   void bypass_queue(const PacketHandler& handle_packet);
   // Requires that the device's queue holds no packet from before filter_change_time_.
   void finish_filter_change() { command_filter_ = *std::exchange(next_filter_, std::nullopt); }
@@ -76,7 +81,10 @@ class TunDevice {
   // Read from the tap. Each waits for its copy in the device's queue, because the tap can miss earlier packets of its
   // flow: fragments without ports, and those from before a change of the filter.
   std::deque<HeldCommand> held_commands_;
-  std::uint64_t queue_packet_count_ = 0;  // Read from the device's queue, without the copies of commands.
+  // The last command of each was a first fragment, so the others may still be in the device's queue.
+  std::set<FlowKey> fragmented_flows_;
+  TimePoint queue_ingress_time_ = kDistantPast;  // Of the last packet that was read from the device's queue.
+  std::uint64_t queue_packet_count_ = 0;         // Read from the device's queue, without the copies of commands.
   TimePoint drop_count_time_ = kDistantPast;
   TimePoint next_timeout_ = kDistantPast;
   TimePoint idle_timeout_ = kDistantPast;

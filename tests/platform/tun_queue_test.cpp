@@ -143,22 +143,43 @@ TEST_F(TunQueueTest, CommandDoesNotOvertakeAFragmentedOne) {
   }
 }
 
-// An open bug; see tests/cases/deadline-fragments-in-flood.sh.
-TEST_F(TunQueueTest, DISABLED_CommandDoesNotOvertakeAFragmentedOneInAFlood) {
+TEST_F(TunQueueTest, OnlyCommandsOfOtherFlowsOvertakeAFragmentedOneInAFlood) {
+  run_command("ip address add fd09::1/64 dev tun0 nodad");
+  ASSERT_TRUE(wait_for_local_route("fd09::1"));
   select_flow(true);
   std::this_thread::sleep_for(2 * IngressClock::kMaxEnqueueDelay);
   read_batch();
-  send_other_packets(2 * TunDevice::kBatchPacketCount);
-  socket_->send_datagram("10.9.0.2:7", Bytes(2000));
-  socket_->send_datagram("10.9.0.2:7", {1});
-  std::vector<bool> fragments;
-  while (wait_until_readable(tun_->get_descriptor(), 0s)) {
-    ASSERT_TRUE(tun_->read_packets(true, [&](ByteView packet, TimePoint, TimePoint) {
-      const PacketInfo info = parse_ip_packet(packet).value();
-      if (info.is_fragment || info.key.destination_port == kFlowPort) fragments.push_back(info.is_fragment);
-    }));
+  constexpr std::size_t kBatchSize = TunDevice::kBatchPacketCount;
+  for (const auto& [local, remote] : {std::pair{"10.9.0.1:8", "10.9.0.2:7"}, {"[fd09::1]:8", "[fd09::2]:7"}}) {
+    const TestSocket socket(local);
+    // A batch ends before, within and after the fragments.
+    for (std::size_t backlog = 2 * kBatchSize - 6; backlog <= 2 * kBatchSize + 1; ++backlog) {
+      send_other_packets(backlog);
+      for (int round = 0; round < 2; ++round) {
+        socket.send_datagram(remote, Bytes(3000));
+        socket.send_datagram(remote, {1});
+      }
+      socket_->send_datagram("10.9.0.2:7", {1});
+      std::vector<bool> fragments;
+      std::size_t other_count = 0;
+      std::optional<std::size_t> other_flow_index;
+      while (wait_until_readable(tun_->get_descriptor(), 0s)) {
+        ASSERT_TRUE(tun_->read_packets(true, [&](ByteView packet, TimePoint, TimePoint) {
+          const PacketInfo info = parse_ip_packet(packet).value();
+          if (info.is_fragment || info.key.source_port == 8) {
+            fragments.push_back(info.is_fragment);
+          } else if (info.key.destination_port == kFlowPort) {
+            other_flow_index = other_count;
+          } else if (!info.key.destination.is_multicast()) {
+            ++other_count;
+          }
+        }));
+      }
+      EXPECT_THAT(fragments, testing::ElementsAre(true, true, true, false, true, true, true, false))
+          << remote << " backlog=" << backlog;
+      EXPECT_EQ(other_flow_index, 0U) << remote << " backlog=" << backlog;
+    }
   }
-  EXPECT_THAT(fragments, testing::ElementsAre(true, true, false));
 }
 
 TEST_F(TunQueueTest, NeverPostdatesAPacketInALongerQueue) {
