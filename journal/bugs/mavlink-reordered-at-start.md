@@ -1,4 +1,4 @@
-# Unaligned MAVLink that starts inside a frame is reordered (open)
+# Unaligned MAVLink that starts inside a frame was reordered
 
 **Found by** an independent tester (a model): over a radio and a satellite, the first four 32-byte datagrams of a serial
 bridge arrived 300 ms late.
@@ -10,4 +10,11 @@ becomes `position`, which takes the radio.
 the order, but the wait outlasted the deadline, and about 430 ms of the stream was dropped in place of the four
 datagrams.
 
-**Left to try.** Treat a flow on a MAVLink port as `position` while it is being recognized.
+**Fix.** A flow on a MAVLink port is `position` for its first 1,120 bytes, which hold the end of any frame and three more.
+A limit of 16 datagrams, which recognition had, is too little for a bridge that sends a few bytes at a time.
+
+**Cost.** Other traffic on those ports has a deadline for its first 1,120 bytes, and then changes class.
+`DoesNotRecognizeOtherContentOnItsPorts` expected `default` from the first byte, and now checks that boundary. A ground
+station's stream that starts inside a frame still moves to `command` once, as any flow does when it shows a controller.
+
+**Test.** `MavlinkFlowTest.GivesOneClassToShortDatagramsThatStartInsideAFrame`; the case `deadline-mavlink-reordered-at-start`.

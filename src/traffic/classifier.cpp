@@ -148,9 +148,10 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
       // A receiver refuses a command under a group key, which only the command class does not use.
       result.traffic_class = is_multicast && mavlink.has_command() ? TrafficClass::kCommand
                                                                    : mavlink.get_datagram_class(info.payload.size());
-      if (result.traffic_class == TrafficClass::kPosition && mavlink.is_separable_transfer() &&
+      if (result.traffic_class == TrafficClass::kPosition && mavlink.has_only_transfers() &&
           flow.mavlink->detect_download(info.payload.size(), now)) {
-        result.traffic_class = TrafficClass::kDefault;
+        result.is_ordered_download = !mavlink.may_be_overtaken();
+        if (!result.is_ordered_download) result.traffic_class = TrafficClass::kDefault;
       }
       if (result.traffic_class == TrafficClass::kCommand) result.radio_class = mavlink.get_radio_class();
     }
@@ -168,6 +169,11 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
                                    : MediaKind::kUnknown;
   if (!result.is_configured) result.traffic_class = get_udp_class(info, media_kind);
   if (result.traffic_class == TrafficClass::kPosition) traits = get_cot_traits(info.payload);
+  // The rest of a stream that starts inside a frame would overtake datagrams of the default class.
+  if (!result.is_configured && result.traffic_class == TrafficClass::kDefault && flow.mavlink &&
+      flow.mavlink->flow.is_undecided()) {
+    result.traffic_class = TrafficClass::kPosition;
+  }
   if (result.traffic_class != TrafficClass::kVideo) return;
   result.is_self_repairing = media_kind == MediaKind::kSrt;
   if (media_kind == MediaKind::kRtpVideo) {

@@ -8,6 +8,8 @@ namespace {
 // Random bytes resemble a run of frames now and then, so after this many datagrams only a checksum is evidence.
 constexpr std::size_t kProbeDatagramCount = 16;
 constexpr std::size_t kMinRunLength = 3;
+// The end of a frame and a run, all of the largest size.
+constexpr std::size_t kMaxProbeSize = (kMinRunLength + 1) * 280;
 // Above any request or mission item.
 constexpr std::size_t kMaxCommandDatagramSize = 64;
 constexpr std::uint32_t kHeartbeatId = 0;
@@ -25,6 +27,9 @@ void MavlinkFlow::parse_datagram(ByteView datagram) {
   // A whole frame that arrives between the two parts of another corrupts that one.
   has_split_frames_ |= parser_.has_partial_frame();
   may_be_overtaken_ &= skipped_size == 0 && !has_split_frames_;
+  // kProbeDatagramCount short datagrams may not hold a run.
+  if (is_undecided()) is_recognized_ = parser_.get_run_length() >= kMinRunLength;
+  byte_count_ += datagram.size();
   if (!is_recognized_ && !datagram.empty() && ++datagram_count_ <= kProbeDatagramCount) {
     is_recognized_ = parser_.get_run_length() >= kMinRunLength ||
                      (skipped_size == 0 && (datagram_count_ == 1 || !parser_.has_partial_frame()));
@@ -40,6 +45,8 @@ void MavlinkFlow::parse_datagram(ByteView datagram) {
     traffic_class_ = has_ground_station_ ? TrafficClass::kCommand : TrafficClass::kPosition;
   }
 }
+
+bool MavlinkFlow::is_undecided() const { return !is_recognized_ && byte_count_ <= kMaxProbeSize; }
 
 void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   using enum MavlinkKind;

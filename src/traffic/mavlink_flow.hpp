@@ -16,6 +16,8 @@ class MavlinkFlow {
   void parse_datagram(ByteView datagram);
 
   [[nodiscard]] bool is_recognized() const { return is_recognized_; }
+  // The flow is not recognized, but it may have started inside a frame and is too short to tell.
+  [[nodiscard]] bool is_undecided() const;
   // Returns the class of the last datagram, which has `size` bytes. The flow's own is kCommand for a ground station,
   // and kPosition for a vehicle. Requires is_recognized().
   [[nodiscard]] TrafficClass get_datagram_class(std::size_t size) const;
@@ -25,10 +27,9 @@ class MavlinkFlow {
   [[nodiscard]] bool has_vehicle() const { return vehicle_systems_.any(); }
   // The last datagram has a command or control message.
   [[nodiscard]] bool has_command() const { return highest_kind_ >= MavlinkKind::kCommand; }
-  // The last datagram has only transfers, and the receiver accepts it although others overtake it.
-  [[nodiscard]] bool is_separable_transfer() const {
-    return may_be_overtaken_ && highest_kind_ == MavlinkKind::kTransfer;
-  }
+  [[nodiscard]] bool has_only_transfers() const { return highest_kind_ == MavlinkKind::kTransfer; }
+  // The receiver accepts the last datagram although others overtake it.
+  [[nodiscard]] bool may_be_overtaken() const { return may_be_overtaken_; }
   // Returns the traits of the last datagram, if it is sent in `traffic_class`.
   [[nodiscard]] PacketTraits get_traits(TrafficClass traffic_class) const;
 
@@ -37,6 +38,7 @@ class MavlinkFlow {
 
   MavlinkParser parser_;
   std::size_t datagram_count_ = 0;
+  std::size_t byte_count_ = 0;
   bool is_recognized_ = false;
   std::optional<TrafficClass> traffic_class_;
   std::bitset<256> vehicle_systems_;

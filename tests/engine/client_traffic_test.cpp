@@ -206,6 +206,38 @@ TEST_F(ClientTrafficTest, OnlyKeyframesThatCannotMeetTheDeadlineExtendIt) {
   }
 }
 
+TEST_F(ClientTrafficTest, SignedDownloadYieldsOnlyToVideoThatDoesNotFitBesideIt) {
+  for (const double rate_kbit : {3000, 4000, 5000, 50'000}) {
+    SCOPED_TRACE(testing::Message() << "rate_kbit=" << rate_kbit);
+    arrivals.clear();
+    rtp_count = 0;
+    start_network({{"link", 35ms, 0, rate_kbit}});
+    const auto count_messages = [&](std::uint32_t id) {
+      return count_arrivals(
+          [&](const Arrival& arrival) { return arrival.key.destination_port == 14550 && arrival.payload[7] == id; });
+    };
+    const auto send_message = [this](std::uint32_t id, std::size_t size) {
+      send_datagram(14550, make_mavlink_frame(id, {.is_signed = true}, network->make_payload(size)));
+    };
+    // 3.9 Mbit/s for 30 s, of which the first 20 s are beside 1.7 Mbit/s of video.
+    constexpr int kLogRate = 4000;
+    for (int index = 0; index < 30 * kLogRate; ++index) {
+      network->schedule_action(4s + index * 250us, [&, index] {
+        if (index % kLogRate == 0) send_message(kHeartbeat, 9);
+        send_message(kLogData, 97);
+      });
+    }
+    for (int frame = 0; frame < 600; ++frame) send_rtp_frame(frame % 25 == 0, 7);
+    const std::size_t count_beside_video = count_messages(kLogData);
+    network->run_for(11s);
+    EXPECT_GE(count_arrivals([](const Arrival& arrival) { return arrival.key.destination_port == 5600; }),
+              rtp_count * 85 / 100);
+    EXPECT_EQ(count_messages(kHeartbeat), 30U);
+    EXPECT_GE(count_beside_video, rate_kbit > 10'000 ? 19U * kLogRate : 3000U);
+    EXPECT_GE(count_messages(kLogData) - count_beside_video, 4U * kLogRate);
+  }
+}
+
 TEST_F(ClientTrafficTest, ShedTransportStreamKeepsItsAudio) {
   start_network({{"link", 20ms, 0, 1000}});
   std::uint8_t counter = 0;

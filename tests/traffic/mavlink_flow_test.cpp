@@ -198,6 +198,20 @@ TEST_F(MavlinkFlowTest, JoinsAStreamAnywhereAndKeepsItsClassThroughLostBytes) {
   }
 }
 
+TEST_F(MavlinkFlowTest, GivesOneClassToShortDatagramsThatStartInsideAFrame) {
+  for (const bool is_signed : {false, true}) {
+    const Bytes stream = make_vehicle_stream(is_signed, 60).first;
+    for (std::size_t size = 1; size <= 300; size += 1 + size / 2) {
+      for (std::size_t offset = 1; offset < 300; offset += 7) {
+        expire_flows();
+        for (const Bytes& datagram : split_bytes(ByteView(stream).subspan(offset), size)) {
+          ASSERT_EQ(classify_mavlink(datagram).traffic_class, kPosition) << "size=" << size << " offset=" << offset;
+        }
+      }
+    }
+  }
+}
+
 TEST_F(MavlinkFlowTest, KeepsItsPositionInTheStreamAcrossIpFragments) {
   const Bytes stream = make_vehicle_stream(true, 500).first;
   std::uint16_t ip_id = 0;
@@ -222,7 +236,13 @@ TEST_F(MavlinkFlowTest, RecognizesOtherPortsOnlyByAValidHeartbeat) {
 TEST_F(MavlinkFlowTest, DoesNotRecognizeOtherContentOnItsPorts) {
   Bytes unknown_flag = make_mavlink_frame(kAttitude);
   unknown_flag[2] = 0x02;
-  EXPECT_EQ(classify_mavlink(unknown_flag).traffic_class, kDefault);
+  // Until the flow is longer than four frames of the largest size, it may be the end of one and the start of a run.
+  for (std::size_t size = unknown_flag.size(); size < 3000; size += unknown_flag.size()) {
+    const Classification result = classify_mavlink(unknown_flag);
+    ASSERT_EQ(result.traffic_class, size <= 1120 ? kPosition : kDefault) << "size=" << size;
+    ASSERT_EQ(PacketTraits(result), PacketTraits());
+  }
+  expire_flows();
   for (int i = 0; i < 3000; ++i) ASSERT_EQ(classify_mavlink(draw_bytes(1200)).traffic_class, kDefault);
 }
 

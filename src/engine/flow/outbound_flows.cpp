@@ -174,6 +174,10 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
     command_bytes_.add_value(size, now);
     context_.selector.protect_command_paths();
   }
+  if (classification.is_ordered_download &&
+      !flow.download_limiter.admit_packet(info.payload.size(), get_video_demand() > 0, is_shedding(), now)) {
+    return state_.count_drop(classification.traffic_class, DropReason::kPoliced);
+  }
   if (flow.media_parser) return offer_video_packet(flow, info, offered);
   PacketTraits traits = classification;
   // In the flow that all further flows share, a report replaces only one with the same addresses and ports.

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "engine/flow/download_limiter.hpp"
 #include "engine/video/block_sender.hpp"
 #include "traffic/classifier.hpp"
 #include "traffic/flow_queue.hpp"
@@ -92,6 +93,7 @@ class OutboundFlows final : public ItemListener {
     std::uint64_t rule_version = 0;              // When its last packet was classified.
     // The flow that carried its packets before a reload, and the sequence number up to which they go first.
     std::optional<std::pair<FlowId, std::uint64_t>> predecessor;
+    DownloadLimiter download_limiter;
 
     [[nodiscard]] Policy get_policy() const { return sender->get_description().policy; }
   };
