@@ -1,8 +1,11 @@
+#include <map>
+
 #include "base/file_output.hpp"
 #include "cli/command.hpp"
 #include "cli/revoked_keys.hpp"
 #include "config/fleet.hpp"
 #include "config/text_file.hpp"
+#include "config/toml_reader.hpp"
 #include "crypto/keys.hpp"
 
 namespace kestrel {
@@ -16,6 +19,17 @@ struct PendingFile {
   mode_t mode = kPublicFileMode;
   ExistingFile existing_file = ExistingFile::kReplace;
 };
+
+// Returns none for a damaged file.
+std::vector<std::string> list_node_addresses(Result<TomlDocument> config) {
+  std::vector<std::string> addresses;
+  if (!config) return addresses;
+  const TomlValue node = TomlTable(config->get_root()).find_value("node");
+  for (const TomlValue& address : TomlTable(node).find_value("address").list_items()) {
+    addresses.push_back(address.get_string().value_or(""));
+  }
+  return addresses;
+}
 
 // Collects the files, so that nothing is written unless the whole fleet is valid.
 class FleetOutput {
@@ -41,12 +55,18 @@ class FleetOutput {
       files_.push_back({public_path, encode_key(*public_key) + "\n"});
       rekeyed_.insert(name);
     }
+    listed_keys_.insert(*public_key);
     return *public_key;
   }
 
   Result<> add_config(NodeConfigText config) {
     names_.insert(config.name);
-    const auto path = directory_ / config.name / filesystem::path(kDefaultConfigPath).filename();
+    const auto path = get_config_path(config.name);
+    if (!filesystem::exists(path.parent_path())) {
+      for (std::string& address : list_node_addresses(TomlDocument::parse(config.text, path))) {
+        new_names_by_address_[std::move(address)] = config.name;
+      }
+    }
     if (filesystem::exists(path)) {
       const auto old_text = read_text_file(path);
       if (!old_text) return tl::unexpected(old_text.error());
@@ -66,7 +86,11 @@ class FleetOutput {
       if (names_.contains(name)) continue;
       const Result<std::optional<Key>> key = find_public_key(name);
       if (!key) return tl::unexpected(key.error());
-      if (*key) revoked_keys_.insert(**key);
+      // The directory is a copy of a listed node's.
+      if (*key && listed_keys_.contains(**key)) continue;
+      if (*key && revoked_keys_.insert(**key).second) {
+        if (auto result = check_address_reuse(name); !result) return result;
+      }
       removed_.push_back(name);
     }
     // This file goes first, so that an interrupted run forgets no revocation.
@@ -97,6 +121,24 @@ class FleetOutput {
   }
 
  private:
+  [[nodiscard]] filesystem::path get_config_path(const std::string& name) const {
+    return directory_ / name / filesystem::path(kDefaultConfigPath).filename();
+  }
+
+  // A renamed node must keep its key, by which peers find its messages. The replacement of a stolen one must not.
+  [[nodiscard]] Result<> check_address_reuse(const std::string& removed_name) const {
+    for (const std::string& address : list_node_addresses(TomlDocument::load(get_config_path(removed_name)))) {
+      const auto entry = new_names_by_address_.find(address);
+      if (entry == new_names_by_address_.end()) continue;
+      return make_error(
+          "the new node {0:?} has the address of the removed node {1:?}; nothing was written\n"
+          "if it is the same node, rename {3:?} to {2:?}, so that it keeps its key and its messages\n"
+          "if it is another node, create the directory {2:?}",
+          entry->second, removed_name, (directory_ / entry->second).string(), (directory_ / removed_name).string());
+    }
+    return {};
+  }
+
   // A node whose private key was moved to the vehicle is known by its public key.
   [[nodiscard]] Result<std::optional<Key>> find_public_key(const std::string& name) const {
     const auto private_path = directory_ / name / kPrivateKeyFileName;
@@ -108,6 +150,8 @@ class FleetOutput {
 
   filesystem::path directory_;
   std::set<Key> revoked_keys_;
+  std::set<Key> listed_keys_;
+  std::map<std::string, std::string> new_names_by_address_;  // Of the nodes that have no directory yet.
   SystemRandom random_;
   std::vector<PendingFile> files_;
   std::set<std::string> names_;

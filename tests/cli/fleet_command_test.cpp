@@ -66,6 +66,32 @@ TEST_F(FleetCommandTest, RevokedKeyIsReplacedUnderAnotherName) {
   EXPECT_EQ(generate_fleet({"post", "spare"})["new_keys"], Json({"spare"}));
 }
 
+TEST_F(FleetCommandTest, NewNameWithARemovedNodesAddressNeedsADirectory) {
+  generate_fleet({"post", "drone"});
+  const Key key = read_public_key("drone");
+  addresses["scout"] = addresses["spare"] = addresses["drone"];
+  const ProgramResult result = run_fleet({"post", "scout"}, false);
+  EXPECT_NE(result.exit_status, 0);
+  EXPECT_THAT(result.error, HasSubstr(R"(the new node "scout" has the address of the removed node "drone")"));
+  EXPECT_EQ(load_node("post")->engine.peers.at(0).name, "drone");
+
+  std::filesystem::rename(directory.get_path("nodes/drone"), directory.get_path("nodes/scout"));
+  EXPECT_EQ(generate_fleet({"post", "scout"})["new_keys"], Json::array());
+  EXPECT_EQ(load_node("post")->engine.peers.at(0).public_key, key);
+
+  std::filesystem::create_directory(directory.get_path("nodes/spare"));
+  EXPECT_EQ(generate_fleet({"post", "spare"})["revoked"], Json({"scout"}));
+  EXPECT_NE(load_node("post")->engine.peers.at(0).public_key, key);
+}
+
+TEST_F(FleetCommandTest, CopyOfANodesDirectoryDoesNotRevokeItsKey) {
+  generate_fleet({"post", "drone"});
+  const Key key = read_public_key("drone");
+  std::filesystem::copy(directory.get_path("nodes/drone"), directory.get_path("nodes/drone.bak"));
+  for (int run = 0; run < 2; ++run) EXPECT_EQ(generate_fleet({"post", "drone"})["revoked"], Json::array());
+  EXPECT_EQ(read_public_key("drone"), key);
+}
+
 TEST_F(FleetCommandTest, DamagedRevocationFileIsAnError) {
   generate_fleet({"post", "drone"});
   directory.write_file("nodes/revoked.keys", encode_key(read_public_key("drone")) + "\r\n\r\ndamaged\r\n");
