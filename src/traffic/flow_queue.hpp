@@ -36,6 +36,9 @@ class FlowQueue {
     return std::min(1.0, to_seconds(now - arrival_time) / max_wait);
   }
 
+  // The flow's sender dropped a packet at `time` without regard to its kind, so state must be thinned earlier.
+  void handle_overload(TimePoint time) { thinning_time_ = std::max(thinning_time_, time); }
+
   // `expiry_time` is the last time at which the packet could be sent and still meet its deadline.
   void push_packet(Packet packet, const PacketTraits& traits, TimePoint now, TimePoint expiry_time, auto&& on_drop) {
     Position position{traits.is_unordered && traits.is_urgent ? kDistantPast - 1us : now, next_sequence_++};
@@ -77,6 +80,7 @@ class FlowQueue {
         shed_end_ = transfer_end_ - 1;
         shed_time_ = now;
       }
+      if (reason == QueueDrop::kSuperseded && is_thinning_early(now)) thinning_time_ = now;
       drop_entry(entries_.begin(), *reason, on_drop);
     }
     return nullptr;
@@ -142,6 +146,8 @@ class FlowQueue {
     return traits.is_deferrable && traits.supersession_key == 0 && !traits.is_urgent && !traits.is_unordered;
   }
 
+  [[nodiscard]] bool is_thinning_early(TimePoint now) const { return now - thinning_time_ < kOverloadMemory; }
+
   [[nodiscard]] std::optional<QueueDrop> get_drop_reason(const Entries::value_type& item, TimePoint now) const {
     const auto& [position, entry] = item;
     if (now > entry.expiry_time) return QueueDrop::kExpired;
@@ -151,8 +157,9 @@ class FlowQueue {
       const bool is_overloaded = now > overload_times_.begin()->first || position.second < shed_end_;
       return is_overloaded && traits.is_deferrable ? std::optional(QueueDrop::kOverloaded) : std::nullopt;
     }
+    const double max_fill_ratio = is_thinning_early(now) ? 0.5 : 1;
     const bool delays_transfer = now - shed_time_ < kOverloadMemory && position.second < transfer_end_;
-    if (delays_transfer ? state_credit_ >= kStateCost : get_fill_ratio(now) < 1) return std::nullopt;
+    if (delays_transfer ? state_credit_ >= kStateCost : get_fill_ratio(now) < max_fill_ratio) return std::nullopt;
     const auto key = keys_.find(traits.supersession_key);
     const bool was_sent_recently = key != keys_.end() && now - key->second.send_time < kMaxStateInterval;
     return was_sent_recently ? std::optional(QueueDrop::kSuperseded) : std::nullopt;
@@ -194,6 +201,7 @@ class FlowQueue {
   std::uint64_t transfer_end_ = 0;  // The sequence after that of the newest transfer.
   std::uint64_t shed_end_ = 0;      // Transfers with a lower sequence are shed.
   TimePoint shed_time_ = kDistantPast;
+  TimePoint thinning_time_ = kDistantPast;
   int state_credit_ = 0;
 };
 

@@ -1,4 +1,6 @@
 // The deadlines of MAVLink messages of each kind.
+#include <fmt/format.h>
+
 #include "../traffic/classifier_fixture.hpp"
 #include "network_assertions.hpp"
 
@@ -46,6 +48,27 @@ class MavlinkDeadlineTest : public testing::Test {
       EXPECT_LE(std::ranges::max(ages_[id]), EngineSettings{}.classes[to_index(traffic_class)].deadline)
           << "message " << id;
     }
+  }
+
+  // Sends 156 bytes of state at `rate_hz`, beside events at 1 Hz and a position at 5 Hz.
+  void expect_events_under_overload(const TestMedium& medium, int rate_hz) {
+    SCOPED_TRACE(fmt::format("{} rate_kbit={} rate_hz={}", medium.name, medium.rate_kbit, rate_hz));
+    start_network({medium});
+    for (int step = 0; step < 40 * rate_hz; ++step, network_->run_for(1'000'000us / rate_hz)) {
+      // The rate of a UDP link is measured first.
+      if (step == 10 * rate_hz) {
+        ages_.clear();
+        send_times_.clear();
+      }
+      for (const std::uint8_t system_id : {1, 2, 3}) send_message(kMavlinkPort, kAttitude, {system_id}, 40);
+      if (step % rate_hz == 0) send_message(kMavlinkPort, kHeartbeat, {});
+      if (step % rate_hz == 13) send_message(kMavlinkPort, kCommandAck, {});
+      if (step % (rate_hz / 5) == 1) send_message(kMavlinkPort, kGlobalPosition, {}, 28);
+    }
+    network_->run_for(2s);
+    EXPECT_EQ(ages_[kHeartbeat].size(), 30U);
+    EXPECT_EQ(ages_[kCommandAck].size(), 30U);
+    EXPECT_GE(ages_[kGlobalPosition].size(), 25U);
   }
 
   std::optional<EngineNetwork> network_;
@@ -119,6 +142,36 @@ TEST_F(MavlinkDeadlineTest, EventsBesideStateSurviveALossySatellite) {
       network_->run_for(2s);
       EXPECT_GE(ages_[kCommandAck].size(), 197U) << "has_radio=" << has_radio << " seed=" << seed;
     }
+  }
+}
+
+TEST_F(MavlinkDeadlineTest, OverloadByStateKeepsEventsAndRareState) {
+  for (const int rate_hz : {50, 100, 250}) {
+    expect_events_under_overload(make_radio(), rate_hz);
+    expect_events_under_overload({"radio", 10ms, 0, 24, LinkType::kSerial}, rate_hz);
+    expect_events_under_overload({"lte", 35ms, 0, 1.28 * rate_hz}, rate_hz);
+  }
+}
+
+// An open bug; see tests/cases/overload-positions-queue-in-thin-link.sh.
+TEST_F(MavlinkDeadlineTest, DISABLED_OverloadOfAThinUdpLinkKeepsEventsAndRareState) {
+  for (const int rate_hz : {50, 100, 250}) {
+    expect_events_under_overload({"lte", 35ms, 0, 64}, rate_hz);
+    expect_events_under_overload({"satellite", 300ms, 0, 1.28 * rate_hz}, rate_hz);
+  }
+}
+
+TEST_F(MavlinkDeadlineTest, OverloadByDistinctStateKeepsEventsAndFillsTheRadio) {
+  constexpr std::uint32_t kAdsbVehicle = 246;
+  for (const int rate_hz : {200, 500}) {
+    start_network({make_radio()});
+    for (int step = 0; step < 30 * rate_hz; ++step, network_->run_for(1'000'000us / rate_hz)) {
+      send_message(kMavlinkPort, kAdsbVehicle, {}, 38);
+      if (step % rate_hz == 0) send_message(kMavlinkPort, kHeartbeat, {});
+    }
+    network_->run_for(2s);
+    EXPECT_EQ(ages_[kHeartbeat].size(), 30U) << "rate_hz=" << rate_hz;
+    EXPECT_GE(ages_[kAdsbVehicle].size() * 50, 30U * 8000 * 3 / 4) << "rate_hz=" << rate_hz;
   }
 }
 

@@ -51,8 +51,12 @@ FlowSender::Packet& FlowSender::append_packet(const OfferedPacket& offered) {
   copy_bytes(offered.payload, packet.symbol.get_bytes().subspan(kSymbolHeaderSize));
   packet.ingress_time = offered.ingress_time;
   packet.missing_units = packet.unsent_units = make_unit_mask(0, offered.payload.size());
+  // A packet from the flow's queue is sent in the same pass, before expire_packets could extend it.
+  packet.is_extended =
+      is_real_time(get_class()) && get_paths().is_extended && state_.node.may_extend_deadline(offered.ingress_time);
   packet.prefers_radio = offered.prefers_radio;
   packet.is_deferrable = offered.is_deferrable;
+  packet.is_event = offered.is_event;
   packet.is_unordered = offered.is_unordered;
   packet.is_uncompressed = offered.is_uncompressed;
   packet.is_counted = description_.kind == FlowKind::kService;

@@ -268,6 +268,7 @@ void OutboundFlows::queue_packet(Flow& flow, OfferedPacket offered, const Packet
   } else if (!paths.usable.empty()) {
     lifetime -= std::ranges::min(paths.usable, {}, &PathOption::base_delay).base_delay;
   }
+  offered.is_event = traits.is_urgent;
   const ByteView payload = std::exchange(offered.payload, {});
   context_.memory.add_bytes(payload.size());
   flow.queue.push_packet({{payload.begin(), payload.end()}, offered}, traits, state_.get_now(),
@@ -278,6 +279,7 @@ void OutboundFlows::queue_packet(Flow& flow, OfferedPacket offered, const Packet
 // Passes packets to the sender: any that may not be shed, and others only while it has less than a frame to send.
 bool OutboundFlows::read_queue(Flow& flow) {
   const auto on_drop = [&](const QueuedPacket& packet, QueueDrop reason) { drop_queued_packet(flow, packet, reason); };
+  flow.queue.handle_overload(flow.sender->get_overload_time());
   bool has_read = false;
   while (flow.queue.select_packet(state_.get_now(), on_drop) != nullptr &&
          !(is_sheddable(flow.queue.get_selected_traits()) && flow.sender->has_full_frame())) {

@@ -114,6 +114,8 @@ bool RetransmitSender::send_next() {
 void RetransmitSender::drop_if_stale(Packet& packet) {
   if (!packet.is_new || get_now() - packet.ingress_time <= get_deadline(packet) - get_now()) return;
   if (get_class() != TrafficClass::kVideo && (packet.is_deferrable || !is_overdue(packet, new_bytes_))) return;
+  overload_time_ = get_now();
+  if (packet.is_event) return;
   packet.is_new = false;
   finish_packet(packet, DropReason::kPoliced);
 }
