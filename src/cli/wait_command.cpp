@@ -52,6 +52,11 @@ std::string find_pending_files(ApiClient& client, const WaitOptions& options, Du
   const Result<Json> files = response.and_then(parse_json_response);
   if (!files) return "the outbox directory has not been scanned: " + files.error().message;
   if (const Json& error = files->at("outbox_error"); !error.is_null()) return error;
+  // It may be meant for any peer, such as one that has been renamed.
+  if (const Json& path = files->at("unaddressed_file"); !path.is_null()) {
+    return fmt::format("{:?} in the outbox is not in the directory of a peer; move it to OUTBOX/PEER/",
+                       path.get<std::string>());
+  }
   for (const Json& peer : files->at("peers")) {
     const std::string name = peer.at("name");
     if (!options.peers.empty() && std::ranges::find(options.peers, name) == options.peers.end()) continue;

@@ -28,6 +28,7 @@ struct PeerOutboxStatus {
 struct OutboxStatus {
   std::string error;                       // Not empty if the directory cannot be used.
   std::vector<std::string> unknown_names;  // Of entries that are not a peer's directory.
+  std::string unaddressed_file;            // The path of one file among or below those entries, or empty.
   std::vector<PeerOutboxStatus> peers;     // Only those with files or problems.
 };
 

@@ -16,6 +16,22 @@ constexpr std::size_t kMinFileCount = 16;
 constexpr std::size_t kMaxUnknownNameCount = 100;
 constexpr std::uint32_t kWatchedEvents = IN_CREATE | IN_MOVED_TO | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE_SELF;
 
+// Returns the relative path of a regular file at or below `name`, or an empty string. An entry that cannot be read
+// counts as a file.
+std::string find_regular_file(const FileDescriptor& directory, const std::string& name) try {
+  const auto status = name.starts_with('.') ? std::nullopt : find_entry(directory, name);
+  if (!status || !S_ISDIR(status->st_mode)) return status && S_ISREG(status->st_mode) ? name : "";
+  const FileDescriptor child = open_entry(directory, name, O_RDONLY | O_DIRECTORY);
+  std::string path;
+  visit_entries(child, [&](const std::string& child_name) {
+    path = find_regular_file(child, child_name);
+    return path.empty();
+  });
+  return path.empty() ? "" : name + "/" + path;
+} catch (const FileError& error) {
+  return error.error_number == ENOENT ? "" : name;
+}
+
 }  // namespace
 
 OutboxWorker::OutboxWorker(FileChannel& channel, FileSettings settings, FileLogger log_event)
@@ -66,7 +82,7 @@ TimePoint OutboxWorker::run_step(const std::stop_token& stop_token) {
 }
 
 void OutboxWorker::publish_status() {
-  OutboxStatus status{error_, unknown_names_};
+  OutboxStatus status{error_, unknown_names_, unaddressed_file_};
   for (const auto& [peer, outbox] : outboxes_) {
     PeerOutboxStatus peer_status = outbox.get_status();
     if (peer_status.file_count + peer_status.problem_count > 0 || !peer_status.wait_reason.empty()) {
@@ -116,6 +132,7 @@ void OutboxWorker::close_outbox() {
 void OutboxWorker::scan_peers() {
   const std::string previous_error = std::exchange(error_, {});
   const std::vector<std::string> previous_names = std::exchange(unknown_names_, {});
+  unaddressed_file_.clear();
   scan_time_ = settings_.outbox_directory.empty() ? kNever : read_clock() + kScanInterval;
   if (settings_.outbox_directory.empty()) return;
   try {
@@ -124,8 +141,9 @@ void OutboxWorker::scan_peers() {
     visit_entries(root_, [&](const std::string& name) {
       if (settings_.peers.contains(name)) {
         outboxes_.try_emplace(name, context_, name).first->second.request_scan(kDistantPast);
-      } else if (!name.starts_with('.') && name != "lost+found" && unknown_names_.size() < kMaxUnknownNameCount) {
-        unknown_names_.push_back(name);
+      } else if (!name.starts_with('.') && name != "lost+found") {
+        if (unknown_names_.size() < kMaxUnknownNameCount) unknown_names_.push_back(name);
+        if (unaddressed_file_.empty()) unaddressed_file_ = find_regular_file(root_, name);
       }
       return true;
     });

@@ -40,6 +40,7 @@ class OutboxWorker {
   std::map<std::string, PeerOutbox> outboxes_;
   std::string error_;
   std::vector<std::string> unknown_names_;
+  std::string unaddressed_file_;
   bool has_watch_failed_ = false;
   std::vector<std::function<void(const OutboxStatus&)>> status_callbacks_;
   mutable std::mutex status_mutex_;

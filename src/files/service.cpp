@@ -34,6 +34,7 @@ Json encode_file_status(OutboxStatus outbox, std::map<std::string, std::size_t> 
   return {{"starting", is_starting},
           {"outbox_error", encode_optional_reason(outbox.error)},
           {"unknown_names", outbox.unknown_names},
+          {"unaddressed_file", encode_optional_reason(outbox.unaddressed_file)},
           {"peers", std::move(peers)}};
 }
 

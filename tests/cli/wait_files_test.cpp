@@ -43,6 +43,19 @@ TEST_F(WaitFilesTest, WaitsForAFileFromTheMomentItIsInTheOutbox) {
   EXPECT_EQ(run_wait("60", "drone-2").exit_status, 0);
 }
 
+TEST_F(WaitFilesTest, WaitsForAFileOutsideTheDirectoryOfEveryPeer) {
+  std::filesystem::create_directories(outbox_ / "old-name/logs");
+  directory.write_file("first/old-name/.partial", "text");
+  std::filesystem::create_symlink("drone-1", outbox_ / "alias");
+  for (const std::string path : {"log", "old-name/log", "old-name/logs/log"}) {
+    ASSERT_EQ(run_wait("60").exit_status, 0);
+    directory.write_file("first/" + path, "text");
+    EXPECT_EQ(get_json("/v1/files").at("unaddressed_file"), path);
+    EXPECT_EQ(run_wait("0.01").exit_status, kExitFailure);
+    std::filesystem::remove(outbox_ / path);
+  }
+}
+
 TEST_F(WaitFilesTest, WaitsForARunningCommand) {
   ASSERT_EQ(run_wait("60").exit_status, 0);
   {
