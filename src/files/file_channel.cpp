@@ -116,6 +116,18 @@ void FileChannel::set_peers(const std::vector<BulkPeer>& peers) {
     entry = peers_.erase(entry);
   }
   for (const BulkPeer& peer : peers) peers_[peer.id].name = peer.name;
+  if (std::ranges::equal(peers, *configured_peers_, [](const BulkPeer& first, const BulkPeer& second) {
+        return first.name == second.name && first.public_key == second.public_key;
+      })) {
+    return;
+  }
+  configured_peers_ = std::make_shared<std::vector<BulkPeer>>(peers);
+  notify_listener(kReceiverId);
+}
+
+std::shared_ptr<const std::vector<BulkPeer>> FileChannel::get_peers() const {
+  const std::lock_guard lock(mutex_);
+  return configured_peers_;
 }
 
 std::unique_ptr<FileTransport> FileChannel::open_transport(std::string peer, Listener listener, bool is_command) {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -41,6 +42,8 @@ class FileChannel final : public ChannelHandler {
   explicit FileChannel(std::function<void(PeerId)> notify_readable);
 
   void set_peers(const std::vector<BulkPeer>& peers);
+  // Returns another pointer after each change.
+  [[nodiscard]] std::shared_ptr<const std::vector<BulkPeer>> get_peers() const;
 
   // `listener` runs when the state may have changed. The transport's destruction drops its unsent requests, and must
   // precede the channel's. The transports to one peer take turns.
@@ -48,7 +51,8 @@ class FileChannel final : public ChannelHandler {
   // By peer name, the transports in use that were opened with `is_command`.
   [[nodiscard]] std::map<std::string, std::size_t> count_commands() const;
 
-  // `listener` runs when a request has arrived. The earlier one does not run after this returns.
+  // `listener` runs when a request has arrived or the peers have changed. The earlier one does not run after this
+  // returns.
   void set_request_listener(Listener listener);
   // The peers that have requests take turns.
   std::optional<Requester> select_requester();
@@ -121,6 +125,7 @@ class FileChannel final : public ChannelHandler {
   std::function<void(PeerId)> notify_readable_;
 
   mutable PriorityMutex mutex_;
+  std::shared_ptr<const std::vector<BulkPeer>> configured_peers_ = std::make_shared<std::vector<BulkPeer>>();
   std::map<PeerId, Peer> peers_;
   std::map<std::string, PeerId> peer_ids_;
   std::set<PeerId> requesters_;

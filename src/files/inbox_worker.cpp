@@ -32,17 +32,26 @@ std::future<void> InboxWorker::submit_stored_request(StoredRequest request) {
   const auto completion = std::make_shared<std::promise<void>>();
   std::future<void> result = completion->get_future();
   loop_.post_task([this, completion, request = std::move(request)]() mutable {
-    if (!receiver_) receiver_.emplace(settings_.inbox_directory, thread_.get_stop_token());
+    update_receiver(thread_.get_stop_token());
     apply_stored_request(*receiver_, std::move(request));
     completion->set_value();
   });
   return result;
 }
 
+void InboxWorker::update_receiver(const std::stop_token& stop_token) {
+  const auto peers = channel_.get_peers();
+  if (receiver_ && peers == peers_) return;
+  if (!receiver_) receiver_.emplace(settings_.inbox_directory, stop_token);
+  peers_ = peers;
+  receiver_->set_peers(*peers_);
+}
+
 TimePoint InboxWorker::run_step(const std::stop_token& stop_token) {
   const std::optional<FileChannel::Requester> requester = channel_.select_requester();
+  // A rename after the selection makes the requester void, so the peers are read second.
+  update_receiver(stop_token);
   if (!requester) return kNever;
-  if (!receiver_) receiver_.emplace(settings_.inbox_directory, stop_token);
   serve_requests(*requester);
   return kDistantPast;
 }

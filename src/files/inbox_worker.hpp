@@ -17,6 +17,7 @@ class InboxWorker {
   std::future<void> submit_stored_request(StoredRequest request);
 
  private:
+  void update_receiver(const std::stop_token& stop_token);
   TimePoint run_step(const std::stop_token& stop_token);
   void serve_requests(const FileChannel::Requester& requester);
   void log_results(const std::string& peer, std::span<const FileRecord> records, std::span<const RecordResult> results);
@@ -27,6 +28,7 @@ class InboxWorker {
   FileLogger log_event_;
   EventLoop loop_;
   std::optional<FileReceiver> receiver_;
+  std::shared_ptr<const std::vector<BulkPeer>> peers_;  // Those that `receiver_` has.
   TimePoint problem_log_time_ = kDistantPast;
   std::jthread thread_;
 };

@@ -2,15 +2,20 @@
 
 #include <algorithm>
 
+#include "bulk/peer_names.hpp"
+
 namespace kestrel {
 namespace {
 
 // The statements at index N lead from format version N to the next.
-constexpr std::array<const char*, 2> kMigrations = {
+constexpr std::array<const char*, 3> kMigrations = {
     "CREATE TABLE files (peer TEXT, id BLOB, sequence INTEGER, hash BLOB, PRIMARY KEY (peer, id)) WITHOUT ROWID;"
     "CREATE INDEX files_by_age ON files (peer, sequence)",
     "CREATE TABLE partial_files (peer TEXT, id BLOB, size INTEGER, PRIMARY KEY (peer, id)) WITHOUT ROWID;"
-    "ALTER TABLE files ADD COLUMN name BLOB"};
+    "ALTER TABLE files ADD COLUMN name BLOB",
+    "CREATE TABLE peer_names (key INTEGER PRIMARY KEY, storage_name TEXT, name TEXT, public_key BLOB, checksum "
+    "INTEGER);"
+    "ALTER TABLE files ADD COLUMN is_copied INTEGER"};
 constexpr std::uint64_t kFormatVersion = kMigrations.size();
 
 }  // namespace
@@ -38,10 +43,22 @@ FileLedger::FileLedger(const std::string& path, const std::function<PartialSizes
   database_.flush_log();
 }
 
+std::map<std::string, std::string> FileLedger::bind_peers(const std::vector<BulkPeer>& peers) {
+  PeerNames names(database_);
+  names.bind_peers(peers, {});
+  database_.execute_statement("BEGIN");
+  names.save_changes();
+  database_.execute_statement("COMMIT");
+  std::map<std::string, std::string> storage_names;
+  for (const BulkPeer& peer : peers) storage_names[peer.name] = names.get_storage_name(peer.name);
+  return storage_names;
+}
+
 std::optional<LedgerEntry> FileLedger::find_entry(std::string_view peer, const FileId& id) {
-  Query query = database_.start_query("SELECT hash, name FROM files WHERE peer = ? AND id = ?", peer, ByteView(id));
+  Query query =
+      database_.start_query("SELECT hash, name, is_copied FROM files WHERE peer = ? AND id = ?", peer, ByteView(id));
   if (!query.fetch_row()) return std::nullopt;
-  LedgerEntry entry{.id = id, .name = query.get_text(1)};
+  LedgerEntry entry{.id = id, .name = query.get_text(1), .is_moved = query.get_integer(2) == 0};
   if (query.get_blob(0).size() != entry.hash.size()) {
     throw StoreError(StoreFailure::kCorrupt, "a hash has the wrong size");
   }
@@ -72,8 +89,8 @@ void FileLedger::record_progress(std::string_view peer, std::span<const LedgerEn
                                   peer, ByteView(entry.id).first(kNameIdBytes), ByteView(last_id), kSourceIdBytes,
                                   ByteView(entry.id).first(kSourceIdBytes));
     }
-    database_.execute_statement("REPLACE INTO files VALUES (?, ?, ?, ?, ?)", peer, ByteView(entry.id), ++sequence,
-                                ByteView(entry.hash), std::string_view(entry.name));
+    database_.execute_statement("REPLACE INTO files VALUES (?, ?, ?, ?, ?, ?)", peer, ByteView(entry.id), ++sequence,
+                                ByteView(entry.hash), std::string_view(entry.name), std::uint64_t{!entry.is_moved});
   }
   database_.execute_statement("DELETE FROM files INDEXED BY files_by_age WHERE peer = ? AND sequence <= ? - ?", peer,
                               sequence, max_entries_per_peer_);

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "bulk/database.hpp"
+#include "bulk/settings.hpp"
 #include "files/protocol.hpp"
 
 namespace kestrel {
@@ -13,8 +14,10 @@ namespace kestrel {
 struct LedgerEntry {
   FileId id{};
   FileHash hash{};
-  std::string name;       // The last component in the inbox, if it is not the sender's.
-  bool is_moved = false;  // Not stored. It supersedes the unreleased entries of other files with its name.
+  std::string name;  // The last component in the inbox, if it is not the sender's.
+  // It came from an outbox, or an earlier format did not record its origin. Such a new entry supersedes the unreleased
+  // entries of other files with its name.
+  bool is_moved = false;
 };
 
 // By peer and file.
@@ -28,6 +31,10 @@ class FileLedger {
   // Format version 1 has no sizes of partial files, so its migration takes them from `list_partial_files`.
   FileLedger(const std::string& path, const std::function<PartialSizes()>& list_partial_files,
              std::uint64_t max_entries_per_peer = kMaxEntriesPerPeer);
+
+  // Returns the storage name of each peer by its name. It follows the public key through a rename, and is the `peer` of
+  // the other methods.
+  std::map<std::string, std::string> bind_peers(const std::vector<BulkPeer>& peers);
 
   std::optional<LedgerEntry> find_entry(std::string_view peer, const FileId& id);
   // Returns 0 for an unknown file.

@@ -21,9 +21,10 @@ std::string replace_last_component(const std::string& name, const std::string& c
 
 }  // namespace
 
-PeerOutbox::PeerOutbox(const OutboxContext& context, std::string peer)
+PeerOutbox::PeerOutbox(const OutboxContext& context, std::string peer, bool has_initial_files)
     : context_(context),
       peer_(std::move(peer)),
+      has_initial_files_(has_initial_files),
       transport_(context.open_transport(peer_)),
       sender_(*transport_, {.open_file = std::bind_front(&PeerOutbox::open_source_file, this),
                             .report_outcome = std::bind_front(&PeerOutbox::handle_outcome, this),
@@ -86,6 +87,7 @@ void PeerOutbox::scan_files() {
   if (is_scan_truncated_) return;
   std::erase_if(failures_, [&](const auto& entry) { return entry.second.scan_number != scan_number_; });
   is_retrying_ = false;
+  has_initial_files_ &= get_status().file_count > 0;
 }
 
 void PeerOutbox::scan_directory(const FileDescriptor& directory, const std::string& prefix) {
@@ -155,7 +157,10 @@ void PeerOutbox::scan_file(const FileDescriptor& directory, const std::string& e
     failure->second.scan_number = scan_number_;
   }
   names_.insert(name);
-  OutgoingFile outgoing{.name = name, .birth_time_ns = read_birth_time_ns(file), .is_moved = true};
+  OutgoingFile outgoing{.name = name,
+                        .birth_time_ns = read_birth_time_ns(file),
+                        .is_moved = true,
+                        .was_possibly_sent = has_initial_files_};
   outgoing.set_status(read_file_status(file));
   sender_.add_file(std::move(outgoing));
   send_time_ = kDistantPast;

@@ -30,7 +30,8 @@ class PeerOutbox {
   static constexpr Duration kRemovalDelay = 1s;
   static constexpr Duration kRetryInterval = 60s;
 
-  PeerOutbox(const OutboxContext& context, std::string peer);
+  // `has_initial_files` is false if the directory has appeared while the outbox was watched.
+  PeerOutbox(const OutboxContext& context, std::string peer, bool has_initial_files = true);
 
   void request_scan(TimePoint time) { scan_time_ = std::min(scan_time_, std::max(time, min_scan_time_)); }
   void handle_transport_change() { send_time_ = kDistantPast; }
@@ -80,6 +81,7 @@ class PeerOutbox {
 
   const OutboxContext& context_;
   std::string peer_;
+  bool has_initial_files_;  // The directory has not been empty since the start.
   std::unique_ptr<FileTransport> transport_;
   FileSender sender_;
   std::set<std::string> names_;  // Of the sender's files, and both names of each removal.

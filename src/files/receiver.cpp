@@ -1,6 +1,7 @@
-// A file grows in INBOX/.kestrel/PEER/ID. When its hash is right it is synced, entered in the ledger, and renamed, in
-// that order. So a ledger entry with a partial file means "verified", and one without means "published".
-// After a power loss a partial file can end with bytes that were never synced, so the ledger also has its synced size.
+// A file grows in INBOX/.kestrel/PEER/ID, where PEER is the storage name. When its hash is right it is synced, entered
+// in the ledger, and renamed, in that order. So a ledger entry with a partial file means "verified", and one without
+// means "published". After a power loss a partial file can end with bytes that were never synced, so the ledger also
+// has its synced size.
 #include "files/receiver.hpp"
 
 #include <fcntl.h>
@@ -72,11 +73,12 @@ void append_sparse_bytes(const FileDescriptor& file, std::uint64_t size, ByteVie
 }  // namespace
 
 struct FileReceiver::OpenInbox {
-  explicit OpenInbox(const std::filesystem::path& path)
+  OpenInbox(const std::filesystem::path& path, const std::vector<BulkPeer>& peers)
       : work_path(path / kWorkDirectoryName),
         root(create_root_directory(path)),
         work_directory(create_work_directory(root)),
-        ledger(work_path / kLedgerName, std::bind_front(list_partial_files, work_path)) {
+        ledger(work_path / kLedgerName, std::bind_front(list_partial_files, work_path)),
+        storage_names(ledger.bind_peers(peers)) {
     // A process that was killed may have left renames that are visible and not yet durable.
     check_file_operation(syncfs(root.get_number()), "sync the inbox");
     if (const auto status = find_entry(work_directory, kLedgerName)) ledger_inode = status->st_ino;
@@ -91,14 +93,21 @@ struct FileReceiver::OpenInbox {
     return status && status->st_ino == ledger_inode;
   }
 
+  [[nodiscard]] const std::string& get_storage_name(const std::string& peer) const {
+    const auto entry = storage_names.find(peer);
+    return entry == storage_names.end() ? peer : entry->second;
+  }
+
   PeerUsage& get_usage(const std::string& peer) {
-    return usages.try_emplace(peer, std::vector{work_path / peer, work_path.parent_path() / peer}).first->second;
+    return usages.try_emplace(peer, std::vector{work_path / get_storage_name(peer), work_path.parent_path() / peer})
+        .first->second;
   }
 
   std::filesystem::path work_path;
   FileDescriptor root;
   FileDescriptor work_directory;
   FileLedger ledger;
+  std::map<std::string, std::string> storage_names;
   ino_t ledger_inode = 0;
   // Each is valid only while its file has the version that the last write left.
   std::map<std::pair<std::string, FileId>, std::pair<FileHasher, FileVersion>> hashers;
@@ -112,10 +121,11 @@ class FileReceiver::Batch {
   Batch(OpenInbox& inbox, const std::string& peer, const std::stop_token& stop_token, TimePoint now)
       : inbox_(inbox),
         peer_(peer),
+        storage_name_(inbox.get_storage_name(peer)),
         stop_token_(stop_token),
         now_(now),
         policy_(inbox.policies[peer]),
-        partial_directory_(open_directory_beneath(inbox.work_directory, peer, &sync_batch_)),
+        partial_directory_(open_directory_beneath(inbox.work_directory, storage_name_, &sync_batch_)),
         space_(read_space_budget(inbox.root, inbox.get_usage(peer), now)),
         file_mode_(read_file_status(inbox.root).st_mode & 0666) {}
 
@@ -132,7 +142,7 @@ class FileReceiver::Batch {
     }
     apply_releases();
     sync_partial_files();
-    inbox_.ledger.record_progress(peer_, verified_entries_, written_sizes_);
+    inbox_.ledger.record_progress(storage_name_, verified_entries_, written_sizes_);
     publish_records(records, results);
     sync_batch_.sync_files();
     if (!new_partial_ids_.empty()) {
@@ -166,7 +176,7 @@ class FileReceiver::Batch {
     }
 
     const auto partial = find_entry(partial_directory_, format_hexadecimal(record.id));
-    if (const std::optional<LedgerEntry> entry = inbox_.ledger.find_entry(peer_, record.id)) {
+    if (const std::optional<LedgerEntry> entry = inbox_.ledger.find_entry(storage_name_, record.id)) {
       if (!partial) return {.status = RecordStatus::kDuplicate, .hash = entry->hash, .text = entry->name};
       if (record.type == RecordType::kQuery) return {RecordStatus::kPartial, record.size};
       completed_ids_.insert(record.id);
@@ -174,7 +184,7 @@ class FileReceiver::Batch {
       return {.status = RecordStatus::kComplete, .hash = entry->hash, .text = entry->name};
     }
     if (record.type == RecordType::kQuery) {
-      if (!partial && record.version_id != record.id && is_known_file(record.version_id)) {
+      if (!partial && record.version_id != record.id && is_known_outbox_file(record.version_id)) {
         return {RecordStatus::kUseVersionId};
       }
       // A file that could not be published must not cross the links.
@@ -195,10 +205,12 @@ class FileReceiver::Batch {
     return write_record(record, partial_size);
   }
 
-  void apply_releases() { inbox_.ledger.change_ids(peer_, std::exchange(released_ids_, {})); }
+  void apply_releases() { inbox_.ledger.change_ids(storage_name_, std::exchange(released_ids_, {})); }
 
-  bool is_known_file(const FileId& id) {
-    return inbox_.ledger.find_entry(peer_, id) || find_entry(partial_directory_, format_hexadecimal(id));
+  // The entry of a command does not stand for an outbox file, whose source is deleted.
+  bool is_known_outbox_file(const FileId& id) {
+    const std::optional<LedgerEntry> entry = inbox_.ledger.find_entry(storage_name_, id);
+    return entry ? entry->is_moved : find_entry(partial_directory_, format_hexadecimal(id)).has_value();
   }
 
   void require_space(const FileId& id, std::uint64_t size) try {
@@ -213,8 +225,8 @@ class FileReceiver::Batch {
   }
 
   std::uint64_t get_valid_size(const FileId& id) {
-    const auto entry = written_sizes_.find({peer_, id});
-    return entry != written_sizes_.end() ? entry->second : inbox_.ledger.find_partial_size(peer_, id);
+    const auto entry = written_sizes_.find({storage_name_, id});
+    return entry != written_sizes_.end() ? entry->second : inbox_.ledger.find_partial_size(storage_name_, id);
   }
 
   RecordResult write_record(const FileRecord& record, std::uint64_t partial_size) {
@@ -224,14 +236,14 @@ class FileReceiver::Batch {
     const FileDescriptor file =
         open_entry(partial_directory_, format_hexadecimal(record.id), O_RDWR | (partial_size == 0 ? O_CREAT : 0));
     policy_.record_write(record.id);
-    written_sizes_[{peer_, record.id}] = partial_size;
+    written_sizes_[{storage_name_, record.id}] = partial_size;
     if (partial_size == 0) {
       new_partial_ids_.insert(record.id);
       sync_batch_.add_file(partial_directory_);
     }
     sync_batch_.add_file(file);
 
-    auto cached = inbox_.hashers.extract({peer_, record.id});
+    auto cached = inbox_.hashers.extract({storage_name_, record.id});
     const FileVersion version = get_file_version(read_file_status(file));
     const bool is_cache_valid =
         cached && cached.mapped().second == version && cached.mapped().first.get_size() <= partial_size;
@@ -245,9 +257,9 @@ class FileReceiver::Batch {
     hasher.append_bytes(new_bytes);
 
     if (!record.is_last()) {
-      const std::uint64_t offset = written_sizes_[{peer_, record.id}] = hasher.get_size();
+      const std::uint64_t offset = written_sizes_[{storage_name_, record.id}] = hasher.get_size();
       if (inbox_.hashers.size() == kMaxHasherCount) inbox_.hashers.erase(inbox_.hashers.begin());
-      inbox_.hashers.emplace(std::pair(peer_, record.id),
+      inbox_.hashers.emplace(std::pair(storage_name_, record.id),
                              std::pair(std::move(hasher), get_file_version(read_file_status(file))));
       return {RecordStatus::kPartial, offset};
     }
@@ -291,9 +303,9 @@ class FileReceiver::Batch {
         RecordResult& result = results[index];
         result.text =
             make_alternative_name(split_last_component(records[index].name).second, result.hash, !result.text.empty());
-        entries.push_back({records[index].id, result.hash, result.text});
+        entries.push_back({records[index].id, result.hash, result.text, records[index].is_moved});
       }
-      inbox_.ledger.record_progress(peer_, entries);
+      inbox_.ledger.record_progress(storage_name_, entries);
     }
   }
 
@@ -314,22 +326,23 @@ class FileReceiver::Batch {
     result = describe_failure(error);
     policy_.record_failed_publication(record.id);
     // Otherwise a partial file that a user has deleted would count as published.
-    inbox_.ledger.reset_file(peer_, record.id, record.size);
+    inbox_.ledger.reset_file(storage_name_, record.id, record.size);
     return true;
   }
 
   void discard_partial_file(const FileId& id) {
     const std::string name = format_hexadecimal(id);
-    inbox_.hashers.erase({peer_, id});
-    written_sizes_.erase({peer_, id});
+    inbox_.hashers.erase({storage_name_, id});
+    written_sizes_.erase({storage_name_, id});
     policy_.record_deletion(id);
     if (!find_entry(partial_directory_, name)) return;
-    inbox_.ledger.reset_file(peer_, id, 0);
+    inbox_.ledger.reset_file(storage_name_, id, 0);
     remove_entry(partial_directory_, name);
   }
 
   OpenInbox& inbox_;
   const std::string& peer_;
+  const std::string& storage_name_;
   const std::stop_token& stop_token_;
   TimePoint now_;
   PartialFilePolicy& policy_;
@@ -352,6 +365,17 @@ FileReceiver::FileReceiver(std::filesystem::path inbox_directory, std::stop_toke
 
 FileReceiver::~FileReceiver() = default;
 
+void FileReceiver::set_peers(std::vector<BulkPeer> peers) try {
+  peers_ = std::move(peers);
+  inbox_.reset();
+  // A later rename is recognized only if the ledger has the peer's key.
+  if (std::filesystem::exists(inbox_directory_ / kWorkDirectoryName / kLedgerName)) {
+    inbox_ = std::make_unique<OpenInbox>(inbox_directory_, peers_);
+  }
+} catch (const std::runtime_error&) {
+  return;  // The next request opens the inbox again, and its reply has the error.
+}
+
 std::vector<RecordResult> FileReceiver::apply_records(const std::string& peer, std::span<const FileRecord> records,
                                                       TimePoint now) {
   const auto fail_records = [&](RecordStatus status, std::string text) {
@@ -363,7 +387,7 @@ std::vector<RecordResult> FileReceiver::apply_records(const std::string& peer, s
   try {
     if (!inbox_ || !inbox_->is_current()) {
       inbox_.reset();
-      inbox_ = std::make_unique<OpenInbox>(inbox_directory_);
+      inbox_ = std::make_unique<OpenInbox>(inbox_directory_, peers_);
     }
     return Batch(*inbox_, peer, stop_token_, now).apply_records(records);
   } catch (const std::runtime_error& error) {

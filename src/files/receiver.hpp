@@ -5,6 +5,7 @@
 #include <memory>
 #include <stop_token>
 
+#include "bulk/settings.hpp"
 #include "files/partial_files.hpp"
 #include "platform/clock.hpp"
 
@@ -15,9 +16,12 @@ class FileReceiver {
  public:
   static constexpr std::size_t kMaxPartialsPerPeer = PartialFilePolicy::kMaxFileCount;
 
-  // Touches the directory only when a request arrives.
+  // Creates the directory only when a request arrives.
   explicit FileReceiver(std::filesystem::path inbox_directory, std::stop_token stop_token = {});
   ~FileReceiver();
+
+  // A peer's ledger entries and unfinished files follow its public key to a new name.
+  void set_peers(std::vector<BulkPeer> peers);
 
   // Returns one result for each record, after their effects are on stable storage. Records may be repeated, also
   // after a crash inside this call. Throws only OperationStopped.
@@ -30,6 +34,7 @@ class FileReceiver {
 
   std::filesystem::path inbox_directory_;
   std::stop_token stop_token_;
+  std::vector<BulkPeer> peers_;
   std::unique_ptr<OpenInbox> inbox_;
 };
 
