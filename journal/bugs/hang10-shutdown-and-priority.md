@@ -10,5 +10,5 @@ mutexes that ordinary threads hold.
 **Fix.** A shard destroys its engine on its own thread. The event loop and the store's channel use a mutex with priority
 inheritance.
 
-**Test.** None shows either fault. `tests/daemon/kestreld_test.cpp` stops daemons with packets in flight, but the sanitizer build
-has no pool.
+**Test.** A packet buffer checks that its thread's pool holds it, so `KestreldPairTest.StopsWithUnacknowledgedPackets` aborts without the
+first fix. `PriorityMutex.OwnerInheritsThePriorityOfARealTimeWaiter` fails with a plain mutex.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/bytes.hpp"
+#include "base/check.hpp"
 
 namespace kestrel {
 
@@ -40,6 +41,7 @@ class PacketBuffer {
     bool is_pooled;
     void operator()(std::uint8_t* data) const {
       if (!is_pooled) return ::operator delete(data);
+      KESTREL_CHECK(pooled_bytes >= size);  // Otherwise another thread created the buffer.
       pooled_bytes -= size;
       get_pool().deallocate(data, size, 1);
     }

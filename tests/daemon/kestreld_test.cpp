@@ -185,6 +185,13 @@ TEST_F(KestreldPairTest, DropsACommandThatWaitedWhileEitherDaemonWasPaused) {
   }
 }
 
+TEST_F(KestreldPairTest, StopsWithUnacknowledgedPackets) {
+  receiver_->pause_process();
+  for (int count = 0; count < 100; ++count) sender_socket_->send_datagram("10.99.0.2:9", Bytes(1000));
+  sender_->send_signal(SIGTERM);
+  EXPECT_EQ(sender_->wait_for_exit(), 0) << sender_->read_log();
+}
+
 TEST_F(KestreldPairTest, ResumesOnARecreatedInterface) {
   run_command("ip link delete mesh0");
   create_link();
