@@ -31,6 +31,7 @@ class Endpoint extends EventEmitter {
     const flags = this.isSigned ? mavlink.MavLinkProtocolV2.IFLAG_SIGNED : 0;
     this.protocol = new mavlink.MavLinkProtocolV2(systemId, componentId, flags);
     this.counts = { sent: 0, received: 0, corrupt: 0, stale_signature: 0, sequence_gap: 0 };
+    this.frames = { sent: [], received: [] }; // The name and sequence number of each.
     this.expectedSequence = null;
     this.signatureTimestamp = -1;
     const input = options.device ? this.openDevice(options.device) : this.openSocket(options.host);
@@ -62,6 +63,7 @@ class Endpoint extends EventEmitter {
   // Returns the size of the frame.
   sendMessage(name, fields) {
     let frame = this.protocol.serialize(Object.assign(new TYPES[name](), fields), this.counts.sent % 256);
+    this.frames.sent.push([name, this.counts.sent % 256]);
     const timestamp = mavlink.MavLinkProtocolV2.SIGNATURE_START_TIME + ++this.counts.sent;
     if (this.isSigned) frame = this.protocol.sign(frame, 0, SIGNING_KEY, timestamp);
     this.writeFrame(frame);
@@ -86,6 +88,7 @@ class Endpoint extends EventEmitter {
     this.counts.sequence_gap += (header.seq - (this.expectedSequence ?? header.seq)) & 255;
     this.expectedSequence = (header.seq + 1) & 255;
     ++this.counts.received;
+    this.frames.received.push([REGISTRY[header.msgid].MSG_NAME, header.seq]);
     return true;
   }
 }

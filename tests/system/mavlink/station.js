@@ -110,7 +110,8 @@ async function flySession() {
   clearInterval(stickTimer);
   await sleep(1000);
   report.heartbeat_times_ms.push(getTimeMs());
-  process.stdout.write(JSON.stringify({ ...report, counts: endpoint.counts }), () => process.exit());
+  const { counts, frames } = endpoint;
+  process.stdout.write(JSON.stringify({ ...report, counts, frames }), () => process.exit());
 }
 
 flySession();

@@ -105,5 +105,6 @@ endpoint.on("MISSION_ITEM_INT", ({ seq, x }) => {
 
 setInterval(runTick, 2);
 process.on("SIGTERM", () => {
-  process.stdout.write(JSON.stringify({ ...report, counts: endpoint.counts }), () => process.exit());
+  const { counts, frames } = endpoint;
+  process.stdout.write(JSON.stringify({ ...report, counts, frames }), () => process.exit());
 });
