@@ -16,8 +16,12 @@ another corrupts it; the earlier rule for large uploads had that fault.
 **Attempts and cost.** The first fix sent events in `default`, as 0.1.0 does for most. A second tester showed that none then
 arrives while video is shed (`operator-mavlink-requests-starve-beside-sticks`), so they go in `position`. The second fix split the
 flow on every link, and the session test then failed its check of order. Order and the sticks' deadline conflict only on a radio,
-where 20 requests take 90 ms, so the split now applies only there, and that test no longer checks the order of the unsigned uplink
-on a lone radio. A signed or unaligned flow cannot be split, and keeps the fault.
+where 20 requests take 90 ms, so the split now applies only there, and that test checks only that no message repeats, and the order of control
+messages, for the unsigned uplink on a lone radio. A signed or unaligned flow cannot be split, and keeps the fault.
+
+**Without sticks.** A later tester found that the split waited for a control stream, so beside `COMMAND_LONG` alone, routed telemetry
+filled the policer and 75 of 100 commands arrived on an idle mesh. Other senders now leave any command flow
+(`KeepsRoutedTelemetryOutOfTheCommandClassWithoutStickInput`).
 
 **Test.** `MavlinkFlowTest.KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput`,
 `MavlinkDeadlineTest.RequestsDelayNoStickInputAndKeepTheirOrderOnAFastLink`; the cases

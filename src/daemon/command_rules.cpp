@@ -18,8 +18,7 @@ void CommandRules::set_configured_rules(std::vector<Rule> rules) {
 void CommandRules::observe_packet(ByteView packet, TimePoint now) {
   if (packet.size() > kMaxHeartbeatPacketSize) return;
   const std::optional<PacketInfo> info = parse_ip_packet(packet);
-  if (!info || info->key.protocol != kProtocolUdp || info->is_fragment ||
-      !starts_with_mavlink_heartbeat(info->payload)) {
+  if (!info || info->key.protocol != kProtocolUdp || info->is_fragment || !has_mavlink_heartbeat(info->payload)) {
     return;
   }
   const PortRange source{info->key.source_port, info->key.source_port};

@@ -136,7 +136,7 @@ Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
 }
 
 void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) {
-  if (!flow.mavlink && (has_either_port(kMavlinkPorts, info.key) || starts_with_mavlink_heartbeat(info.payload))) {
+  if (!flow.mavlink && (has_either_port(kMavlinkPorts, info.key) || has_mavlink_heartbeat(info.payload))) {
     flow.mavlink = std::make_unique<MavlinkState>();
   }
   if (flow.mavlink) flow.mavlink->flow.parse_datagram(info.payload);
@@ -184,7 +184,7 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
 bool Classifier::is_command(const PacketInfo& info) const {
   if (const Rule* rule = find_rule(info)) return rule->traffic_class == TrafficClass::kCommand;
   if (info.key.protocol != kProtocolUdp ||
-      !(has_either_port(kMavlinkPorts, info.key) || starts_with_mavlink_heartbeat(info.payload))) {
+      !(has_either_port(kMavlinkPorts, info.key) || has_mavlink_heartbeat(info.payload))) {
     return false;
   }
   MavlinkFlow flow;

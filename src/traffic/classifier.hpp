@@ -24,6 +24,11 @@ struct Classification : PacketTraits {
   bool is_ordered_download = false;
   bool accepts_radio_status = false;        // The flow carries an autopilot's telemetry.
   std::optional<TrafficClass> radio_class;  // Replaces the command class while only radios carry commands.
+
+  // The packet's deadline is the max_deadline of its class, whatever links are alive.
+  [[nodiscard]] bool has_max_deadline() const {
+    return (is_deferrable || is_self_repairing) && traffic_class != TrafficClass::kCommand && !is_configured;
+  }
 };
 
 // All packets of a flow have one class, unless a rule or the voice DSCP selects some of them, or they are unsigned

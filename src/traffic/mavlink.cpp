@@ -169,10 +169,14 @@ std::size_t MavlinkParser::parse_datagram(ByteView datagram,
   return skipped_size;
 }
 
-bool starts_with_mavlink_heartbeat(ByteView datagram) {
-  if (datagram.empty() || !may_start_frame(datagram)) return false;
-  const std::optional<MavlinkFrame> frame = parse_frame(datagram);
-  return frame && frame->is_verified_heartbeat();
+bool has_mavlink_heartbeat(ByteView datagram) {
+  while (!datagram.empty() && may_start_frame(datagram)) {
+    const std::optional<MavlinkFrame> frame = parse_frame(datagram);
+    if (!frame) break;
+    if (frame->is_verified_heartbeat()) return true;
+    datagram = datagram.subspan(std::min(frame->size, datagram.size()));
+  }
+  return false;
 }
 
 Bytes build_mavlink_frame(std::uint8_t sequence, std::uint8_t system_id, std::uint8_t component_id,

@@ -46,8 +46,9 @@ class MavlinkParser {
   bool has_skipped_bytes_ = false;
 };
 
-// Returns whether `datagram` starts with a heartbeat whose checksum is valid.
-bool starts_with_mavlink_heartbeat(ByteView datagram);
+// Returns whether the frames at the start of `datagram` include a heartbeat whose checksum is valid. A search at every
+// offset would also find one in a file that contains a telemetry log.
+bool has_mavlink_heartbeat(ByteView datagram);
 
 // Returns an unsigned MAVLink 1 frame, which every receiver accepts. `checksum_seed` is the message's CRC_EXTRA.
 Bytes build_mavlink_frame(std::uint8_t sequence, std::uint8_t system_id, std::uint8_t component_id,

@@ -12,6 +12,8 @@ constexpr std::size_t kMinRunLength = 3;
 constexpr std::size_t kMaxProbeSize = (kMinRunLength + 1) * 280;
 // Above any request or mission item.
 constexpr std::size_t kMaxCommandDatagramSize = 64;
+// Bounds the memory of a flow of many instances, such as ADS-B targets.
+constexpr std::size_t kMaxStateKeyCount = 512;
 constexpr std::uint32_t kHeartbeatId = 0;
 constexpr std::uint32_t kCommandAckId = 77;
 
@@ -21,7 +23,8 @@ void MavlinkFlow::parse_datagram(ByteView datagram) {
   highest_kind_ = MavlinkKind::kTransfer;
   may_be_overtaken_ = true;
   has_urgent_frame_ = has_failsafe_frame_ = has_controller_frame_ = false;
-  first_state_key_ = 0;
+  state_key_ = 0;
+  ++datagram_index_;
   const std::size_t skipped_size =
       parser_.parse_datagram(datagram, [this](const MavlinkFrame& frame) { handle_frame(frame); });
   // A whole frame that arrives between the two parts of another corrupts that one.
@@ -56,7 +59,7 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   may_be_overtaken_ &= !frame.is_signed;
   has_urgent_frame_ |= kind == kEvent || kind == kCommand;
   has_failsafe_frame_ |= frame.message_id == kHeartbeatId || frame.message_id == kCommandAckId;
-  if (kind == kState && first_state_key_ == 0) first_state_key_ = frame.compute_state_key();
+  if (kind == kState) handle_state(frame.compute_state_key());
 
   // While the parser resynchronizes, payload bytes can pass for a frame, which must not change the class.
   if (!frame.is_reliable) return;
@@ -70,17 +73,28 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   // sticks.
   const bool is_vehicle = vehicle_systems_.test(frame.system_id);
   const bool is_control = kind == kControl && !(is_vehicle && frame.component_id == kAutopilotComponentId);
-  has_controller_ |= is_control || (kind == kCommand && !is_vehicle);
+  const bool is_command = kind == kCommand && !is_vehicle;
+  has_controller_ |= is_control || is_command;
   has_control_stream_ |= is_control;
   const std::pair sender(frame.system_id, frame.component_id);
   if (is_control) control_sender_ = sender;
-  has_controller_frame_ |= sender == control_sender_ || frame.is_from_ground_station();
+  if (is_command) command_sender_ = sender;
+  has_controller_frame_ |= sender == control_sender_ || sender == command_sender_ || frame.is_from_ground_station();
+}
+
+// A datagram is thinned as its rarest state is, so that frequent state beside it does not stand for that.
+void MavlinkFlow::handle_state(std::uint64_t key) {
+  if (state_indexes_.size() >= kMaxStateKeyCount) state_indexes_.clear();
+  const std::uint64_t previous_index = std::exchange(state_indexes_[key], datagram_index_);
+  if (state_key_ != 0 && previous_index >= state_previous_index_) return;
+  state_key_ = key;
+  state_previous_index_ = previous_index;
 }
 
 TrafficClass MavlinkFlow::get_datagram_class(std::size_t size) const {
   if (traffic_class_ != TrafficClass::kCommand || has_command() || !may_be_overtaken_) return *traffic_class_;
   // Each sender numbers its own messages, so those that a router adds to a controller's flow need not keep its order.
-  if (has_control_stream_ && !has_controller_frame_) return TrafficClass::kPosition;
+  if (!has_controller_frame_) return TrafficClass::kPosition;
   // A slow radio cannot carry an upload or a correction within the command deadline.
   return !has_vehicle() && size > kMaxCommandDatagramSize ? TrafficClass::kDefault : TrafficClass::kCommand;
 }
@@ -96,8 +110,8 @@ PacketTraits MavlinkFlow::get_traits(TrafficClass traffic_class) const {
   if (highest_kind_ == MavlinkKind::kControl) return {.is_urgent = has_urgent_frame_};
   if (has_urgent_frame_) return {.is_urgent = true, .is_deferrable = is_command_class && !has_command()};
   // A key guarantees state a turn under overload, which would delay stick input.
-  return {.supersession_key = has_control_stream_ ? 0 : first_state_key_,
-          .is_deferrable = is_command_class || first_state_key_ == 0};
+  return {.supersession_key = has_control_stream_ ? 0 : state_key_,
+          .is_deferrable = is_command_class || state_key_ == 0};
 }
 
 }  // namespace kestrel

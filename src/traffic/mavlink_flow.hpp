@@ -4,6 +4,7 @@
 
 #include <bitset>
 #include <optional>
+#include <unordered_map>
 
 #include "base/identifiers.hpp"
 #include "traffic/mavlink.hpp"
@@ -35,6 +36,7 @@ class MavlinkFlow {
 
  private:
   void handle_frame(const MavlinkFrame& frame);
+  void handle_state(std::uint64_t key);
 
   MavlinkParser parser_;
   std::size_t datagram_count_ = 0;
@@ -47,14 +49,18 @@ class MavlinkFlow {
   bool has_control_stream_ = false;
   bool has_split_frames_ = false;
   std::optional<std::pair<std::uint8_t, std::uint8_t>> control_sender_;  // Its system and component.
+  std::optional<std::pair<std::uint8_t, std::uint8_t>> command_sender_;
+  std::uint64_t datagram_index_ = 0;
+  std::unordered_map<std::uint64_t, std::uint64_t> state_indexes_;  // Of the last datagram with each state key.
 
   // Of the last datagram.
   MavlinkKind highest_kind_ = MavlinkKind::kTransfer;
   bool may_be_overtaken_ = false;      // It is unsigned, and no datagram of the flow has cut a frame.
   bool has_failsafe_frame_ = false;    // A heartbeat or a command's acknowledgement.
-  bool has_controller_frame_ = false;  // From a ground station, or from the sender of the control messages.
+  bool has_controller_frame_ = false;  // From a ground station, or from the sender of the control messages or commands.
   bool has_urgent_frame_ = false;
-  std::uint64_t first_state_key_ = 0;
+  std::uint64_t state_key_ = 0;
+  std::uint64_t state_previous_index_ = 0;  // Of the datagram that had state_key_ before.
 };
 
 }  // namespace kestrel

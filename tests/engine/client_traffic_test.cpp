@@ -112,6 +112,21 @@ TEST_F(ClientTrafficTest, AlertSurvivesAnOutageThatATrackDoesNot) {
   }
 }
 
+TEST_F(ClientTrafficTest, AlertWaitsForAHandshakeLongerThanATrack) {
+  for (const Duration delay : {260ms, 280ms, 300ms}) {
+    arrivals.clear();
+    start_network({{"link", delay}});
+    network->get_host(0).stop_engine();
+    network->get_host(0).start_engine();
+    const Bytes alert = encode_text("<event type='b-a-o-tbl' uid='x'></event>");
+    send_datagram(6969, alert);
+    send_datagram(6969, encode_text("<event type='a-f' uid='y'></event>"));
+    network->run_for(5s);
+    ASSERT_EQ(arrivals.size(), 1U) << "delay=" << delay.count();
+    EXPECT_EQ(arrivals[0].payload, alert);
+  }
+}
+
 TEST_F(ClientTrafficTest, SmallTelemetryMessagesShareSerialFrames) {
   start_network({{"radio", 10ms, 0, 23, LinkType::kSerial}});
   for (int i = 0; i < 1400; ++i, network->run_for(15ms)) {

@@ -106,6 +106,41 @@ TEST_F(MavlinkFlowTest, KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput) {
   EXPECT_EQ(get_class(kMissionItemInt, kGroundStation), kCommand);
 }
 
+TEST_F(MavlinkFlowTest, KeepsRoutedTelemetryOutOfTheCommandClassWithoutStickInput) {
+  for (const MavlinkSender controller : {kGroundStation, MavlinkSender{.system_id = 7, .component_id = 191}}) {
+    expire_flows();
+    for (const auto id : {kCommandLong, kHeartbeat, kMissionItemInt, kAttitude}) {
+      EXPECT_EQ(classify_mavlink(make_mavlink_frame(id, controller)).traffic_class, kCommand) << "message " << id;
+      for (const auto routed_id : {kHeartbeat, kAttitude, kLogData}) {
+        EXPECT_EQ(classify_mavlink(make_mavlink_frame(routed_id, {.system_id = 2})).traffic_class, kPosition);
+      }
+    }
+  }
+}
+
+TEST_F(MavlinkFlowTest, KeysADatagramByItsRarestState) {
+  const Bytes frequent = make_mavlink_frame(kAttitude);
+  const Bytes rare = make_mavlink_frame(kGlobalPosition);
+  const std::uint64_t frequent_key = classify_mavlink(frequent).supersession_key;
+  const std::uint64_t rare_key = classify_mavlink(rare).supersession_key;
+  for (int period = 1; period < 40; ++period) {
+    for (int i = 0; i < period; ++i) ASSERT_EQ(classify_mavlink(frequent).supersession_key, frequent_key);
+    const Bytes both = period % 2 == 0 ? concatenate_bytes({frequent, rare}) : concatenate_bytes({rare, frequent});
+    ASSERT_EQ(classify_mavlink(both).supersession_key, rare_key) << "period=" << period;
+  }
+}
+
+TEST_F(MavlinkFlowTest, RecognizesAHeartbeatBehindOtherFramesOnAnyPort) {
+  Bytes frames;
+  for (int count = 1; count < 10; ++count) {
+    frames = concatenate_bytes({frames, make_mavlink_frame(kAttitude, {}, draw_bytes(28))});
+    expire_flows();
+    const Bytes datagram = concatenate_bytes({frames, make_verified_heartbeat()});
+    EXPECT_EQ(classify_udp("10.0.0.2:2000", concatenate_bytes({{0, 3}, datagram})).traffic_class, kDefault);
+    EXPECT_EQ(classify_udp("10.0.0.2:2000", datagram).traffic_class, kPosition) << "count=" << count;
+  }
+}
+
 TEST_F(MavlinkFlowTest, IgnoresAnAutopilotsEchoOfTheSticks) {
   for (const auto id : {kAttitude, kManualControl, kLogData, kHeartbeat}) {
     EXPECT_EQ(classify_mavlink(make_mavlink_frame(id)).traffic_class, kPosition) << "message " << id;

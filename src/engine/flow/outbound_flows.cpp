@@ -126,8 +126,8 @@ OutboundFlows::Flow& OutboundFlows::get_ip_flow(const PacketInfo& info, const Cl
 // A rule's class has the deadline that the operator expects. So has the command class, unless only radios are left: one
 // that carries sticks has no room for a burst of requests, and it is not fast for a packet of any length.
 bool OutboundFlows::may_defer_packet(const Classification& classification, std::size_t payload_size) {
-  if (!classification.is_deferrable && !classification.is_self_repairing) return false;
-  if (classification.traffic_class != TrafficClass::kCommand) return !classification.is_configured;
+  if (classification.traffic_class != TrafficClass::kCommand) return classification.has_max_deadline();
+  if (!classification.is_deferrable) return false;
   const Duration max_fast_delay = state_.node.get_class(TrafficClass::kCommand).deadline * 3 / 4;
   const auto is_too_thin = [&](const PathOption& option) {
     const Link& link = option.path->link;

@@ -151,7 +151,9 @@ void Peer::handle_backlog() {
 
 bool Peer::is_expired(const HeldPacket& packet) const {
   const TrafficClass traffic_class = packet.classification.traffic_class;
-  return is_real_time(traffic_class) && node_.now - packet.ingress_time > node_.get_class(traffic_class).deadline;
+  const ClassSettings& settings = node_.get_class(traffic_class);
+  const Duration deadline = packet.classification.has_max_deadline() ? settings.max_deadline : settings.deadline;
+  return is_real_time(traffic_class) && node_.now - packet.ingress_time > deadline;
 }
 
 void Peer::count_unsent_packet(const HeldPacket& packet) {
