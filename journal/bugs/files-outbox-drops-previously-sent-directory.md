@@ -7,8 +7,11 @@
 **Cause.** Moving a directory keeps its files' change times, so their version ids were the command's ids. The outbox asks for the version id to
 recognize its own earlier arrivals: those of version 0.1, and those of a disk that is restored from an image. The ledger did not record an entry's origin.
 
-**Fix.** Ledger format 3 records it, and a command's entry never stands for an outbox file. Older entries have no origin, so the outbox also stops
-asking for version ids once it has been empty.
+**Fix.** Ledger format 3 records it, and a command's entry never stands for an outbox file. Older entries have no origin. They count only while the
+peer's directory is older than the daemon's start and has not yet been empty, which each query says.
+
+**Failed attempt.** The outbox at first withheld the version id after its first empty scan. A reviewer showed duplicates from a restored disk that is
+mounted late, and from a directory that is renamed after the upgrade.
 
 **What remains.** A directory that version 0.1 sent with a command is still taken for delivered if it is in the outbox when the daemon starts, or joins it before it is first empty.
 Neither node has a record that tells it from a file whose confirmation the upgrade cut off. Ignoring the old entries would deliver every such file twice.

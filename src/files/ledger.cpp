@@ -45,7 +45,14 @@ FileLedger::FileLedger(const std::string& path, const std::function<PartialSizes
 
 std::map<std::string, std::string> FileLedger::bind_peers(const std::vector<BulkPeer>& peers) {
   PeerNames names(database_);
-  names.bind_peers(peers, {});
+  std::set<std::string> used_names;
+  for (Query query = database_.start_query(
+           "SELECT storage_name FROM peer_names WHERE EXISTS (SELECT * FROM files WHERE peer = storage_name) OR "
+           "EXISTS (SELECT * FROM partial_files WHERE peer = storage_name)");
+       query.fetch_row();) {
+    used_names.insert(query.get_text(0));
+  }
+  names.bind_peers(peers, used_names);
   database_.execute_statement("BEGIN");
   names.save_changes();
   database_.execute_statement("COMMIT");
@@ -55,10 +62,13 @@ std::map<std::string, std::string> FileLedger::bind_peers(const std::vector<Bulk
 }
 
 std::optional<LedgerEntry> FileLedger::find_entry(std::string_view peer, const FileId& id) {
-  Query query =
-      database_.start_query("SELECT hash, name, is_copied FROM files WHERE peer = ? AND id = ?", peer, ByteView(id));
+  Query query = database_.start_query(
+      "SELECT hash, name, is_copied = 0, is_copied NOT NULL FROM files WHERE peer = ? AND id = ?", peer, ByteView(id));
   if (!query.fetch_row()) return std::nullopt;
-  LedgerEntry entry{.id = id, .name = query.get_text(1), .is_moved = query.get_integer(2) == 0};
+  LedgerEntry entry{.id = id,
+                    .name = query.get_text(1),
+                    .is_moved = query.get_integer(2) != 0,
+                    .has_origin = query.get_integer(3) != 0};
   if (query.get_blob(0).size() != entry.hash.size()) {
     throw StoreError(StoreFailure::kCorrupt, "a hash has the wrong size");
   }

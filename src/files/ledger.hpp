@@ -14,10 +14,9 @@ namespace kestrel {
 struct LedgerEntry {
   FileId id{};
   FileHash hash{};
-  std::string name;  // The last component in the inbox, if it is not the sender's.
-  // It came from an outbox, or an earlier format did not record its origin. Such a new entry supersedes the unreleased
-  // entries of other files with its name.
-  bool is_moved = false;
+  std::string name;        // The last component in the inbox, if it is not the sender's.
+  bool is_moved = false;   // From an outbox. A new entry supersedes the unreleased ones of other files with its name.
+  bool has_origin = true;  // An entry of an earlier format has none, and is_moved is then false.
 };
 
 // By peer and file.

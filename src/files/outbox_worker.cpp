@@ -137,12 +137,10 @@ void OutboxWorker::scan_peers() {
   if (settings_.outbox_directory.empty()) return;
   try {
     if (root_.is_open() && !root_.is_file_at(settings_.outbox_directory.c_str())) close_outbox();
-    const bool is_first_scan = !root_.is_open();
-    if (is_first_scan) open_outbox();
+    if (!root_.is_open()) open_outbox();
     visit_entries(root_, [&](const std::string& name) {
       if (settings_.peers.contains(name)) {
-        const bool has_initial_files = is_first_scan || std::ranges::count(previous_names, name) > 0;
-        outboxes_.try_emplace(name, context_, name, has_initial_files).first->second.request_scan(kDistantPast);
+        outboxes_.try_emplace(name, context_, name).first->second.request_scan(kDistantPast);
       } else if (!name.starts_with('.') && name != "lost+found") {
         if (unknown_names_.size() < kMaxUnknownNameCount) unknown_names_.push_back(name);
         if (unaddressed_file_.empty()) unaddressed_file_ = find_regular_file(root_, name);

@@ -21,10 +21,9 @@ std::string replace_last_component(const std::string& name, const std::string& c
 
 }  // namespace
 
-PeerOutbox::PeerOutbox(const OutboxContext& context, std::string peer, bool has_initial_files)
+PeerOutbox::PeerOutbox(const OutboxContext& context, std::string peer)
     : context_(context),
       peer_(std::move(peer)),
-      has_initial_files_(has_initial_files),
       transport_(context.open_transport(peer_)),
       sender_(*transport_, {.open_file = std::bind_front(&PeerOutbox::open_source_file, this),
                             .report_outcome = std::bind_front(&PeerOutbox::handle_outcome, this),
@@ -117,6 +116,7 @@ void PeerOutbox::scan_entry(const FileDescriptor& directory, const std::string& 
     const FileDescriptor child = open_entry(directory, entry_name, O_RDONLY | O_DIRECTORY);
     check_outside_inbox(child, context_.inbox_directory, name.empty());
     if (name.empty()) check_outside_inbox(child, context_.inbox_directory / peer_, true);
+    if (name.empty()) identify_directory(child);
     context_.watch_directory(peer_, child);
     return scan_directory(child, name.empty() ? "" : name + "/");
   }
@@ -134,6 +134,15 @@ void PeerOutbox::scan_entry(const FileDescriptor& directory, const std::string& 
   }
 } catch (const FileError& error) {
   if (error.error_number != ENOENT) record_failure(name, error.what()).is_file = entry_name != "lost+found";
+}
+
+// A directory that has been renamed or mounted may hold the files of an earlier run, and a new one cannot.
+void PeerOutbox::identify_directory(const FileDescriptor& directory) {
+  const struct stat status = read_file_status(directory);
+  const std::pair identity(status.st_dev, status.st_ino);
+  if (std::exchange(directory_identity_, identity) == identity) return;
+  const WallTime birth_time{std::chrono::nanoseconds(read_birth_time_ns(directory))};
+  has_initial_files_ = birth_time < context_.start_time || birth_time > context_.read_wall_time();
 }
 
 void PeerOutbox::scan_file(const FileDescriptor& directory, const std::string& entry_name, const std::string& name) {

@@ -22,6 +22,7 @@ struct OutboxContext {
   std::function<WallTime()> read_wall_time = std::chrono::system_clock::now;
   std::stop_token stop_token;
   std::size_t max_file_count = FileSender::kMaxFileCount;  // For each peer.
+  WallTime start_time = read_wall_time();
 };
 
 class PeerOutbox {
@@ -30,8 +31,7 @@ class PeerOutbox {
   static constexpr Duration kRemovalDelay = 1s;
   static constexpr Duration kRetryInterval = 60s;
 
-  // `has_initial_files` is false if the directory has appeared while the outbox was watched.
-  PeerOutbox(const OutboxContext& context, std::string peer, bool has_initial_files = true);
+  PeerOutbox(const OutboxContext& context, std::string peer);
 
   void request_scan(TimePoint time) { scan_time_ = std::min(scan_time_, std::max(time, min_scan_time_)); }
   void handle_transport_change() { send_time_ = kDistantPast; }
@@ -62,6 +62,7 @@ class PeerOutbox {
   void scan_files();
   void scan_directory(const FileDescriptor& directory, const std::string& prefix);
   void scan_entry(const FileDescriptor& directory, const std::string& entry_name, const std::string& name);
+  void identify_directory(const FileDescriptor& directory);
   void scan_file(const FileDescriptor& directory, const std::string& entry_name, const std::string& name);
   void recover_removal(const FileDescriptor& directory, const std::string& entry_name, const std::string& name);
   void retry_failures();
@@ -81,7 +82,6 @@ class PeerOutbox {
 
   const OutboxContext& context_;
   std::string peer_;
-  bool has_initial_files_;  // The directory has not been empty since the start.
   std::unique_ptr<FileTransport> transport_;
   FileSender sender_;
   std::set<std::string> names_;  // Of the sender's files, and both names of each removal.
@@ -95,6 +95,8 @@ class PeerOutbox {
   std::deque<FileIds> released_ids_;
   std::size_t recovered_count_ = 0;  // Of the removals whose original name is unknown.
 
+  std::pair<dev_t, ino_t> directory_identity_;
+  bool has_initial_files_ = false;  // The peer's directory is older than this run, and has not yet been seen empty.
   std::uint64_t scan_number_ = 0;
   bool is_scan_truncated_ = false;
   std::uint64_t unsettled_count_ = 0;  // Of the last scan's files that could not start yet.

@@ -55,6 +55,7 @@ FileRecord read_record(ByteReader& reader, std::uint8_t version) {
   if (has_name(record.type) && (is_current || record.type != RecordType::kQuery)) {
     record.name = read_text(reader, kMaxFileNameBytes);
   }
+  if (is_current && record.type == RecordType::kQuery) record.was_possibly_sent = reader.read_varint(1) != 0;
   if (record.type != RecordType::kData) return record;
   record.modification_time_ns = static_cast<std::int64_t>(reader.read_varint());
   record.is_moved = is_current && reader.read_varint(1) == 1;
@@ -113,6 +114,7 @@ void append_record(Bytes& body, const FileRecord& record) {
     append_varint(body, record.hole_size);
   }
   if (has_name(record.type)) append_text(body, record.name);
+  if (record.type == RecordType::kQuery) append_varint(body, record.was_possibly_sent ? 1 : 0);
   if (record.type != RecordType::kData) return;
   append_varint(body, static_cast<std::uint64_t>(record.modification_time_ns));
   append_varint(body, record.is_moved ? 1 : 0);

@@ -45,8 +45,9 @@ struct FileRecord {
   FileId version_id{};
   std::string_view name;  // kData and kDirectory. kQuery: its directory part, which may be empty. Not validated.
   // kQuery and kData.
-  std::uint64_t size = 0;       // Of the file.
-  std::uint64_t hole_size = 0;  // The part of `size` that the source has not allocated.
+  std::uint64_t size = 0;          // Of the file.
+  std::uint64_t hole_size = 0;     // The part of `size` that the source has not allocated.
+  bool was_possibly_sent = false;  // kQuery only. As in OutgoingFile.
   // kData only.
   std::int64_t modification_time_ns = 0;
   bool is_moved = false;  // The sender deletes the file once it has arrived.

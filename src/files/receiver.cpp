@@ -184,7 +184,7 @@ class FileReceiver::Batch {
       return {.status = RecordStatus::kComplete, .hash = entry->hash, .text = entry->name};
     }
     if (record.type == RecordType::kQuery) {
-      if (!partial && record.version_id != record.id && is_known_outbox_file(record.version_id)) {
+      if (!partial && record.version_id != record.id && is_known_outbox_file(record)) {
         return {RecordStatus::kUseVersionId};
       }
       // A file that could not be published must not cross the links.
@@ -208,9 +208,10 @@ class FileReceiver::Batch {
   void apply_releases() { inbox_.ledger.change_ids(storage_name_, std::exchange(released_ids_, {})); }
 
   // The entry of a command does not stand for an outbox file, whose source is deleted.
-  bool is_known_outbox_file(const FileId& id) {
-    const std::optional<LedgerEntry> entry = inbox_.ledger.find_entry(storage_name_, id);
-    return entry ? entry->is_moved : find_entry(partial_directory_, format_hexadecimal(id)).has_value();
+  bool is_known_outbox_file(const FileRecord& query) {
+    const std::optional<LedgerEntry> entry = inbox_.ledger.find_entry(storage_name_, query.version_id);
+    if (!entry) return find_entry(partial_directory_, format_hexadecimal(query.version_id)).has_value();
+    return entry->has_origin ? entry->is_moved : query.was_possibly_sent;
   }
 
   void require_space(const FileId& id, std::uint64_t size) try {

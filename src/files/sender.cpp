@@ -312,8 +312,8 @@ Bytes FileSender::build_request(SentRequest& request) {
     const Transfer& transfer = transfers_.at(key);
     const OutgoingFile& file = transfer.reader.get_file();
     const std::string path = split_last_component(file.name).first;
-    const FileId& version_id = file.was_possibly_sent ? transfer.ids.version_id : transfer.ids.id;
-    append_record(body, {RecordType::kQuery, transfer.ids.id, version_id, path, file.version.size, file.hole_size});
+    append_record(body, {RecordType::kQuery, transfer.ids.id, transfer.ids.version_id, path, file.version.size,
+                         file.hole_size, file.was_possibly_sent});
     request.records.push_back({RecordType::kQuery, key, transfer.generation});
   }
   for (const std::uint64_t turn : {request.id, request.id + 1}) {
@@ -337,6 +337,7 @@ void FileSender::append_data_record(TransferKey key, std::uint64_t max_size, Byt
                     file.name,
                     file.version.size,
                     file.hole_size,
+                    false,
                     file.version.modification_time_ns,
                     file.is_moved,
                     transfer.next_offset,

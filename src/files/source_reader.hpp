@@ -13,7 +13,7 @@ struct OutgoingFile {
   std::int64_t birth_time_ns = 0;  // Only of a moved file.
   bool is_directory = false;       // An empty one, with size 0.
   bool is_moved = false;           // It is deleted once it has arrived.
-  bool was_possibly_sent = false;  // Only of a moved file: an earlier run of the outbox may have sent it.
+  bool was_possibly_sent = false;  // Only of a moved file: the outbox of an earlier version may have sent it.
   std::optional<Bytes> snapshot;   // If set, the contents, and the file is not opened.
 
   void set_status(const struct stat& status);

@@ -47,6 +47,34 @@ TEST_F(LedgerIdentityTest, EntryWithoutAnOriginStandsForNoFileThatWasAddedLater)
   EXPECT_EQ(consume_files(), expected_files_);
 }
 
+TEST_F(LedgerIdentityTest, RecognizesTheFilesOfAnOldDirectoryThatAppearsLater) {
+  send_directory();
+  const fs::path old_directory = directory.get_path() / "old";
+  fs::create_directory(old_directory);
+  fs::rename(flight_, old_directory / "flight");
+  restart_receiver();
+  Database(inbox / ".kestrel/.ledger.db", nullptr).execute_script("UPDATE files SET is_copied = NULL");
+  run_step();
+  fs::rename(old_directory, source);
+  ASSERT_TRUE(drain_outbox());
+  EXPECT_EQ(consume_files(), FileContents{});
+}
+
+TEST_F(LedgerIdentityTest, RecognizesAReleasedFileOfAnOutboxAtAnyTime) {
+  FileRecord record = make_data_record(1, "log", "hello");
+  record.is_moved = true;
+  apply_record("drone", record);
+  apply_record("drone", {.type = RecordType::kRelease, .id = {1}, .version_id = {2}});
+  EXPECT_EQ(apply_record("drone", {.id = {1}, .version_id = {2}, .size = 5}).status, RecordStatus::kUseVersionId);
+}
+
+TEST_F(LedgerIdentityTest, UnusedSpareTakesTheEntriesOfTheNameThatItGets) {
+  receiver->set_peers({{PeerId{1}, "engine", {1}}, {PeerId{2}, "spare", {2}}});
+  apply_record("engine", make_data_record(1, "log", "hello"));
+  receiver->set_peers({{PeerId{2}, "engine", {2}}});
+  EXPECT_EQ(apply_record("engine", {.id = {1}, .version_id = {1}, .size = 5}).status, RecordStatus::kDuplicate);
+}
+
 TEST_F(LedgerIdentityTest, EntriesAndUnfinishedFilesFollowTheKeyThroughRenames) {
   // The entries predate the record of the key, as after an upgrade.
   apply_record("old", make_data_record(1, "whole", "hello"));
