@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <fstream>
+#include <future>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -114,12 +115,13 @@ class BulkService::Worker {
       const std::lock_guard lock(listener_mutex_);
       inbox_listener_ = std::move(listener);
     }
-    // If the store is unavailable, it reports its streams when it opens.
-    std::ignore = run_call([&](TimePoint now) {
-      for (const BulkStreamStatus& status : core_.list_streams({}, now).value_or(std::vector<BulkStreamStatus>{})) {
-        if (status.usage.inbox.count > 0) notify_readers({status.peer, status.stream});
-      }
-    });
+    modify_state([&] { calls_.push_back(&stream_report_call_); });
+  }
+
+  // Returns the error if another daemon holds the store. A disk that does not answer must not delay live traffic.
+  std::optional<std::string> wait_for_lock_conflict() {
+    std::future<std::optional<std::string>> conflict = lock_conflict_.get_future();
+    return conflict.wait_for(kStallTime) == std::future_status::ready ? conflict.get() : std::nullopt;
   }
 
   BulkResult<std::uint64_t> run_scan(decltype(&BulkCore::retry_messages) method, const MessageFilter& filter) {
@@ -194,8 +196,26 @@ class BulkService::Worker {
     if (inbox_listener_) inbox_listener_(address);
   }
 
+  // If the store is unavailable, it reports its streams when it opens.
+  void report_readable_streams(TimePoint now) {
+    for (const BulkStreamStatus& status : core_.list_streams({}, now).value_or(std::vector<BulkStreamStatus>{})) {
+      if (status.usage.inbox.count > 0) notify_readers({status.peer, status.stream});
+    }
+  }
+
+  std::optional<std::string> find_lock_conflict() {
+    try {
+      volume_->prepare_directory();
+    } catch (const StoreError& error) {
+      if (volume_->has_lock_conflict()) return error.what();
+    }
+    return std::nullopt;
+  }
+
   void run_loop() {
     pthread_setname_np(pthread_self(), "kestrel-store");
+    step_start_time_ = options_.read_monotonic_time();
+    lock_conflict_.set_value(find_lock_conflict());
     for (bool is_stopping = false; !is_stopping;) {
       step_start_time_ = kNever;
       wakeup_.wait_for(std::min(core_.get_next_timeout() - options_.read_monotonic_time(), kMaxWaitTime));
@@ -247,7 +267,9 @@ class BulkService::Worker {
   std::mutex mutex_;
   bool is_stopping_ = false;
   std::vector<Call*> calls_;
+  Call stream_report_call_{std::bind_front(&Worker::report_readable_streams, this)};  // No thread waits for it.
   std::multimap<StreamAddress, Reader*> readers_;
+  std::promise<std::optional<std::string>> lock_conflict_;
 
   PriorityMutex settings_mutex_;  // The engine's thread takes it.
   std::vector<std::pair<BulkSettings, std::vector<BulkPeer>>> settings_updates_;
@@ -262,12 +284,9 @@ class BulkService::Worker {
 Result<std::unique_ptr<BulkService>> BulkService::start(BulkServiceOptions options) {
   KESTREL_CHECK(options.random != nullptr);
   auto volume = std::make_unique<DiskVolume>(options.directory);
-  try {
-    volume->prepare_directory();
-  } catch (const StoreError& error) {
-    if (volume->has_lock_conflict()) return make_error("{}", error.what());
-  }
-  return std::unique_ptr<BulkService>(new BulkService(std::make_unique<Worker>(std::move(options), std::move(volume))));
+  auto worker = std::make_unique<Worker>(std::move(options), std::move(volume));
+  if (const std::optional<std::string> conflict = worker->wait_for_lock_conflict()) return make_error("{}", *conflict);
+  return std::unique_ptr<BulkService>(new BulkService(std::move(worker)));
 }
 
 BulkService::BulkService(std::unique_ptr<Worker> worker) : worker_(std::move(worker)) {}

@@ -252,6 +252,12 @@ SessionTable::SessionTable(const Key& private_key, RandomSource& random, ShardId
 
 SessionTable::~SessionTable() = default;
 
+void SessionTable::set_private_key(const Key& private_key) {
+  KESTREL_CHECK(state_->peers.empty());
+  state_->static_key = KeyPair(private_key);
+  state_->mac = HandshakeMac(state_->static_key.get_public_key());
+}
+
 void SessionTable::add_peer(PeerId peer, const Key& public_key) {
   const auto [entry, is_inserted] =
       state_->peers.try_emplace(peer, peer, public_key, state_->draw_incarnation(), state_->directory);

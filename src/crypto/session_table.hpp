@@ -55,6 +55,9 @@ class SessionTable {
                TimePoint start_time = {});
   ~SessionTable();
 
+  // Requires that the table has no peer.
+  void set_private_key(const Key& private_key);
+
   // Draws this node's incarnation toward `peer`. Neither `peer` nor `public_key` may be in the table. The other
   // functions require a `peer` that is in the table.
   void add_peer(PeerId peer, const Key& public_key);

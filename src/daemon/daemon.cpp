@@ -42,8 +42,7 @@ class Daemon {
   ~Daemon();
 
   Result<> start();
-  // Returns the configuration with which to start again, or nothing to exit.
-  Result<std::optional<Config>> run_loop();
+  Result<> run_loop();
 
  private:
   Result<> start_bulk_service();
@@ -80,7 +79,7 @@ class Daemon {
   TimePoint network_update_time_ = kNever;
   TimePoint backlog_report_time_ = kDistantPast;
   TimePoint watchdog_time_ = kDistantPast;
-  std::optional<Result<std::optional<Config>>> exit_result_;
+  std::optional<Result<>> exit_result_;
 };
 
 Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr<TunDevice> tun)
@@ -166,7 +165,7 @@ Result<> Daemon::start_bulk_service() {
       .map([this](std::unique_ptr<BulkService> service) { bulk_ = std::move(service); });
 }
 
-Result<std::optional<Config>> Daemon::run_loop() {
+Result<> Daemon::run_loop() {
   while (!exit_result_) {
     loop_.dispatch_events(
         std::min({link_manager_.get_next_timeout(), network_update_time_, backlog_report_time_, watchdog_time_}),
@@ -186,7 +185,7 @@ void Daemon::handle_signal() {
   if (signal.ssi_signo != SIGHUP) {
     spdlog::info("stopping");
     sd_notify(0, "STOPPING=1");
-    exit_result_.emplace(std::nullopt);
+    exit_result_.emplace();
     return;
   }
   sd_notify(0, "RELOADING=1");
@@ -197,7 +196,7 @@ void Daemon::handle_signal() {
   } else {
     spdlog::error("the reload failed, and the previous configuration remains in use:\n{}", result.error().message);
   }
-  if (!exit_result_) sd_notify(0, "READY=1");
+  sd_notify(0, "READY=1");
 }
 
 Result<> Daemon::reload_config() {
@@ -209,8 +208,6 @@ Result<> Daemon::reload_config() {
   }
   if (config->engine.private_key != config_.engine.private_key) {
     spdlog::info("the private key changed, so every session starts again");
-    exit_result_.emplace(std::move(*config));
-    return {};
   }
   const Config previous_config = std::exchange(config_, std::move(*config));
 
@@ -325,16 +322,10 @@ Result<> run_daemon(const std::filesystem::path& config_path) {
   const Result<FileDescriptor> lock = acquire_file_lock(config->node.control_socket.native() + ".lock");
   if (!lock) return make_error("{}; each daemon needs its own writable control_socket", lock.error().message);
 
-  while (true) {
-    auto tun = open_tunnel(*config, config_path);
-    if (!tun) return tl::unexpected(tun.error());
-    Daemon daemon(config_path, std::move(*config), std::move(*tun));
-    Result<std::optional<Config>> result = daemon.start().and_then([&] { return daemon.run_loop(); });
-    if (!result) return tl::unexpected(result.error());
-    std::optional<Config>& next_config = *result;
-    if (!next_config) return {};
-    config = std::move(*next_config);
-  }
+  auto tun = open_tunnel(*config, config_path);
+  if (!tun) return tl::unexpected(tun.error());
+  Daemon daemon(config_path, std::move(*config), std::move(*tun));
+  return daemon.start().and_then([&] { return daemon.run_loop(); });
 }
 
 }  // namespace kestrel

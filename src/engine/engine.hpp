@@ -92,7 +92,7 @@ class Engine {
   ~Engine();
 
   // Applies new links, peers, rules, groups and classes. Links are matched by name, and peers by name and public key;
-  // those that remain keep their identifiers and sessions. The private key must be unchanged.
+  // those that remain keep their identifiers and sessions. A new private key replaces every peer.
   void update_settings(const EngineSettings& settings, TimePoint now);
 
   [[nodiscard]] std::optional<LinkId> find_link(std::string_view name) const;

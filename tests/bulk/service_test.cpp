@@ -102,6 +102,7 @@ TEST_F(BulkServiceTest, StatusReportsAStepThatDoesNotEnd) {
   EXPECT_TRUE(service->get_status().is_available);
   now = now.load() + 6s;
   EXPECT_FALSE(service->get_status().is_available);
+  service->set_inbox_listener([](const StreamAddress&) {});  // The daemon's start must not wait for the step.
   step_end.set_value();
   EXPECT_TRUE(wait_until([&] { return service->get_status().is_available; }));
 }

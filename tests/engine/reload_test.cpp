@@ -1,4 +1,5 @@
 // A reload has the effect of a restart with the same settings.
+#include "crypto/keys.hpp"
 #include "network_assertions.hpp"
 
 namespace kestrel {
@@ -26,6 +27,25 @@ TEST(ReloadTest, PathThatBothEndsRemoveCarriesNothing) {
       EXPECT_EQ(frame_count, 0U);
       expect_delivery(network, 1);
     }
+  }
+}
+
+TEST(ReloadTest, NewPrivateKeyEndsTheOldSessionsAndConnectsOnceThePeerHasIt) {
+  for (const TestMedium& medium : {make_mesh(), make_radio(), make_satellite()}) {
+    SCOPED_TRACE(medium.name);
+    EngineNetwork network(2, {medium});
+    network.start_engines();
+    const Key private_key = generate_private_key(network.random);
+    network.get_host(0).settings.private_key = private_key;
+    network.get_host(0).reload_settings();
+    network.run_for(2s);
+    EXPECT_FALSE(network.get_host(0).get_peer_status(1).is_connected);
+    network.get_host(1).settings.peers[0].public_key = derive_public_key(private_key);
+    network.get_host(1).reload_settings();
+    network.run_for(5s);
+    network.run_traffic({{0, 1}, {1, 0}}, 23, 20ms, 3s);
+    network.run_for(1s);
+    expect_delivery(network, 1);
   }
 }
 

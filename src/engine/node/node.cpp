@@ -41,6 +41,11 @@ TimePoint Node::get_next_timeout() const {
 }
 
 void Node::apply_settings(const EngineSettings& settings) {
+  if (settings.private_key != context_.settings.private_key) {
+    context_.settings.peers.clear();
+    apply_peers({});
+    context_.sessions.set_private_key(settings.private_key);
+  }
   if (settings.rules != context_.settings.rules) ++context_.rule_version;
   context_.classifier.set_rules(settings.rules);
   context_.settings = settings;
