@@ -53,6 +53,12 @@ bool has_either_port(std::span<const PortRange> ranges, const FlowKey& key) {
   return contains_port(ranges, key.destination_port) || contains_port(ranges, key.source_port);
 }
 
+// Calls use ports in MAVLink's ranges too, and silence in G.711 is a run of MAVLink's magic bytes.
+bool may_be_mavlink(const PacketInfo& info) {
+  return has_mavlink_heartbeat(info.payload) || (has_either_port(kMavlinkPorts, info.key) &&
+                                                 !(is_voice_dscp(get_dscp(info)) && parse_rtp_packet(info.payload)));
+}
+
 // Returns the class of a UDP packet that is not MAVLink.
 TrafficClass get_udp_class(const PacketInfo& info, MediaKind media_kind) {
   const FlowKey& key = info.key;
@@ -136,9 +142,7 @@ Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
 }
 
 void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) {
-  if (!flow.mavlink && (has_either_port(kMavlinkPorts, info.key) || has_mavlink_heartbeat(info.payload))) {
-    flow.mavlink = std::make_unique<MavlinkState>();
-  }
+  if (!flow.mavlink && may_be_mavlink(info)) flow.mavlink = std::make_unique<MavlinkState>();
   if (flow.mavlink) flow.mavlink->flow.parse_datagram(info.payload);
   PacketTraits& traits = result;
   if (flow.is_mavlink()) {
@@ -183,10 +187,7 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
 
 bool Classifier::is_command(const PacketInfo& info) const {
   if (const Rule* rule = find_rule(info)) return rule->traffic_class == TrafficClass::kCommand;
-  if (info.key.protocol != kProtocolUdp ||
-      !(has_either_port(kMavlinkPorts, info.key) || has_mavlink_heartbeat(info.payload))) {
-    return false;
-  }
+  if (info.key.protocol != kProtocolUdp || !may_be_mavlink(info)) return false;
   MavlinkFlow flow;
   flow.parse_datagram(info.payload);
   return flow.has_command();

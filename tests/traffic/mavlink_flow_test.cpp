@@ -281,6 +281,21 @@ TEST_F(MavlinkFlowTest, DoesNotRecognizeOtherContentOnItsPorts) {
   for (int i = 0; i < 3000; ++i) ASSERT_EQ(classify_mavlink(draw_bytes(1200)).traffic_class, kDefault);
 }
 
+TEST_F(MavlinkFlowTest, DoesNotTakeASilentCallOnItsPortsForMavlink) {
+  for (const std::uint8_t dscp : {44, 46}) {
+    for (const std::size_t size : {80, 160, 320, 1000}) {
+      expire_flows();
+      for (std::uint16_t index = 0; index < 50; ++index) {
+        const Bytes packet = make_rtp_packet(index * 160U, false, Bytes(size, 0xfe), 0, index);
+        ASSERT_EQ(classify_udp("10.0.0.2:18570", packet, dscp).traffic_class, kVoice) << "size=" << size;
+      }
+    }
+    expire_flows();
+    EXPECT_EQ(classify_udp("10.0.0.2:18570", make_mavlink_frame(kCommandLong, kGroundStation), dscp).traffic_class,
+              kCommand);
+  }
+}
+
 TEST_F(MavlinkFlowTest, AppliesTraitsInAConfiguredClass) {
   classifier.set_rules({{.traffic_class = kCommand, .destination_ports = {{14550, 14559}}}});
   EXPECT_NE(get_traits(kAttitude).supersession_key, 0U);
