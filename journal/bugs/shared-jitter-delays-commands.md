@@ -1,9 +1,25 @@
-# Several uploads on one jittery medium delay commands
+# Several uploads on one jittery medium delayed commands
 
-**Open. Found** in a simulation, while testing [LOSS20](loss20-jitter-rise.md). With eight uploads on an 8 Mbit/s mesh with 15 ms of jitter, about 75% of the commands arrive in time. Version 0.1 delivers 90%. With 1 ms of jitter it is 99.9%.
+**Found** in a simulation, while testing [LOSS20](loss20-jitter-rise.md). With eight uploads on an 8 Mbit/s mesh with 15 ms of jitter, 69% of the commands arrived in time. Version 0.1 delivered 90% (MISS30).
 
-**Cause, in part.** A queue shorter than the jitter is invisible, so the senders notice an overload late and together. The queue reaches 40 to 70 ms, and the commands have 20 ms to spare.
+**Causes.** The commands have 20 ms to spare, and the queue reached 40 to 120 ms.
 
-**Failed attempt.** The guess was that each sender believes itself alone and takes the fast growth of a recovery. Forbidding that after a reduction for other senders' queue changed 71% to 67%.
+1. A queue shorter than the jitter is invisible. Each sender took the others' pause for an idle path and grew by up to 25% in a round, and the overshoots added up.
+2. The senders measured their jitter again from the differences of samples, which also hold the others' queue. The estimate only rises, and reached 22 to 29 ms.
+3. The commands' own path took the others' queue for a backlog of its small frames. Its bandwidth estimate fell to 70 kbit/s, so it sent fewer copies, and then could never measure more.
 
-**Test.** The case `shared-jitter-delays-commands`.
+**Fix.** The node whose commands suffer is the one that can see the sharing: `CommandDelayDetector` notices that their path is late while other peers' load is. It then asks the senders to yield. They grow by 3% in a round, send frames of 1 ms, allow nothing more for the jitter, and keep their estimate of it. A path with only small frames takes no upper bound from a delay that other peers' load explains.
+
+Missed commands in 14 meshes of 2 to 8 Mbit/s with 2 to 8 senders, up to 20 ms of jitter and up to 30% loss: about 14% before, 0.26% after. In the case itself, 31% and at most 0.1%.
+
+**Failed attempts.**
+
+- Forbidding only the fast growth of a recovery: from 71% to 67% on time.
+- The true jitter, given to the senders by hand: 81%. The estimate was only a part of the fault.
+- Letting each sender infer the sharing from a queue that its own bytes do not explain. It fixed the case, but a lone LTE link whose rate falls looks the same, and bulk of the `carriers` family fell by 38%.
+
+**Cost.** On such meshes, bulk falls by up to 30%, and in the case it rises by 8%.
+
+**Left.** With five or more senders on 2 to 4 Mbit/s at 30% loss, 1 to 3% of the commands still miss. The first queue comes before the request. A node that commands but receives none of the load sends no request.
+
+**Tests.** The scenario `mesh-jitter-uploads` (89% before), and the case `shared-jitter-delays-commands`.

@@ -181,7 +181,7 @@ void BandwidthEstimator::apply_bounds(const Sample& sample, Duration delay_floor
   const double previous_bandwidth = std::exchange(bandwidth_, std::max(bandwidth_, lower));
   // The jitter is known only within about half, and a delay within that must not make an untested path a thin one.
   is_backlogged &= capacity_ > 0 || sample.excess_delay > 2 * sample.jitter;
-  if (is_backlogged) {
+  if (is_backlogged && !sample.is_behind_other_load) {
     // One stall delays many bytes at once, so the estimate falls only as further bytes confirm it.
     const auto new_bytes = static_cast<double>(sample.cumulative_bytes - departures_.back().cumulative_bytes);
     lower_bandwidth(std::max(upper, previous_bandwidth * std::exp(-std::min(1.0, new_bytes / kMinMeasuredBytes))));

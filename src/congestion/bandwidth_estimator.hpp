@@ -22,7 +22,8 @@ class BandwidthEstimator {
     std::uint64_t cumulative_bytes = 0;  // With this frame. Lost frames count too, because they used airtime.
     Duration excess_delay{};             // Above the path's base delay.
     Duration jitter{};
-    bool is_limited = false;  // The sender kept its own queue near the limit.
+    bool is_limited = false;            // The sender kept its own queue near the limit.
+    bool is_behind_other_load = false;  // Other peers' load may explain its delay.
   };
 
   void add_frame(std::size_t wire_size, TimePoint now);

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/averages.hpp"
+#include "congestion/command_delay_detector.hpp"
 #include "congestion/host_capacity_estimator.hpp"
 #include "congestion/medium_estimator.hpp"
 #include "congestion/stream_scheduler.hpp"
@@ -30,6 +31,8 @@ class CapacityAllocator {
   // Returns nothing unless the senders are known to share a bottleneck.
   [[nodiscard]] std::optional<Lease> get_lease() const;
   [[nodiscard]] std::vector<GrantRecord> list_grants(PeerId peer) const { return streams_.list_grants(peer); }
+
+  CommandDelayDetector command_delay;
 
  private:
   struct ElasticSender {

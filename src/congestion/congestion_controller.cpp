@@ -15,6 +15,16 @@ constexpr Duration kVideoStartDuration = 3s;
 
 // Covers the interval of sparse commands, such as a heartbeat.
 constexpr Duration kCommandProtectionTime = 10s;
+// Outlasts a pause between two uploads.
+constexpr Duration kYieldDuration = 10s;
+// With less, each sender sees the others' queue in time.
+constexpr Duration kMinYieldingJitter = 3ms;
+constexpr Duration kMaxYieldingFrameDuration = 1ms;
+constexpr double kMinYieldingFrameSize = 400;
+// Other peers' load explains any queue at about its time, and a short queue for much longer.
+constexpr Duration kOtherLoadGap = 100ms;
+constexpr Duration kOtherLoadMemory = 10s;
+constexpr Duration kMaxOtherLoadQueue = 30ms;
 constexpr double kMinElasticFrameSize = 96;
 // A smaller frame is mostly headers, so it is used only where commands have no slack for this one.
 constexpr double kEfficientFrameSize = 160;
@@ -74,6 +84,10 @@ void CongestionController::protect_commands(Duration slack, TimePoint now) {
 
 bool CongestionController::has_commands(TimePoint now) const { return now - command_time_ <= kCommandProtectionTime; }
 
+bool CongestionController::is_yielding(TimePoint now) const {
+  return now - yield_time_ <= kYieldDuration && jitter_ >= kMinYieldingJitter;
+}
+
 double CongestionController::get_delay_scale() const { return std::clamp(to_seconds(round_trip_) / 0.2, 1.0, 3.0); }
 
 Duration CongestionController::get_queue_limit(TimePoint now) const {
@@ -94,12 +108,17 @@ double CongestionController::get_link_rate(TimePoint now) const {
 }
 
 double CongestionController::get_max_elastic_frame_size(TimePoint now) const {
-  if (!has_commands(now)) return HUGE_VAL;
+  // A command can wait behind a pair of frames from each sender.
+  const double shared_size =
+      is_yielding(now)
+          ? std::max(kMinYieldingFrameSize, estimator_.get_peak_bandwidth() * to_seconds(kMaxYieldingFrameDuration))
+          : HUGE_VAL;
+  if (!has_commands(now)) return shared_size;
   const double bandwidth = estimator_.get_bandwidth();
   const double rate = std::clamp(estimator_.get_capacity(), bandwidth, 2 * bandwidth);
   const double slack_size = rate * tuning.command_slack_share * to_seconds(command_slack_);
   return std::max(std::clamp(slack_size, kMinElasticFrameSize, kEfficientFrameSize),
-                  rate * to_seconds(kMaxFrameDuration));
+                  std::min(shared_size, rate * to_seconds(kMaxFrameDuration)));
 }
 
 Duration CongestionController::get_foreign_queue_delay() const {
@@ -156,6 +175,7 @@ void CongestionController::add_sample(const CongestionSample& sample, TimePoint 
   const Duration interval = std::min<Duration>(now - std::exchange(sample_time_, now), 1s);
   round_trip_ = sample.round_trip;
   queue_delay_ = sample.queue_delay;
+  jitter_ = sample.frame.jitter;
   cross_queue_delay_ = std::max(0us, sample.queue_delay - sample.forecast.own_queue_delay);
   update_standing_queue(sample, interval, now);
   update_bandwidth(sample, now);
@@ -201,6 +221,8 @@ void CongestionController::update_bandwidth(const CongestionSample& sample, Time
   BandwidthEstimator::Sample frame = sample.frame;
   frame.excess_delay = std::max(0us, frame.excess_delay - get_foreign_queue_delay());
   frame.is_limited = sample.forecast.own_queue_delay > limit / 2;
+  frame.is_behind_other_load = frame.send_time - other_load_time_ < kOtherLoadGap ||
+                               (now - other_load_time_ < kOtherLoadMemory && sample.queue_delay < kMaxOtherLoadQueue);
   estimator_.add_sample(frame);
 }
 
@@ -238,9 +260,13 @@ Duration CongestionController::get_burst_wait(const CongestionSample& sample, Ti
 
 // Returns the queue delay above which the elastic rate falls.
 Duration CongestionController::get_elastic_target(const CongestionSample& sample, TimePoint now) const {
+  const Duration burst_wait = get_burst_wait(sample, now);
+  // The jitter already hides half of its own length from the average sample.
+  const Duration allowance = is_yielding(now)
+                                 ? std::max(0us, burst_wait - sample.frame.jitter / 2)
+                                 : burst_wait + scale_duration(sample.frame.jitter, tuning.elastic_jitter_share);
   return std::min(from_seconds(tuning.elastic_queue_seconds * get_delay_scale()), get_queue_limit(now) / 2) +
-         get_burst_wait(sample, now) + scale_duration(sample.frame.jitter, tuning.elastic_jitter_share) +
-         get_foreign_queue_delay();
+         allowance + get_foreign_queue_delay();
 }
 
 void CongestionController::update_elastic_rate(const CongestionSample& sample, Duration interval, TimePoint now) {
@@ -253,7 +279,8 @@ void CongestionController::update_elastic_rate(const CongestionSample& sample, D
                                             .delay_scale = get_delay_scale(),
                                             .contention = get_contention(),
                                             .has_foreign_queue = has_foreign_queue(),
-                                            .is_thin = get_max_elastic_frame_size(now) <= kEfficientFrameSize};
+                                            .is_thin = get_max_elastic_frame_size(now) <= kEfficientFrameSize,
+                                            .is_yielding = is_yielding(now)};
   const Duration target = get_elastic_target(sample, now);
   const bool is_unbounded = !elastic_.is_starting() && elastic_.get_rate() > kMaxElasticShare * conditions.bandwidth;
   // Commands that are late beside so little elastic traffic would be late without it.

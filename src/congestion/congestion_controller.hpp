@@ -44,6 +44,10 @@ class CongestionController {
   void reserve_rate(double rate, double peak_rate, TimePoint now);
   // Commands depend on this path, and can wait in its queue for `slack`.
   void protect_commands(Duration slack, TimePoint now);
+  // The peer's commands share this path's queue with the load of several nodes.
+  void yield_to_commands(TimePoint now) { yield_time_ = now; }
+  // This path has only small frames, and the load of other peers fills its link's queue.
+  void mark_other_load(TimePoint now) { other_load_time_ = now; }
   // Elastic data is waiting. Only then does its rate grow.
   void mark_backlogged(TimePoint now) { elastic_.mark_backlogged(now); }
   // The elastic traffic has a slow start of its own, which a second one here would end early.
@@ -67,6 +71,7 @@ class CongestionController {
   [[nodiscard]] Duration estimate_queue_delay(TimePoint now) const;
   // Returns the mean queue delay of the last second that this path's own bytes do not explain.
   [[nodiscard]] Duration get_contention() const { return from_seconds(contention_); }
+  [[nodiscard]] bool is_yielding(TimePoint now) const;
   [[nodiscard]] Duration get_standing_queue_delay() const { return standing_queue_delay_; }
   // True while traffic outside the tunnel holds a queue, which yielding would not shorten.
   [[nodiscard]] bool has_foreign_queue() const {
@@ -94,6 +99,7 @@ class CongestionController {
   UrgentPacer urgent_;
   Duration round_trip_ = 100ms;
   Duration queue_delay_{};
+  Duration jitter_{};
   Duration cross_queue_delay_{};
   Duration standing_queue_delay_{};
   double reserved_rate_ = 0;
@@ -103,6 +109,8 @@ class CongestionController {
   double contention_ = 0;  // In seconds.
   Duration command_slack_{};
   TimePoint command_time_ = kDistantPast;
+  TimePoint yield_time_ = kDistantPast;
+  TimePoint other_load_time_ = kDistantPast;
   TimePoint sample_time_ = kDistantPast;
   TimePoint short_queue_time_ = kNever;
   TimePoint foreign_queue_time_ = kDistantPast;

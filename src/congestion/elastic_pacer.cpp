@@ -91,6 +91,10 @@ double ElasticPacer::compute_growth(const Conditions& conditions, double rate, D
     const double growth = is_slow_start ? tuning.start_growth : tuning.recovery_growth;
     max_growth = std::max(max_growth, growth * (is_alone ? conditions.delay_scale : 1));
   }
+  // Each of several senders would take the others' pause for an idle path, and their overshoots add up.
+  if (conditions.is_yielding) {
+    max_growth = std::min(max_growth, is_starting() ? tuning.yield_start_growth : tuning.yield_growth);
+  }
   if (is_slow_start || (is_recovering && is_alone && clear_round_count_ > 1)) return max_growth;
   // A sender with a small share grows faster, so that unequal rates converge.
   const double share = std::clamp(rate / conditions.peak_bandwidth, tuning.min_growth_share, 1.0);

@@ -22,7 +22,8 @@ class ElasticPacer {
     double delay_scale = 1;
     Duration contention{};
     bool has_foreign_queue = false;
-    bool is_thin = false;  // One small frame is a large part of the commands' slack.
+    bool is_thin = false;      // One small frame is a large part of the commands' slack.
+    bool is_yielding = false;  // Other senders share the queue, and so do commands.
   };
 
   // Returns true if the path's load was within the rate. Real-time bytes add at most `max_debt` of waiting.

@@ -46,6 +46,8 @@ KESTREL_TUNING_VALUE(growth_ramp, 0.001)  // Times the square of the rounds with
 KESTREL_TUNING_VALUE(overshoot_share, 0.7)  // Of the queue limit, that one round of growth may fill.
 KESTREL_TUNING_VALUE(start_growth, 0.6)  // In a round, before the first reduction.
 KESTREL_TUNING_VALUE(recovery_growth, 0.25)  // In a round, far below the bandwidth.
+KESTREL_TUNING_VALUE(yield_growth, 0.03)  // In a round, on a medium that commands share with several senders.
+KESTREL_TUNING_VALUE(yield_start_growth, 0.15)  // The same before the first reduction.
 
 // Admitted video
 KESTREL_TUNING_VALUE(window_gain, 1.35)  // Times the admitted rate and the round trip.

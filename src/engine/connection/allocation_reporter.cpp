@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kGrantInterval = 15ms;
 constexpr Duration kUsageInterval = 100ms;
+constexpr Duration kYieldInterval = 200ms;
 constexpr double kMinReportedUsage = 100;
 // A longer gap is an outage or an overflow, whose frames used no airtime.
 constexpr std::uint64_t kMaxCountedGap = 12;
@@ -33,6 +34,7 @@ void AllocationReporter::extend_frame(PeerPath& path) {
   while (!demands_.empty() && try_append(path, demands_.back())) demands_.pop_back();
   if (needs_grants) grant_time_ = now;
   if (needs_usage) usage_time_ = now;
+  append_yield_requests(path);
   for (const auto& other : state_.paths) {
     if (needs_grants && other->link.allocator.get_lease()) {
       for (const GrantRecord& grant : other->link.allocator.list_grants(state_.peer)) try_append(path, grant);
@@ -40,6 +42,18 @@ void AllocationReporter::extend_frame(PeerPath& path) {
     if (!needs_usage || other->model.get_shared_capacity(now) == 0) continue;
     const double rate = other->link.get_elastic_rate() - other->elastic_bytes.get_rate(now);
     if (rate > kMinReportedUsage) try_append(path, UsageRecord{other->id, rate});
+  }
+}
+
+void AllocationReporter::append_yield_requests(PeerPath& path) {
+  const TimePoint now = state_.get_now();
+  if (now - inbound_elastic_time_ > 1s || now - yield_time_ < kYieldInterval) return;
+  for (std::uint8_t path_id = 0; path_id < kPathIdCount; ++path_id) {
+    const CapacityAllocator* allocator = find_allocator(path_id);
+    if (allocator != nullptr && allocator->command_delay.is_queue_shared(now) &&
+        try_append(path, GrantRecord{.flow = make_flow_id(TrafficClass::kBulk, 0), .path_id = path_id})) {
+      yield_time_ = now;
+    }
   }
 }
 
@@ -59,6 +73,8 @@ void AllocationReporter::flush_demands() {
 void AllocationReporter::count_frame(InboundPath& inbound, const FrameHeader& header, Tier tier, std::size_t wire_size,
                                      TimePoint receive_time) {
   if (inbound.is_serial || inbound.reverse == nullptr || header.packet_number <= inbound.log.get_largest()) return;
+  if (tier == Tier::kElastic) inbound_elastic_time_ = state_.get_now();
+  review_shared_queue(inbound);
   const auto lost_count =
       static_cast<double>(std::min(header.packet_number - inbound.log.get_largest() - 1, kMaxCountedGap));
   const auto size = static_cast<double>(wire_size);
@@ -72,6 +88,25 @@ void AllocationReporter::count_frame(InboundPath& inbound, const FrameHeader& he
        .queue_delay = receive_time - header.timestamp - delay.get_reverse_base(state_.get_now()) - delay.get_jitter(),
        .jitter = delay.get_jitter()},
       state_.get_now());
+}
+
+void AllocationReporter::review_shared_queue(const InboundPath& inbound) {
+  const TimePoint now = state_.get_now();
+  PeerPath& path = *inbound.reverse;
+  const bool is_filled = path.link.shared_queue.is_filled_by_others(state_.peer, now);
+  if (is_filled && now - path.large_frame_time > 1s) path.model.congestion.mark_other_load(now);
+  const std::uint64_t command_count = state_.counters[to_index(TrafficClass::kCommand)].delivered_packets;
+  if (std::exchange(inbound_command_count_, command_count) != command_count) inbound_command_time_ = now;
+  const bool has_inbound = now - inbound_command_time_ < 1s;
+  const bool has_outbound = now - state_.offer_times[to_index(TrafficClass::kCommand)] < 1s;
+  const auto is_alternative = [&](const auto& other) {
+    return &other->link != &path.link && !other->link.is_relayed() && other->is_alive() &&
+           state_.is_fast(*other, TrafficClass::kCommand);
+  };
+  if ((!has_inbound && !has_outbound) || std::ranges::any_of(state_.paths, is_alternative)) return;
+  const bool is_late = (has_inbound && inbound.excess_delay >= kMinLateExcess) ||
+                       (has_outbound && path.model.get_excess_delay(now) >= kMinLateExcess);
+  path.link.allocator.command_delay.add_sample(is_late && is_filled, now);
 }
 
 CapacityAllocator* AllocationReporter::find_allocator(std::uint8_t path_id) const {

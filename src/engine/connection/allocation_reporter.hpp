@@ -25,6 +25,8 @@ class AllocationReporter {
  private:
   // Returns the allocator of the link on which the peer's path `path_id` arrives, or null.
   [[nodiscard]] CapacityAllocator* find_allocator(std::uint8_t path_id) const;
+  void review_shared_queue(const InboundPath& inbound);
+  void append_yield_requests(PeerPath& path);
   template <typename AllocationRecord>
   bool try_append(PeerPath& path, const AllocationRecord& record);
 
@@ -34,6 +36,10 @@ class AllocationReporter {
   TimePoint peer_demand_time_ = kDistantPast;
   TimePoint grant_time_ = kDistantPast;
   TimePoint usage_time_ = kDistantPast;
+  TimePoint yield_time_ = kDistantPast;
+  TimePoint inbound_elastic_time_ = kDistantPast;
+  TimePoint inbound_command_time_ = kDistantPast;
+  std::uint64_t inbound_command_count_ = 0;
 };
 
 }  // namespace kestrel

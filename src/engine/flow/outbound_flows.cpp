@@ -331,6 +331,10 @@ void OutboundFlows::handle_item_outcome(PeerPath& path, const SentItem& item, bo
 }
 
 void OutboundFlows::handle_grant(const GrantRecord& record) {
+  if (get_flow_class(record.flow) == TrafficClass::kBulk) {
+    if (PeerPath* path = state_.find_path(record.path_id)) path->model.congestion.yield_to_commands(state_.get_now());
+    return;
+  }
   if (const auto entry = flows_.find(record.flow); entry != flows_.end()) {
     entry->second.sender->handle_grant(record);
   }
