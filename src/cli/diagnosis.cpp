@@ -191,7 +191,10 @@ Finding check_stopped_routes(const Config& config, const filesystem::path& sysct
 
 }  // namespace
 
-Findings diagnose_host(const Config& config, const filesystem::path& sysctl_directory) {
+Findings diagnose_host(const Config& file_config, const filesystem::path& sysctl_directory) {
+  Config config = file_config;
+  config.node.lan_interface = get_primary_interface_name(config.node.lan_interface);
+  for (LinkConfig& link : config.links) link.interface = get_primary_interface_name(link.interface);
   Findings findings = {check_tun_device(), check_disk(config), check_reverse_path_filter(config, sysctl_directory),
                        check_forwarding(config, sysctl_directory), check_stopped_routes(config, sysctl_directory)};
   const std::size_t previous_count = findings.size();

@@ -16,7 +16,7 @@ struct Finding {
 using Findings = std::vector<Finding>;
 
 // The TUN device, the links and the disk. `sysctl_directory` is normally /proc/sys.
-Findings diagnose_host(const Config& config, const std::filesystem::path& sysctl_directory);
+Findings diagnose_host(const Config& file_config, const std::filesystem::path& sysctl_directory);
 // Whether the kernel routes each peer's allowed_ips into the tunnel, and its endpoints outside it. The daemon must run.
 Findings diagnose_routes(const Config& config);
 // `status` is the answer to GET /v1/status. `config` may be null.

@@ -40,11 +40,13 @@ std::vector<std::string_view> keep_restart_keys(const Config& current, Config& n
 
 Config resolve_config(Config config, const DnsAddresses& dns_addresses) {
   const std::vector<InterfaceAddress> addresses = list_interface_addresses();
+  std::map<std::string, std::string> interface_names;  // Primary names, by link name.
   for (std::size_t index = 0; index < config.links.size(); ++index) {
     std::optional<Endpoint>& broadcast = config.engine.links[index].broadcast_endpoint;
     const LinkConfig& link = config.links[index];
+    const std::string& interface_name = interface_names[link.name] = get_primary_interface_name(link.interface);
     const auto subnet = std::ranges::find_if(addresses, [&](const InterfaceAddress& address) {
-      return address.interface_name == link.interface && address.broadcast;
+      return address.interface_name == interface_name && address.broadcast;
     });
     if (!broadcast && subnet != addresses.end()) broadcast = {*subnet->broadcast, link.port};
   }
@@ -52,9 +54,9 @@ Config resolve_config(Config config, const DnsAddresses& dns_addresses) {
     const auto entry = dns_addresses.find(endpoint.host);
     if (entry == dns_addresses.end()) continue;
     PathSettings& path = config.engine.peers[endpoint.peer_index].paths[endpoint.path_index];
-    const LinkConfig& link = *std::ranges::find(config.links, path.link_name, &LinkConfig::name);
+    const std::string& interface_name = interface_names.at(path.link_name);
     const auto routed = std::ranges::find_if(
-        entry->second, [&](const IpAddress& address) { return has_route(address, link.interface, addresses); });
+        entry->second, [&](const IpAddress& address) { return has_route(address, interface_name, addresses); });
     path.endpoint = {routed != entry->second.end() ? *routed : entry->second.front(), endpoint.port};
   }
   return config;

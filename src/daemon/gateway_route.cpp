@@ -35,9 +35,10 @@ Result<> GatewayRoute::install_route(int interface_index, std::span<const Interf
   }
   route_.interface_index = interface_index;
   const bool is_ipv6 = route_.gateway->is_ipv6;
-  std::vector<RoutingRule> rules = {{interface_name_, std::nullopt, is_ipv6, route_.table, kRulePriority}};
+  const std::string primary_name = get_primary_interface_name(interface_name_);
+  std::vector<RoutingRule> rules = {{primary_name, std::nullopt, is_ipv6, route_.table, kRulePriority}};
   for (const InterfaceAddress& address : addresses) {
-    if (address.interface_name == interface_name_ && address.prefix.address.is_ipv6 == is_ipv6) {
+    if (address.interface_name == primary_name && address.prefix.address.is_ipv6 == is_ipv6) {
       rules.push_back({"", address.prefix.address, is_ipv6, route_.table, kRulePriority});
     }
   }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "daemon/tun_routes.hpp"
+#include "platform/interface_monitor.hpp"
 #include "platform/route_socket.hpp"
 
 namespace kestrel {
@@ -61,8 +62,9 @@ AddressRanges get_ranges(const PrefixMap& networks) {
   return ranges;
 }
 
-// Interface names with their roles.
+// Primary interface names with their roles.
 struct InterfaceRoles {
+  std::string lan;
   std::set<std::string> links;
   std::set<std::string> uplinks;         // Links, and interfaces with a default route.
   std::set<std::string> possible_links;  // The other uplinks, except the LAN, if a link may use any interface.
@@ -77,21 +79,22 @@ std::string get_interface_name(int index) {
 std::string get_neighbor_set(const std::string& interface_name) { return "neighbors_" + interface_name + "_"; }
 
 InterfaceRoles get_interface_roles(const Config& config, const std::vector<Route>& routes) {
-  InterfaceRoles roles;
+  InterfaceRoles roles{.lan = get_primary_interface_name(config.node.lan_interface)};
   for (const Route& route : routes) {
     if (is_default_route(route.destination)) roles.uplinks.insert(get_interface_name(route.interface_index));
   }
   for (const LinkConfig& link : config.links) {
     if (link.type != LinkType::kUdp) continue;
     roles.has_unbound_link |= link.interface.empty();
-    roles.links.insert(link.interface);
-    roles.uplinks.insert(link.interface);
+    const std::string name = get_primary_interface_name(link.interface);
+    roles.links.insert(name);
+    roles.uplinks.insert(name);
   }
-  roles.links.erase(config.node.lan_interface);
+  roles.links.erase(roles.lan);
   roles.links.erase("");
   roles.uplinks.erase("");
   for (const std::string& name : roles.uplinks) {
-    if (roles.has_unbound_link && !roles.links.contains(name) && name != config.node.lan_interface) {
+    if (roles.has_unbound_link && !roles.links.contains(name) && name != roles.lan) {
       roles.possible_links.insert(name);
     }
   }
@@ -184,7 +187,7 @@ void add_chains(const Config& config, const InterfaceRoles& roles, bool is_input
   }
   base.push_back(make_drop(remote_address, "nodes"));
   if (roles.has_unbound_link) {
-    if (!config.node.lan_interface.empty()) base.push_back({.field = interface, .value = config.node.lan_interface});
+    if (!roles.lan.empty()) base.push_back({.field = interface, .value = roles.lan});
     base.push_back(make_drop(local_address, "own"));
   }
 

@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <sys/ioctl.h>
 
+#include <array>
 #include <bit>
 
 #include "platform/socket_address.hpp"
@@ -37,6 +38,12 @@ InterfaceState InterfaceMonitor::read_interface_state(const std::string& name) c
   if (ioctl(get_descriptor(), SIOCGIFFLAGS, &request) < 0) return {};
   state.is_up = (request.ifr_flags & IFF_UP) != 0 && (request.ifr_flags & IFF_RUNNING) != 0;
   return state;
+}
+
+std::string get_primary_interface_name(const std::string& name) {
+  std::array<char, IF_NAMESIZE> primary_name{};
+  const unsigned index = if_nametoindex(name.c_str());
+  return index != 0 && if_indextoname(index, primary_name.data()) != nullptr ? primary_name.data() : name;
 }
 
 std::vector<InterfaceAddress> list_interface_addresses() {

@@ -33,6 +33,10 @@ class InterfaceMonitor {
   FileDescriptor socket_;
 };
 
+// The kernel accepts an alternative name (`altname`) in a look-up, but reports and filters only by the primary one.
+// Returns `name` itself if no interface has it.
+std::string get_primary_interface_name(const std::string& name);
+
 struct InterfaceAddress {
   std::string interface_name;
   IpPrefix prefix;                     // With its host bits.

@@ -92,6 +92,16 @@ TEST_F(DoctorNetworkTest, NamesALinkInterfaceWhoseHostsAreNotForwarded) {
   EXPECT_THAT(check_forwarding(1).message, HasSubstr("unless `lan` names it: eth0"));
 }
 
+TEST_F(DoctorNetworkTest, ResolvesAlternativeInterfaceNames) {
+  run_command(
+      "set -e; ip link add lte type veth peer name far; ip link set far up; ip link set lte up;"
+      "ip address add 10.4.0.2/24 dev lte; ip link property add dev lte altname wwp0s1;"
+      "echo 0 > /proc/sys/net/ipv4/conf/all/rp_filter; echo 1 > /proc/sys/net/ipv4/conf/lte/rp_filter");
+  const Config config{.links = {{.name = "lte", .interface = "wwp0s1"}}};
+  EXPECT_TRUE(wait_until([&] { return get_state(diagnose_host(config, "/proc/sys"), "links") == "ok"; }));
+  EXPECT_EQ(get_state(diagnose_host(config, "/proc/sys"), "rp_filter"), "warning");
+}
+
 TEST_F(DoctorNetworkTest, FindsLinkWithoutAddressOrRoute) {
   run_command(
       "set -e; ip link add lte type veth peer name far; ip link set far up; ip link set lte up;"

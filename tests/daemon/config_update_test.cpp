@@ -48,5 +48,14 @@ TEST_F(ResolveConfigTest, DefaultsToTheBroadcastAddressOfTheLinksSubnet) {
   for (const std::size_t index : {1, 2, 3}) EXPECT_EQ(links[index], config.engine.links[index]);
 }
 
+TEST_F(ResolveConfigTest, ResolvesAlternativeInterfaceNames) {
+  run_command(
+      "set -e; ip link add mesh type veth peer name far; ip address add 10.4.5.2/22 dev mesh;"
+      "ip link property add dev mesh altname enp2s0");
+  Config config{.links = {{.interface = "enp2s0", .port = 9}}};
+  config.engine.links = {{}};
+  EXPECT_EQ(resolve_config(config, {}).engine.links[0].broadcast_endpoint, parse_endpoint("10.4.7.255:9"));
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -114,6 +114,14 @@ TEST_F(LinkManagerTest, PassesTheLooseReversePathFilterWithoutADefaultRoute) {
   EXPECT_THAT(run_command("ip rule"), Not(HasSubstr("10.1.0.2")));
 }
 
+TEST_F(LinkManagerTest, InstallsTheGatewayRulesForAnAlternativeInterfaceName) {
+  set_links({{.name = "lte", .interface = "wwp0s1", .gateway = parse_address("10.1.0.1")}});
+  create_interface(1, 1500);
+  run_command("ip link property add dev lte0 altname wwp0s1");
+  ASSERT_TRUE(run_until([] { return run_command("ip rule").find("from 10.1.0.2") != std::string::npos; }));
+  EXPECT_THAT(run_command("ip route get 198.51.100.1 oif lte0"), HasSubstr("via 10.1.0.1"));
+}
+
 TEST_F(LinkManagerTest, KeepsUnchangedLinksInAReloadAndWaitsForABusyPort) {
   set_links({{.name = "kept", .port = 1}, {.name = "removed", .port = 2}});
   const LinkState kept_state = states_["kept"];

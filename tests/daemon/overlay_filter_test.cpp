@@ -310,5 +310,17 @@ TEST_P(OverlayFilterTest, ForwardsToTheTunnelsDefaultRouteFromALanButNotFromALin
 
 INSTANTIATE_TEST_SUITE_P(Families, OverlayFilterTest, testing::Bool());
 
+TEST_P(OverlayFilterTest, ResolvesAlternativeInterfaceNames) {
+  run_command("set -e; ip link property add dev mesh0 altname enp2s0; ip link property add dev lan0 altname enp3s0");
+  config_.links = {{.interface = "enp2s0"}, {.interface = "lan0"}};
+  config_.node.lan_interface = "enp3s0";
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  expect_local_traffic();
+  EXPECT_TRUE(is_blocked(2, kMesh, kOverlay));
+  EXPECT_TRUE(is_blocked(2, kPeerLan, kMesh));
+  route_overlay_address(kLan);
+  EXPECT_TRUE(is_delivered(2, kLan, kOverlay));
+}
+
 }  // namespace
 }  // namespace kestrel
