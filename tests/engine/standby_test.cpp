@@ -79,6 +79,37 @@ TEST_F(StandbyTest, MovesEveryClassWhenThePostFailsAndDoesNotReturn) {
   for (const std::uint16_t port : kPorts) expect_only_post(2, port, 50, 45);
 }
 
+TEST_F(StandbyTest, AFadeThatMovesCommandsMovesNoClassWithALongerFailoverDelay) {
+  for (const bool is_active : {true, false}) {
+    for (const Duration fade : {800ms, 1500ms, 2500ms}) {
+      SCOPED_TRACE(testing::Message() << "is_active=" << is_active << " fade_ms=" << fade / 1ms);
+      start_network();
+      network_->start_nodes();
+      for (Duration time = -1s; time < fade + 1s; time += 20ms) {
+        delays_[0] = delay_if(time < 0s || time >= fade, 20ms);
+        network_->send_packet(0, kSharedAddress, FieldNetwork::kCommandPort);
+        if (is_active) network_->send_packet(0, kSharedAddress, FieldNetwork::kDefaultPort);
+        network_->run_for(20ms);
+      }
+      network_->run_for(3s);
+      expect_only_post(2, FieldNetwork::kCommandPort, 50, 50);
+      for (const auto port : {FieldNetwork::kDefaultPort, FieldNetwork::kPositionPort}) expect_only_post(1, port, 50, 50);
+    }
+  }
+}
+
+TEST_F(StandbyTest, AnOutageOfBothPostsMovesNoIdleClassWithALongerFailoverDelay) {
+  start_network();
+  network_->start_nodes();
+  delays_ = {};
+  network_->send_stream(0, kSharedAddress, FieldNetwork::kCommandPort, 400);
+  delays_[1] = 20ms;
+  expect_only_post(2, FieldNetwork::kCommandPort, 60, 10);
+  delays_[0] = 20ms;
+  network_->run_for(5s);
+  expect_only_post(1, FieldNetwork::kDefaultPort, 50, 50);
+}
+
 TEST_F(StandbyTest, LeavesAPostThatFailsJustAfterItsConnection) {
   for (const Duration lifetime : {300ms, 700ms}) {
     start_network();

@@ -51,13 +51,17 @@ bool is_better(const Peer& candidate, const Peer& active, TrafficClass traffic_c
   return get_quality(candidate, traffic_class) > get_quality(active, traffic_class, get_failover_delay(traffic_class));
 }
 
-}  // namespace
+struct Assessment {
+  std::size_t next_index = 0;  // Of the peer that the class must use from now on.
+  PathQuality active_quality = PathQuality::kUnusable;
+  PathQuality best_quality = PathQuality::kUnusable;
+};
 
-Peer& select_peer(RouteTable::Route& route, const PeerList& peers, TrafficClass traffic_class, TimePoint now) {
-  const auto get_peer = [&](std::size_t index) -> Peer& { return *peers[to_index(route.peers[index])]; };
-  if (route.peers.size() == 1) return get_peer(0);
+// Updates the class's confirmation time, and does not move it.
+Assessment assess_peers(RouteTable::Route& route, const PeerList& peers, TrafficClass traffic_class, TimePoint now) {
+  const auto get_peer = [&](std::size_t index) -> const Peer& { return *peers[to_index(route.peers[index])]; };
   RouteTable::Selection& selection = route.selections[to_index(traffic_class)];
-  Peer& active = get_peer(selection.active_index);
+  const Peer& active = get_peer(selection.active_index);
   const PathQuality active_quality = get_quality(active, traffic_class);
   std::size_t best_index = selection.active_index;
   PathQuality best_quality = active_quality;
@@ -67,29 +71,36 @@ Peer& select_peer(RouteTable::Route& route, const PeerList& peers, TrafficClass 
       best_quality = quality;
     }
   }
+  // After an outage of this node's own link, the peers return in any order.
+  if (best_index == selection.active_index) selection.confirmation_time = now;
+  const bool is_move_due = now - selection.confirmation_time >= get_failover_delay(traffic_class) &&
+                           is_better(get_peer(best_index), active, traffic_class, now);
+  return {is_move_due ? best_index : selection.active_index, active_quality, best_quality};
+}
+
+}  // namespace
+
+Peer& select_peer(RouteTable::Route& route, const PeerList& peers, TrafficClass traffic_class, TimePoint now) {
+  const auto get_peer = [&](std::size_t index) -> Peer& { return *peers[to_index(route.peers[index])]; };
+  if (route.peers.size() == 1) return get_peer(0);
+  RouteTable::Selection& selection = route.selections[to_index(traffic_class)];
+  const auto [next_index, active_quality, best_quality] = assess_peers(route, peers, traffic_class, now);
   // Metered and serial hops are offered only for a peer that has traffic.
   if (best_quality == PathQuality::kUnusable) {
     for (std::size_t index = 0; index < route.peers.size(); ++index) {
       if (index != selection.active_index) get_peer(index).add_demand(traffic_class);
     }
   }
-  // After an outage of this node's own link, the peers return in any order.
-  if (best_index == selection.active_index) selection.confirmation_time = now;
-  if (now - selection.confirmation_time < get_failover_delay(traffic_class) ||
-      !is_better(get_peer(best_index), active, traffic_class, now)) {
-    return active;
-  }
-  // A class that is idle now must not start later with a peer that the others have left.
-  const std::size_t previous_index = selection.active_index;
+  if (next_index != selection.active_index) selection = {next_index, now};
+  // An idle class must not start later with a peer that the others have left. It may have an open TCP connection, so it
+  // follows only when a packet of its own would move it.
   for (std::size_t index = 0; index < kClassCount; ++index) {
-    const auto other_class = static_cast<TrafficClass>(index);
-    if (route.selections[index].active_index == previous_index &&
-        get_quality(get_peer(best_index), other_class) >
-            get_quality(active, other_class, get_failover_delay(TrafficClass::kCommand))) {
-      route.selections[index] = {best_index, now};
-    }
+    RouteTable::Selection& other = route.selections[index];
+    if (&other == &selection || (other.active_index == next_index && active_quality == PathQuality::kAdequate)) continue;
+    const Assessment assessment = assess_peers(route, peers, static_cast<TrafficClass>(index), now);
+    if (other.active_index != next_index && assessment.next_index == next_index) other = {next_index, now};
   }
-  return get_peer(selection.active_index);
+  return get_peer(next_index);
 }
 
 }  // namespace kestrel

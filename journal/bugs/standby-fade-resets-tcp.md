@@ -1,0 +1,18 @@
+# A fade of 1 s moved TCP connections to the standby post
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** A node sent commands and had a TCP connection to the posts' shared address. Half a second into a fade, `default` traffic moved to
+the standby, which reset the connection.
+
+**Cause.** When one class moved, every other class followed it with the command class's failover delay of 300 ms.
+
+**Fix.** A class follows only when a packet of its own would move it. Each packet to a peer that is impaired, or that other classes do not use, assesses those classes
+too, so an idle class still leaves a post that has failed for its whole delay.
+
+Exempting only the active classes is not enough: an idle TCP connection is reset in the same way.
+
+**Cost.** After a fade of 0.3 to 3 s, commands and `default` traffic stay with different posts. Each packet to that prefix then assesses the classes of the other post.
+
+**Test.** `StandbyTest.AFadeThatMovesCommandsMovesNoClassWithALongerFailoverDelay` and `AnOutageOfBothPostsMovesNoIdleClassWithALongerFailoverDelay`; the case
+`network-standby-fade-resets-tcp`.
