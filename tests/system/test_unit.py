@@ -109,6 +109,27 @@ class UnitTest(unittest.TestCase):
             essential = run_program("dpkg-query", "--show", "--showformat=${Essential}", package).stdout
             self.assertEqual(essential, "yes", f"{program} is in the package {package}")
 
+    def test_reload_of_invalid_file_fails_and_raises_alert(self):
+        self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.write_configs()
+        config_path = self.root / "1.toml"
+        command = ["unshare", "--net", BIN_DIRECTORY / "kestreld", "--config", config_path]
+        process = self.enterContext(subprocess.Popen(command))
+        self.addCleanup(process.terminate)
+        client = [BIN_DIRECTORY / "kestrel", "--socket", self.root / "1.sock"]
+        run_program(*client, "wait", "--timeout", TIMEOUT_S)
+        config_path.write_text(config_path.read_text() + "unknown_key = 1\n")
+
+        # As in systemd, the first command that fails ends the reload.
+        script = " && ".join(line for line in list_unit_values("ExecReload") if not line.startswith("-"))
+        script = script.replace("@INSTALL_PREFIX@/bin", str(BIN_DIRECTORY)).replace("${MAINPID}", str(process.pid))
+        script = script.replace("/etc/kestrel/kestrel.toml", str(config_path))
+        self.assertNotEqual(run_program("sh", "-c", script, check=False).returncode, 0)
+        wait_until(
+            lambda: "reload was refused" in run_program(*client, "status", "--json", check=False).stdout,
+            "the status has no alert for the refused reload",
+        )
+
     def test_reload_changes_owner_as_start_does(self):
         self.assertEqual(list_unit_values("ExecReload")[:1], list_unit_values("ExecStartPre"))
 
