@@ -59,6 +59,14 @@ void Node::apply_links(const std::vector<LinkSettings>& links) {
     // The cap of a UDP link is for the whole node.
     if (settings.type == LinkType::kUdp) settings.rate_kbit /= static_cast<double>(context_.shards.count);
     Link* link = find_link(settings.name);
+    // A UDP link that differs from a removed one only in its name keeps that one's learned paths.
+    for (auto entry = links_by_name_.begin(); link == nullptr && entry != links_by_name_.end(); ++entry) {
+      Link* previous = find_link(entry->second);
+      LinkSettings renamed = previous->get_settings();
+      const bool is_removed = std::ranges::count(links, renamed.name, &LinkSettings::name) == 0;
+      renamed.name = settings.name;
+      if (is_removed && settings.type == LinkType::kUdp && renamed == settings) link = previous;
+    }
     if (link == nullptr || link->get_settings().type != settings.type) {
       const auto run_peer = [this](PeerId id) {
         if (Peer* peer = find_peer(id)) peer->run_pass();
@@ -71,7 +79,8 @@ void Node::apply_links(const std::vector<LinkSettings>& links) {
     links_by_name[settings.name] = link->get_id();
   }
   for (const auto& [name, id] : std::exchange(links_by_name_, links_by_name)) {
-    if (const Link* link = find_link(name); link != nullptr && link->get_id() == id) continue;
+    if (const Link* link = find_link(find_link(id)->get_settings().name); link != nullptr && link->get_id() == id)
+      continue;
     for (const auto& peer : peers_) {
       if (peer) peer->remove_link(*links_[to_index(id)]);
     }
@@ -81,9 +90,11 @@ void Node::apply_links(const std::vector<LinkSettings>& links) {
 
 void Node::apply_peers(const std::vector<PeerSettings>& peers) {
   context_.directory.update_peers(context_.settings);
+  std::map<Key, PreviousPaths> previous_paths;
   for (std::unique_ptr<Peer>& peer : peers_) {
     if (!peer || context_.directory.get_entries().contains(peer->get_id())) continue;
     forget_remote_index(peer->get_id(), peer->get_remote_index());
+    previous_paths[peer->get_settings().public_key] = peer->list_direct_paths();
     peer.reset();
   }
   peers_.resize(context_.directory.get_id_limit());
@@ -110,6 +121,7 @@ void Node::apply_peers(const std::vector<PeerSettings>& peers) {
       if (path.endpoint) configured_endpoints_.emplace(link->get_id(), *path.endpoint);
     }
     peer->update_settings(settings, std::move(paths), multipoint_links);
+    if (auto entry = previous_paths.extract(settings.public_key)) peer->inherit_paths(std::move(entry.mapped()));
   }
   routes_.restore_active_peers(active_peers);
   relays_.update_peers();

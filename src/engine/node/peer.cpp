@@ -42,6 +42,7 @@ Peer::Peer(PeerId id, PeerSettings settings, NodeContext& node, PeerObserver& ob
 Peer::~Peer() {
   for (const ConfiguredPath& path : configured_paths_) path.link->get_overhead_budget().remove_peer(id_);
   for (Link* link : multipoint_links_) link->get_overhead_budget().remove_peer(id_);
+  for (const auto& entry : inherited_paths_.entries) entry.link->get_overhead_budget().remove_peer(id_);
   if (connection_) {
     for (const auto& path : connection_->get_state().paths) path->link.get_overhead_budget().remove_peer(id_);
   }
@@ -87,7 +88,7 @@ void Peer::update_settings(const PeerSettings& settings, std::vector<ConfiguredP
   multipoint_links_ = std::move(multipoint_links);
   if (settings.paths != settings_.paths) attempts_.clear();
   for (const ConfiguredPath& path : paths) path.link->get_overhead_budget().add_peer(id_);
-  // Each end would learn a removed path again from the other's probes. A new connection has only the configured ones.
+  // Each end would learn a removed path again from the other's probes. A new connection starts without it.
   const auto is_removed = [&](const ConfiguredPath& path) {
     return !path.link->is_relayed() && std::ranges::count(paths, path.link, &ConfiguredPath::link) == 0;
   };
@@ -95,12 +96,52 @@ void Peer::update_settings(const PeerSettings& settings, std::vector<ConfiguredP
     has_obsolete_connection_ = true;
     node_.sessions.renew_incarnation(id_);
   }
+  for (const ConfiguredPath& path : configured_paths_) {
+    if (is_removed(path) && std::ranges::count(removed_path_links_, path.link) == 0) {
+      removed_path_links_.push_back(path.link);
+    }
+  }
   settings_ = settings;
   std::ranges::copy_if(configured_paths_, std::back_inserter(paths),
                        [](const ConfiguredPath& path) { return path.link->is_relayed(); });
   configured_paths_ = std::move(paths);
   if (connection_) connection_->get_path_table().set_configured_paths(configured_paths_);
   schedule_pass();
+}
+
+PreviousPaths Peer::list_direct_paths() const {
+  PreviousPaths paths = inherited_paths_;
+  if (connection_) {
+    paths.peer_incarnation = peer_incarnation_;
+    for (const auto& path : connection_->get_state().paths) {
+      if (path->link.is_relayed() || !path->endpoint) continue;
+      paths.entries.push_back({&path->link, *path->endpoint, path->is_configured, path->is_alive()});
+    }
+  }
+  std::erase_if(paths.entries,
+                [&](const auto& entry) { return std::ranges::count(removed_path_links_, entry.link) > 0; });
+  return paths;
+}
+
+void Peer::inherit_paths(PreviousPaths paths) {
+  std::erase_if(paths.entries, [&](const PreviousPaths::Entry& entry) {
+    return entry.is_configured && std::ranges::count(configured_paths_, entry.link, &ConfiguredPath::link) == 0;
+  });
+  for (const PreviousPaths::Entry& entry : paths.entries) entry.link->get_overhead_budget().add_peer(id_);
+  inherited_paths_ = std::move(paths);
+}
+
+// A configured endpoint is replaced only by one that was alive.
+void Peer::restore_paths(const PreviousPaths& paths) {
+  std::vector<const Link*> restored_links;
+  for (const PreviousPaths::Entry& entry : paths.entries) {
+    const auto& current_paths = connection_->get_state().paths;
+    const auto existing = std::ranges::find(current_paths, entry.link, [](const auto& path) { return &path->link; });
+    const bool is_reused = existing != current_paths.end() && std::ranges::count(restored_links, entry.link) == 0;
+    PeerPath* path = is_reused ? existing->get() : connection_->get_path_table().add_path(*entry.link);
+    if (path != nullptr && (entry.is_alive || !path->endpoint)) path->endpoint = entry.endpoint;
+    restored_links.push_back(entry.link);
+  }
 }
 
 void Peer::add_relayed_link(Link& link) {
@@ -112,6 +153,8 @@ void Peer::add_relayed_link(Link& link) {
 void Peer::remove_link(const Link& link) {
   std::erase_if(configured_paths_, [&](const ConfiguredPath& path) { return path.link == &link; });
   std::erase(multipoint_links_, &link);
+  std::erase(removed_path_links_, &link);
+  std::erase_if(inherited_paths_.entries, [&](const PreviousPaths::Entry& entry) { return entry.link == &link; });
   std::erase_if(attempts_, [&](const Attempts& attempts) { return attempts.link == &link; });
   if (connection_) connection_->get_path_table().remove_paths(link);
   schedule_pass();
@@ -284,12 +327,18 @@ void Peer::adopt_session(Session& session) {
   handshake_request_time_ = kDistantPast;
   if (!connection_ || !connection_->owns_session(session)) {
     node_.log_event(fmt::format("peer {}: {}", settings_.name, connection_ ? "restarted" : "connected"));
+    const PreviousPaths previous_paths = list_direct_paths();
+    inherited_paths_ = {};
+    removed_path_links_.clear();
     // Whatever was queued for the old incarnation is stale, and may have been delivered to it.
     connection_.reset();
     has_obsolete_connection_ = false;
+    peer_incarnation_ = session.get_peer_incarnation();
     initial_bulk_bytes_ = counters_[to_index(TrafficClass::kBulk)].offered_bytes;
     connection_ = std::make_unique<Connection>(node_, session, settings_.name, counters_);
     connection_->get_path_table().set_configured_paths(configured_paths_);
+    // A peer with a new incarnation probes the paths that it still has, and may have removed the others.
+    if (session.get_peer_incarnation() == previous_paths.peer_incarnation) restore_paths(previous_paths);
     observer_.handle_connection(*this);
     if (node_.channel_handler != nullptr) node_.channel_handler->handle_channel_open(id_, node_.now);
     unconfirmed_packet_.reset();
@@ -355,6 +404,7 @@ std::vector<ConfiguredPath> Peer::list_handshake_targets() const {
   if (connection_) {
     for (const auto& path : connection_->get_state().paths) targets.push_back({&path->link, path->endpoint});
   }
+  for (const PreviousPaths::Entry& entry : inherited_paths_.entries) targets.push_back({entry.link, entry.endpoint});
   for (const ConfiguredPath& path : configured_paths_) {
     const auto is_same = [&](const ConfiguredPath& target) {
       return target.link == path.link && (target.endpoint == path.endpoint || path.link->get_traits().is_byte_stream);

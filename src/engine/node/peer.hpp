@@ -21,6 +21,20 @@ class PeerObserver {
   virtual void handle_pass(Peer& peer) = 0;
 };
 
+// The paths of a connection that this node has ended. The peer may be idle, and the only end that has their endpoints
+// configured, so the next connection starts with them.
+struct PreviousPaths {
+  struct Entry {
+    Link* link = nullptr;
+    Endpoint endpoint;
+    bool is_configured = false;
+    bool is_alive = false;
+  };
+
+  std::uint64_t peer_incarnation = 0;
+  std::vector<Entry> entries;
+};
+
 class Peer {
  public:
   Peer(PeerId id, PeerSettings settings, NodeContext& node, PeerObserver& observer);
@@ -45,6 +59,10 @@ class Peer {
   // `multipoint_links` are all multipoint radios of this node.
   void update_settings(const PeerSettings& settings, std::vector<ConfiguredPath> paths,
                        std::vector<Link*> multipoint_links);
+  // Omits relayed paths, and those on a link whose path was removed from the configuration.
+  [[nodiscard]] PreviousPaths list_direct_paths() const;
+  // For the paths that the same key had under another name. Call after update_settings.
+  void inherit_paths(PreviousPaths paths);
   void add_relayed_link(Link& link);
   void remove_link(const Link& link);
 
@@ -90,6 +108,7 @@ class Peer {
   void count_unsent_packet(const HeldPacket& packet);
   [[nodiscard]] bool is_expired(const HeldPacket& packet) const;
   void adopt_session(Session& session);
+  void restore_paths(const PreviousPaths& paths);
   [[nodiscard]] bool needs_handshake() const;
   [[nodiscard]] std::optional<TrafficClass> get_waiting_class() const;
   [[nodiscard]] std::vector<ConfiguredPath> list_handshake_targets() const;
@@ -105,7 +124,10 @@ class Peer {
   std::vector<Link*> multipoint_links_;
   std::array<ClassCounters, kClassCount> counters_{};
   std::unique_ptr<Connection> connection_;
+  std::uint64_t peer_incarnation_ = 0;  // Of connection_, whose session may be destroyed first.
   bool has_obsolete_connection_ = false;
+  std::vector<const Link*> removed_path_links_;  // Since the start of the connection.
+  PreviousPaths inherited_paths_;                // Until the first connection.
   TimePoint prefetch_time_;
   std::optional<std::uint32_t> remote_index_;
   Timer timer_;

@@ -1,0 +1,18 @@
+# A reload discarded the learned endpoint of an idle peer
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** An idle vehicle was connected over metered LTE, whose endpoint the post had learned. The post removed the dead mesh path, or renamed the vehicle or
+the link. Its commands were lost until the vehicle's next probe, up to 25 s later.
+
+**Cause.** The removal of a path starts a new connection, which had only the configured paths. A rename replaced the `Peer` or the `Link`, with its paths.
+
+**Fix.** A new connection with the same incarnation of the peer starts with the previous one's direct paths, except those on a link whose path was removed. This also
+covers the reconnection after a clock step. A renamed peer passes its paths to its successor, which sends handshakes to them. A UDP link that differs from a removed
+one only in its name is the same link.
+
+Paths are not restored if the peer's incarnation has changed too. That peer probes at once, and may have removed a path that would otherwise return.
+
+**Limit.** With several shards, a renamed peer that moves to another shard does not inherit its paths.
+
+**Test.** `LearnedPathReloadTest`; the case `network-reload-forgets-learned-path`.

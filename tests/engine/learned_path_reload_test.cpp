@@ -1,0 +1,79 @@
+#include <gtest/gtest.h>
+
+#include "field_network.hpp"
+
+namespace kestrel {
+namespace {
+
+// Node 0 has learned the endpoint of node 1 on link1, which is metered. link0 has failed.
+class LearnedPathReloadTest : public testing::Test {
+ protected:
+  using SettingsChange = std::function<void(EngineSettings&)>;
+
+  void start_network(Duration idle_duration) {
+    network_.emplace(2);
+    network_->hosts[0].settings.peers[0].paths.pop_back();
+    network_->hosts[1].settings.links[1].is_metered = true;
+    network_->get_delay = [](const FieldNetwork::Datagram&) { return 20ms; };
+    network_->start_nodes();
+    network_->get_delay = [](const FieldNetwork::Datagram& datagram) { return delay_if(datagram.link == 1, 20ms); };
+    network_->run_for(idle_duration);
+  }
+
+  void reload_settings(std::size_t node, const SettingsChange& change_settings) {
+    FieldNetwork::Host& host = network_->hosts[node];
+    change_settings(host.settings);
+    host.engine->update_settings(host.settings, host.get_now());
+  }
+
+  void expect_commands_after_reload(const SettingsChange& change_settings) {
+    for (const Duration idle_duration : {5s, 12s, 19s, 33s}) {
+      SCOPED_TRACE(testing::Message() << "idle_s=" << idle_duration / 1s);
+      start_network(idle_duration);
+      reload_settings(0, change_settings);
+      network_->run_for(1s);
+      network_->send_stream(0, FieldNetwork::get_address(1), FieldNetwork::kCommandPort, 100);
+      network_->expect_arrivals(1, 100, 80ms);
+    }
+  }
+
+  std::optional<FieldNetwork> network_;
+};
+
+TEST_F(LearnedPathReloadTest, RemovalOfAnotherPathKeepsTheEndpoint) {
+  expect_commands_after_reload([](EngineSettings& settings) { settings.peers[0].paths.clear(); });
+}
+
+TEST_F(LearnedPathReloadTest, RenameOfThePeerKeepsTheEndpoint) {
+  expect_commands_after_reload([](EngineSettings& settings) { settings.peers[0].name = "renamed"; });
+}
+
+TEST_F(LearnedPathReloadTest, RenameOfTheLinkKeepsTheEndpoint) {
+  expect_commands_after_reload([](EngineSettings& settings) { settings.links[1].name = "renamed"; });
+}
+
+TEST_F(LearnedPathReloadTest, LearnedPathThatThePeerRemovesAtTheSameTimeIsNotRestored) {
+  for (const bool is_rename : {false, true}) {
+    network_.emplace(2);
+    network_->hosts[0].settings.peers[0].paths.pop_back();
+    std::size_t datagram_count = 0;
+    network_->get_delay = [&](const FieldNetwork::Datagram& datagram) {
+      datagram_count += datagram.link;
+      return 20ms;
+    };
+    network_->start_nodes();
+    reload_settings(0, [&](EngineSettings& settings) {
+      if (is_rename) settings.peers[0].name = "renamed";
+      settings.peers[0].paths.clear();
+    });
+    reload_settings(1, [](EngineSettings& settings) { settings.peers[0].paths.pop_back(); });
+    network_->run_for(5s);
+    datagram_count = 0;
+    network_->send_stream(0, FieldNetwork::get_address(1), FieldNetwork::kCommandPort, 100);
+    network_->expect_arrivals(1, 100, 80ms);
+    EXPECT_EQ(datagram_count, 0) << "is_rename=" << is_rename;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
