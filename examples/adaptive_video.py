@@ -5,11 +5,13 @@ docs/recipes.md lists the packages that it requires, and journal/encoder-feedbac
 """
 
 import argparse
+import contextlib
 import http.client
 import json
 import os
 import socket
 import sys
+import time
 import urllib.parse
 from collections.abc import Iterator
 
@@ -20,6 +22,7 @@ from gi.repository import GLib, Gst  # noqa: E402
 
 REPORT_INTERVAL_MS = 250
 API_TIMEOUT_S = 10
+RECONNECT_INTERVAL_S = 0.25
 # The bit rate falls at once, and grows by at most this factor for each report, which doubles it in 3.6 s.
 MAX_GROWTH_FACTOR = 1.05
 TEST_SOURCE = "videotestsrc is-live=true horizontal-speed=4 ! video/x-raw,width=640,height=360,framerate=30/1"
@@ -34,16 +37,33 @@ PIPELINE = (
 
 def read_usable_rates(socket_path: str, peer: str) -> Iterator[float]:
     """Yields the usable video rate in kbit/s, until the daemon stops or the peer is removed."""
-    connection = http.client.HTTPConnection("localhost")
-    connection.sock = socket.socket(socket.AF_UNIX)
-    connection.sock.settimeout(API_TIMEOUT_S)
-    connection.sock.connect(socket_path)
-    connection.request("GET", f"/v1/peers/{urllib.parse.quote(peer, '')}/video-rate?interval_ms={REPORT_INTERVAL_MS}")
-    response = connection.getresponse()
-    if response.status != 200:
-        sys.exit(f"the daemon answered {response.status}: {json.load(response)['error']}")
-    for line in response:
-        yield json.loads(line)["usable_video_rate_kbit"]
+    target = f"/v1/peers/{urllib.parse.quote(peer, '')}/video-rate?interval_ms={REPORT_INTERVAL_MS}"
+    with contextlib.closing(http.client.HTTPConnection("localhost")) as connection:
+        connection.sock = socket.socket(socket.AF_UNIX)
+        connection.sock.settimeout(API_TIMEOUT_S)
+        connection.sock.connect(socket_path)
+        connection.request("GET", target)
+        response = connection.getresponse()
+        if response.status != 200:
+            message = f"the daemon answered {response.status}: {json.load(response)['error']}"
+            raise http.client.HTTPException(message) if response.status >= 500 else SystemExit(message)
+        for line in response:
+            yield json.loads(line)["usable_video_rate_kbit"]
+
+
+def follow_usable_rates(socket_path: str, peer: str) -> Iterator[float]:
+    """Yields the usable video rate in kbit/s, and 0 while the daemon restarts. A failure of the first request raises."""
+    has_report = False
+    while True:
+        try:
+            for usable_kbit in read_usable_rates(socket_path, peer):
+                has_report = True
+                yield usable_kbit
+        except (OSError, http.client.HTTPException, json.JSONDecodeError):
+            if not has_report:
+                raise
+        yield 0
+        time.sleep(RECONNECT_INTERVAL_S)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -69,7 +89,7 @@ def send_video(arguments: argparse.Namespace) -> None:
     pipeline.get_by_name("sink").set_property("port", arguments.port)
     bit_rate_kbit = float(arguments.max_kbit)
     try:
-        for usable_kbit in read_usable_rates(arguments.socket, arguments.peer):
+        for usable_kbit in follow_usable_rates(arguments.socket, arguments.peer):
             # At 0 no path is usable, as during a failover, and the daemon sheds the stream whatever its rate.
             if usable_kbit > 0:
                 bit_rate_kbit = min(usable_kbit, bit_rate_kbit * MAX_GROWTH_FACTOR, arguments.max_kbit)
@@ -81,7 +101,6 @@ def send_video(arguments: argparse.Namespace) -> None:
                 if message.type == Gst.MessageType.ERROR:
                     raise message.parse_error().gerror
                 return
-        sys.exit("the daemon stopped, or no longer has this peer")
     finally:
         pipeline.set_state(Gst.State.NULL)
 

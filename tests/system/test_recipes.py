@@ -129,6 +129,16 @@ class RecipeTest(unittest.TestCase):
     def test_video_that_follows_the_links(self):
         self.run_recipe(self.has_decodable_video, "video")
 
+        def has_resumed():
+            self.assertIsNone(self.processes["drone-1"].poll(), "the sender exited at the restart of its daemon")
+            status = json.loads(self.fleet.run_command("exec", "drone-1", "kestrel", "status", "--json").stdout)
+            return status["classes"]["video"]["offered_packets"] > 100
+
+        self.fleet.run_command("kill", "drone-1")
+        self.fleet.run_command("start", "drone-1")
+        self.fleet.wait_for_tunnel()
+        wait_until(has_resumed, "the video did not resume after the restart")
+
     def test_push_to_talk(self):
         self.run_recipe(lambda: len(self.read_output("voice.pcm").replace(b"\0", b"")) > 48_000, "voice")
 
