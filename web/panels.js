@@ -47,7 +47,8 @@ export function createAlerts(alerts) {
           names.slice(0, MAX_LISTED_NAMES).map((name, index) => [index > 0 && ", ", name]),
           names.length > MAX_LISTED_NAMES && ` and ${names.length - MAX_LISTED_NAMES} more`,
         ),
-        `: ${alert.message}`,
+        names.length > 0 && ": ",
+        alert.message,
       ),
       createNote(alert.remedy),
     );

@@ -124,10 +124,20 @@ Operation prepare_retry(const RouteRequest& request) {
   };
 }
 
+// Any purge of the whole outbox clears the count of lost messages. This one deletes nothing, because no outbox message
+// is in the state kReceived.
+MessageFilter get_lost_filter(const RouteRequest& request) {
+  for (const char* name : {"mailbox", "peer", "stream", "id"}) {
+    if (!request.get_text(name).empty())
+      throw RequestError{400, fmt::format("state=lost cannot be combined with {}", name)};
+  }
+  return {.mailbox = Mailbox::kOutbox, .state = MessageState::kReceived};
+}
+
 Operation prepare_purge(const RouteRequest& request) {
-  return [filter = get_filter(request, MessageState::kExpired)](BulkService& bulk) {
-    return bulk.purge_messages(filter).map(make_count_response);
-  };
+  const bool is_lost = request.get_text("state") == "lost";
+  return [filter = is_lost ? get_lost_filter(request) : get_filter(request, MessageState::kExpired)](
+             BulkService& bulk) { return bulk.purge_messages(filter).map(make_count_response); };
 }
 
 }  // namespace

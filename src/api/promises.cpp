@@ -53,8 +53,8 @@ Standing assess_bulk(const BulkStatus& bulk) {
     return {"failing", "the store is unavailable" + (bulk.last_error.empty() ? "" : ": " + bulk.last_error)};
   }
   if (bulk.lost_count > 0) {
-    return {"failing", fmt::format("messages lost with a damaged or deleted store: at least {}; `kestrel bulk purge` "
-                                   "clears this report",
+    return {"failing", fmt::format("messages lost with a damaged or deleted store: at least {}; "
+                                   "`kestrel bulk purge --lost` clears this report",
                                    bulk.lost_count)};
   }
   if (bulk.counters.corrupt_store_count > 0) return {"warning", "the store was damaged and has been repaired"};

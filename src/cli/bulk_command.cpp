@@ -13,6 +13,7 @@ struct BulkOptions {
   bool selects_inbox = false;
   bool lists_messages = false;
   bool is_forced = false;
+  bool clears_lost_count = false;
 };
 
 using Parameters = std::vector<std::pair<std::string_view, std::string>>;
@@ -97,6 +98,14 @@ Result<int> change_messages(CommandContext& context, const std::string& route, c
 }
 
 Result<int> purge_messages(CommandContext& context, BulkOptions options) {
+  if (options.clears_lost_count) {
+    return context.get_client()
+        .request_json("POST", "/v1/bulk/purge?state=lost", kStoreTimeout)
+        .map([&](const Json& reply) {
+          context.print_result(reply, "the count of lost messages is cleared");
+          return 0;
+        });
+  }
   if (options.state.empty() && options.selects_inbox) {
     return make_error("received messages do not expire; add --state any --force to delete unread ones");
   }
@@ -135,6 +144,8 @@ CommandAction define_bulk_command(CLI::App& command) {
   }
   list->add_flag("--messages", options->lists_messages, "List messages instead of streams");
   purge->add_flag("--force", options->is_forced, "Allow the deletion of messages that have not expired");
+  purge->add_flag("--lost", options->clears_lost_count, "Only clear the count of lost messages, and delete nothing")
+      ->excludes("PEER", "STREAM", "--id", "--state", "--inbox", "--force");
   command.require_subcommand(1);
   return [options, retry, purge](CommandContext& context) {
     if (retry->parsed()) return change_messages(context, "/v1/bulk/retry", *options, "queued again");

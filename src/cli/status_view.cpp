@@ -325,7 +325,8 @@ Rows list_store(const Json& status) {
 }  // namespace
 
 std::string describe_alert(const Json& alert) {
-  return format_names(alert.at(alert.at("peers").empty() ? "links" : "peers")) + ": " + get_text(alert, "message");
+  const Json& subjects = alert.at(alert.at("peers").empty() ? "links" : "peers");
+  return (subjects.empty() ? "" : format_names(subjects) + ": ") + get_text(alert, "message");
 }
 
 std::string format_node_status(const Json& status, const StatusViewOptions& options) {

@@ -30,8 +30,9 @@ Result<std::string> find_pending_condition(const Json& status, const WaitOptions
   if (!options.waits_for_bulk) return "";
   if (!status.at("bulk").at("available")) return "the store is unavailable";
   if (const std::uint64_t lost_count = status.at("bulk").at("lost_messages"); lost_count > 0) {
-    return make_error("at least {} lost with a damaged or deleted store; `kestrel bulk purge` clears this report",
-                      format_count(lost_count, "message"));
+    return make_error(
+        "at least {} lost with a damaged or deleted store; `kestrel bulk purge --lost` clears this report",
+        format_count(lost_count, "message"));
   }
   std::uint64_t stored_count = 0;
   for (const Json& peer : status.at("bulk").at("peers")) {
