@@ -52,7 +52,7 @@ def read_usable_rates(socket_path: str, peer: str) -> Iterator[float]:
 
 
 def follow_usable_rates(socket_path: str, peer: str) -> Iterator[float]:
-    """Yields the usable video rate in kbit/s, and 0 while the daemon restarts. A failure of the first request raises."""
+    """Yields the usable video rate in kbit/s, and 0 while the daemon restarts. Only the first request may raise."""
     has_report = False
     while True:
         try:
