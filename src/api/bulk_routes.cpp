@@ -128,8 +128,8 @@ Operation prepare_retry(const RouteRequest& request) {
 // is in the state kReceived.
 MessageFilter get_lost_filter(const RouteRequest& request) {
   for (const char* name : {"mailbox", "peer", "stream", "id"}) {
-    if (!request.get_text(name).empty())
-      throw RequestError{400, fmt::format("state=lost cannot be combined with {}", name)};
+    if (request.get_text(name).empty()) continue;
+    throw RequestError{400, fmt::format("state=lost cannot be combined with {}", name)};
   }
   return {.mailbox = Mailbox::kOutbox, .state = MessageState::kReceived};
 }

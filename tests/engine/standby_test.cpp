@@ -93,8 +93,8 @@ TEST_F(StandbyTest, AFadeThatMovesCommandsMovesNoClassWithALongerFailoverDelay) 
       }
       network_->run_for(3s);
       expect_only_post(2, FieldNetwork::kCommandPort, 50, 50);
-      for (const auto port : {FieldNetwork::kDefaultPort, FieldNetwork::kPositionPort})
-        expect_only_post(1, port, 50, 50);
+      expect_only_post(1, FieldNetwork::kDefaultPort, 50, 50);
+      expect_only_post(1, FieldNetwork::kPositionPort, 50, 50);
     }
   }
 }

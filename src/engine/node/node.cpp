@@ -79,8 +79,7 @@ void Node::apply_links(const std::vector<LinkSettings>& links) {
     links_by_name[settings.name] = link->get_id();
   }
   for (const auto& [name, id] : std::exchange(links_by_name_, links_by_name)) {
-    if (const Link* link = find_link(find_link(id)->get_settings().name); link != nullptr && link->get_id() == id)
-      continue;
+    if (const Link* link = find_link(id); find_link(link->get_settings().name) == link) continue;
     for (const auto& peer : peers_) {
       if (peer) peer->remove_link(*links_[to_index(id)]);
     }

@@ -96,8 +96,8 @@ Peer& select_peer(RouteTable::Route& route, const PeerList& peers, TrafficClass 
   // follows only when a packet of its own would move it.
   for (std::size_t index = 0; index < kClassCount; ++index) {
     RouteTable::Selection& other = route.selections[index];
-    if (&other == &selection || (other.active_index == next_index && active_quality == PathQuality::kAdequate))
-      continue;
+    const bool is_settled = other.active_index == next_index && active_quality == PathQuality::kAdequate;
+    if (&other == &selection || is_settled) continue;
     const Assessment assessment = assess_peers(route, peers, static_cast<TrafficClass>(index), now);
     if (other.active_index != next_index && assessment.next_index == next_index) other = {next_index, now};
   }
