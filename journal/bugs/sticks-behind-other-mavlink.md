@@ -21,7 +21,9 @@ messages, for the unsigned uplink on a lone radio. A signed or unaligned flow ca
 
 **Without sticks.** A later tester found that the split waited for a control stream, so beside `COMMAND_LONG` alone, routed telemetry
 filled the policer and 75 of 100 commands arrived on an idle mesh. Other senders now leave any command flow
-(`KeepsRoutedTelemetryOutOfTheCommandClassWithoutStickInput`).
+(`KeepsRoutedTelemetryOutOfTheCommandClassWithoutStickInput`). That fix remembered one sender of commands, and a reviewer (a model) showed that
+it split the flow of a ground station that only its heartbeat identifies. The flow now remembers every controller
+(`KeepsEveryMessageOfEachControllerInTheCommandClass`).
 
 **Test.** `MavlinkFlowTest.KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput`,
 `MavlinkDeadlineTest.RequestsDelayNoStickInputAndKeepTheirOrderOnAFastLink`; the cases

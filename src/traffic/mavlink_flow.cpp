@@ -14,6 +14,7 @@ constexpr std::size_t kMaxProbeSize = (kMinRunLength + 1) * 280;
 constexpr std::size_t kMaxCommandDatagramSize = 64;
 // Bounds the memory of a flow of many instances, such as ADS-B targets.
 constexpr std::size_t kMaxStateKeyCount = 512;
+constexpr std::size_t kMaxControllerCount = 64;
 constexpr std::uint32_t kHeartbeatId = 0;
 constexpr std::uint32_t kCommandAckId = 77;
 
@@ -77,9 +78,9 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   has_controller_ |= is_control || is_command;
   has_control_stream_ |= is_control;
   const std::pair sender(frame.system_id, frame.component_id);
-  if (is_control) control_sender_ = sender;
-  if (is_command) command_sender_ = sender;
-  has_controller_frame_ |= sender == control_sender_ || sender == command_sender_ || frame.is_from_ground_station();
+  const bool is_controller = is_control || is_command || frame.is_from_ground_station();
+  if (is_controller && controllers_.size() < kMaxControllerCount) controllers_.insert(sender);
+  has_controller_frame_ |= is_controller || controllers_.contains(sender);
 }
 
 // A datagram is thinned as its rarest state is, so that frequent state beside it does not stand for that.

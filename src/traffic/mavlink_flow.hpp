@@ -4,6 +4,7 @@
 
 #include <bitset>
 #include <optional>
+#include <set>
 #include <unordered_map>
 
 #include "base/identifiers.hpp"
@@ -48,8 +49,8 @@ class MavlinkFlow {
   bool has_controller_ = false;
   bool has_control_stream_ = false;
   bool has_split_frames_ = false;
-  std::optional<std::pair<std::uint8_t, std::uint8_t>> control_sender_;  // Its system and component.
-  std::optional<std::pair<std::uint8_t, std::uint8_t>> command_sender_;
+  // The system and component of each ground station, and of each sender of control messages or commands.
+  std::set<std::pair<std::uint8_t, std::uint8_t>> controllers_;
   std::uint64_t datagram_index_ = 0;
   std::unordered_map<std::uint64_t, std::uint64_t> state_indexes_;  // Of the last datagram with each state key.
 
@@ -57,7 +58,7 @@ class MavlinkFlow {
   MavlinkKind highest_kind_ = MavlinkKind::kTransfer;
   bool may_be_overtaken_ = false;      // It is unsigned, and no datagram of the flow has cut a frame.
   bool has_failsafe_frame_ = false;    // A heartbeat or a command's acknowledgement.
-  bool has_controller_frame_ = false;  // From a ground station, or from the sender of the control messages or commands.
+  bool has_controller_frame_ = false;  // From one of controllers_.
   bool has_urgent_frame_ = false;
   std::uint64_t state_key_ = 0;
   std::uint64_t state_previous_index_ = 0;  // Of the datagram that had state_key_ before.

@@ -118,6 +118,20 @@ TEST_F(MavlinkFlowTest, KeepsRoutedTelemetryOutOfTheCommandClassWithoutStickInpu
   }
 }
 
+TEST_F(MavlinkFlowTest, KeepsEveryMessageOfEachControllerInTheCommandClass) {
+  const MavlinkSender station{254, 230};
+  EXPECT_EQ(classify_mavlink(make_mavlink_frame(kHeartbeat, station, {0, 0, 0, 0, 6, 8, 0, 0, 3})).traffic_class,
+            kCommand);
+  std::vector<MavlinkSender> controllers = {station};
+  for (std::uint8_t system_id = 10; system_id < 20; ++system_id) {
+    for (const MavlinkSender sender : controllers) {
+      ASSERT_EQ(classify_mavlink(make_mavlink_frame(kMissionItemInt, sender)).traffic_class, kCommand);
+    }
+    controllers.push_back({system_id, 191});
+    classify_mavlink(make_mavlink_frame(system_id % 2 == 0 ? kCommandLong : kManualControl, controllers.back()));
+  }
+}
+
 TEST_F(MavlinkFlowTest, KeysADatagramByItsRarestState) {
   const Bytes frequent = make_mavlink_frame(kAttitude);
   const Bytes rare = make_mavlink_frame(kGlobalPosition);
