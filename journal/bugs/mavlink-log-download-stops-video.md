@@ -18,5 +18,9 @@ applied beside any video would slow a download on a mesh that carries both. Runs
 quarter of the video on 3 and 4 Mbit/s; they are 2.5 kB. The cost: one
 shed frame for another reason also slows the rest of the download, and video to another peer on the same link is not seen.
 
+The first version also dropped datagrams that cut a frame. The receiver's parser then takes the next bytes for the rest of that frame, which loses the
+heartbeats and acknowledgements that follow a gap. Only whole frames are dropped now, so an unaligned download still goes before video
+(`overload-unaligned-log-download-stops-video`).
+
 **Test.** `MavlinkFlowTest.ServesOnlyAFastDownloadAfterVideo`; `ClientTrafficTest.SignedDownloadYieldsOnlyToVideoThatDoesNotFitBesideIt`;
 the cases `overload-mavlink-log-download-stops-video` and `overload-signed-log-download-stops-video`.

@@ -26,8 +26,10 @@ void MavlinkFlow::parse_datagram(ByteView datagram) {
   has_urgent_frame_ = has_failsafe_frame_ = has_controller_frame_ = false;
   state_key_ = 0;
   ++datagram_index_;
+  has_whole_frames_ = !parser_.has_partial_frame();
   const std::size_t skipped_size =
       parser_.parse_datagram(datagram, [this](const MavlinkFrame& frame) { handle_frame(frame); });
+  has_whole_frames_ &= skipped_size == 0 && !parser_.has_partial_frame();
   // A whole frame that arrives between the two parts of another corrupts that one.
   has_split_frames_ |= parser_.has_partial_frame();
   may_be_overtaken_ &= skipped_size == 0 && !has_split_frames_;

@@ -30,6 +30,8 @@ class MavlinkFlow {
   // The last datagram has a command or control message.
   [[nodiscard]] bool has_command() const { return highest_kind_ >= MavlinkKind::kCommand; }
   [[nodiscard]] bool has_only_transfers() const { return highest_kind_ == MavlinkKind::kTransfer; }
+  // The loss of the last datagram damages no frame in another one.
+  [[nodiscard]] bool has_whole_frames() const { return has_whole_frames_; }
   // The receiver accepts the last datagram although others overtake it.
   [[nodiscard]] bool may_be_overtaken() const { return may_be_overtaken_; }
   // Returns the traits of the last datagram, if it is sent in `traffic_class`.
@@ -60,6 +62,7 @@ class MavlinkFlow {
   bool has_failsafe_frame_ = false;    // A heartbeat or a command's acknowledgement.
   bool has_controller_frame_ = false;  // From one of controllers_.
   bool has_urgent_frame_ = false;
+  bool has_whole_frames_ = false;
   std::uint64_t state_key_ = 0;
   std::uint64_t state_previous_index_ = 0;  // Of the datagram that had state_key_ before.
 };

@@ -3,8 +3,10 @@
 
 2 Mbit/s of RTP video crosses a lossless 5 Mbit/s LTE link. After 5 s the autopilot sends LOG_DATA at 3.5 Mbit/s, as on
 USB or Ethernet. At least 90% of the later frames must be decodable. --control sends the same datagrams to port 9999.
+--unaligned cuts the log's frames into datagrams of 500 bytes.
 """
 
+import sys
 import time
 
 from lib.harness import run_test
@@ -32,8 +34,10 @@ def check_video():
             stream.send_frame(2_000_000 // 8 // 30, tick % 30 == 0)
             if tick % 30 == 0:
                 autopilot.sendto(build_mavlink_frame(HEARTBEAT, b"\1" * 9), (post.address, log_port))
-            for _ in range(LOG_RATE_HZ // 30 * (tick >= 150)):
-                autopilot.sendto(build_mavlink_frame(LOG_DATA, b"\1" * 97), (post.address, log_port))
+            frame = build_mavlink_frame(LOG_DATA, b"\1" * 97)
+            log, size = frame * (LOG_RATE_HZ // 30 * (tick >= 150)), 500 if "--unaligned" in sys.argv else len(frame)
+            for offset in range(0, len(log), size):
+                autopilot.sendto(log[offset : offset + size], (post.address, log_port))
         time.sleep(1)
         flags = stream.list_decodable_frames(video_recorder.take_payloads())
         print(

@@ -178,6 +178,18 @@ TEST_F(MavlinkFlowTest, ServesOnlyAFastDownloadAfterVideo) {
   }
 }
 
+TEST_F(MavlinkFlowTest, LetsOnlyWholeFramesOfADownloadBeDroppedForVideo) {
+  const Bytes frame = make_mavlink_frame(kLogData, {.is_signed = true}, Bytes(97));
+  Bytes stream;
+  for (int i = 0; i < 2000; ++i) stream.insert(stream.end(), frame.begin(), frame.end());
+  for (const std::size_t size : {frame.size(), 3 * frame.size(), std::size_t{50}, std::size_t{1024}}) {
+    expire_flows();
+    std::size_t count = 0;
+    for (const Bytes& datagram : split_bytes(stream, size)) count += classify_mavlink(datagram).is_ordered_download;
+    EXPECT_EQ(count > 0, size % frame.size() == 0) << "size=" << size;
+  }
+}
+
 TEST_F(MavlinkFlowTest, DecidesTheClassFromWhicheverMessageComesFirst) {
   const auto classify_first = [&](const Bytes& frame) {
     expire_flows();
