@@ -9,6 +9,9 @@ revoked. Peers follow a change of either, but both together are a new node. A co
 **Fix.** The command stops when a new name has a removed node's address and no directory, and names both remedies. It never revokes
 the key of a listed node.
 
+A reviewer (a model) showed that the directory which the command keeps for a retired node passed for that answer, so one with a revoked key
+counts as missing.
+
 **Rejected.** Moving the key automatically would keep trusting a stolen vehicle whose replacement takes its address.
 
 **Cost.** Replacing a vehicle in one run needs an empty directory. A change of both name and address is taken for another node.

@@ -49,6 +49,7 @@ class FleetOutput {
       files_.push_back({private_path, encode_key(private_key) + "\n", kPrivateFileMode,
                         public_key ? ExistingFile::kReplace : ExistingFile::kFail});
       created_.push_back(name);
+      if (public_key || !filesystem::exists(directory_ / name)) new_names_.insert(name);
       public_key = derive_public_key(private_key);
     }
     if (read_key_file(public_path).value_or(Key{}) != *public_key) {
@@ -62,7 +63,7 @@ class FleetOutput {
   Result<> add_config(NodeConfigText config) {
     names_.insert(config.name);
     const auto path = get_config_path(config.name);
-    if (!filesystem::exists(path.parent_path())) {
+    if (new_names_.contains(config.name)) {
       for (std::string& address : list_node_addresses(TomlDocument::parse(config.text, path))) {
         new_names_by_address_[std::move(address)] = config.name;
       }
@@ -132,8 +133,8 @@ class FleetOutput {
       if (entry == new_names_by_address_.end()) continue;
       return make_error(
           "the new node {0:?} has the address of the removed node {1:?}; nothing was written\n"
-          "if it is the same node, rename {3:?} to {2:?}, so that it keeps its key and its messages\n"
-          "if it is another node, create the directory {2:?}",
+          "if it is the same node, delete any {2:?} and rename {3:?} to {2:?}, so that it keeps its key and messages\n"
+          "if it is another node, make {2:?} an empty directory",
           entry->second, removed_name, (directory_ / entry->second).string(), (directory_ / removed_name).string());
     }
     return {};
@@ -151,7 +152,8 @@ class FleetOutput {
   filesystem::path directory_;
   std::set<Key> revoked_keys_;
   std::set<Key> listed_keys_;
-  std::map<std::string, std::string> new_names_by_address_;  // Of the nodes that have no directory yet.
+  std::set<std::string> new_names_;  // They have no directory, or only a retired node's.
+  std::map<std::string, std::string> new_names_by_address_;
   SystemRandom random_;
   std::vector<PendingFile> files_;
   std::set<std::string> names_;

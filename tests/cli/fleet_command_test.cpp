@@ -82,6 +82,9 @@ TEST_F(FleetCommandTest, NewNameWithARemovedNodesAddressNeedsADirectory) {
   std::filesystem::create_directory(directory.get_path("nodes/spare"));
   EXPECT_EQ(generate_fleet({"post", "spare"})["revoked"], Json({"scout"}));
   EXPECT_NE(load_node("post")->engine.peers.at(0).public_key, key);
+
+  // The directory of a retired node does not count.
+  EXPECT_THAT(run_fleet({"post", "scout"}, false).error, HasSubstr(R"(the removed node "spare")"));
 }
 
 TEST_F(FleetCommandTest, CopyOfANodesDirectoryDoesNotRevokeItsKey) {
