@@ -122,7 +122,7 @@ bool OverheadBudget::is_turn_due(OverheadPurpose purpose) {
 
 bool OverheadBudget::is_congested() const {
   if (const OverheadBudget* first_hop = find_first_hop_ ? find_first_hop_() : nullptr) return first_hop->is_congested();
-  return !settings_.is_multipoint && get_peer_count() > 1 && queue_delay_ > kCongestedQueueDelay;
+  return !settings_.is_multipoint && get_peer_count() > 1 && (queue_delay_ > kCongestedQueueDelay || is_overloaded());
 }
 
 bool OverheadBudget::try_acquire_turn(OverheadPurpose purpose) {

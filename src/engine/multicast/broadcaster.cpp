@@ -3,24 +3,16 @@
 namespace kestrel {
 namespace {
 
-// Rates are in bytes per second. The minimum is one copy of one Opus channel in full frames.
-constexpr double kMinRate = 6000;
-// All nodes together start at the lowest rate at which an OFDM radio broadcasts.
+// Rates are in bytes per second. All nodes together start at the lowest rate at which an OFDM radio broadcasts.
 constexpr double kInitialMediumRate = 750'000;
-// One Opus channel with all of its repeats: broadcast, and directed to one member.
+// One Opus channel with all of its repeats.
 constexpr double kChannelRate = 45'000;
-constexpr double kDirectedChannelRate = 27'000;
 constexpr double kInitialDirectedRate = 320'000;
-// For the rate beyond one channel.
-constexpr Duration kTargetQueueDelay = 12ms;
-// Two other talkers at the minimum rate, and the beacons.
-constexpr double kMaxIdleMediumRate = 2.5 * kMinRate;
-constexpr Duration kPacerCredit = 10ms;
 // In bytes: the airtime of a unicast frame's turn.
 constexpr std::size_t kTurnCost = 300;
 // Below the rate for one frame to each member in this time, some members get no frames.
 constexpr Duration kMaxDirectedInterval = 60ms;
-constexpr std::size_t kMaxEntryCount = 128;  // For each class.
+constexpr std::size_t kMaxEntryCount = 512;  // For each class.
 constexpr std::size_t kPositionFrameInterval = 2;
 constexpr Duration kLimitHangover = 1s;
 constexpr Duration kRecentLimit = 100ms;
@@ -32,6 +24,7 @@ constexpr int kMaxCopyCount = 6;
 constexpr Duration kMaxSpread = 250ms;
 // Copies that are closer than this are likely to share a fade.
 constexpr Duration kMinCopySpacing = 10ms;
+constexpr Duration kMaxProbeDeferral = 30ms;
 constexpr Duration kMaxLinkBacklog = 20ms;
 constexpr Duration kTalkHangover = 1s;
 constexpr Duration kTalkBeaconInterval = 100ms;
@@ -50,7 +43,8 @@ constexpr double kMaxRateGrowth = 1.5;
 
 }  // namespace
 
-Broadcaster::Broadcaster(NodeContext& node, const PeerList& peers, Link& link, GroupKeySet& keys, bool is_directed)
+Broadcaster::Broadcaster(NodeContext& node, const PeerList& peers, LoadDetector& load_detector, Link& link,
+                         GroupKeySet& keys, bool is_directed)
     : node_(node),
       peers_(peers),
       link_(link),
@@ -58,8 +52,7 @@ Broadcaster::Broadcaster(NodeContext& node, const PeerList& peers, Link& link, G
       is_directed_(is_directed),
       timer_(node.timers, [this] { send_due_frames(); }),
       prober_(node, peers, link),
-      controller_(kInitialDirectedRate, kMinRate, kTargetQueueDelay),
-      pacer_(controller_.get_rate(), kPacerCredit) {}
+      pacer_(node, peers, load_detector, link.get_id(), kInitialDirectedRate) {}
 
 std::size_t Broadcaster::get_frame_capacity(std::optional<PeerId> member) const {
   const PeerPath* path = member ? peers_[to_index(*member)]->find_path(link_) : nullptr;
@@ -112,7 +105,7 @@ Duration Broadcaster::get_beacon_interval() const {
 
 void Broadcaster::set_node_count(std::size_t node_count) {
   if (std::exchange(node_count_, node_count) == node_count) return;
-  controller_.set_initial_rate(
+  pacer_.set_initial_rate(
       std::max(kChannelRate, kInitialMediumRate / static_cast<double>(std::max<std::size_t>(1, node_count))));
   timer_.schedule(node_.now);
 }
@@ -124,36 +117,43 @@ void Broadcaster::send_early_beacons() {
 
 void Broadcaster::update_rate() {
   // A feed of positions with all its repeats can be twice the link's rate, and would fill the queue before any sample.
-  controller_.set_max_rate(
+  pacer_.set_max_rate(
       is_sending_voice()
           ? HUGE_VAL
           : std::max({2 * kChannelRate, kMaxRateGrowth * offered_bytes_.get_rate(node_.now),
                       node_.now < burst_end_ ? burst_rate_ : 0, kMaxRateGrowth * proven_bytes_.get_rate(node_.now)}));
-  // Other nodes' directed frames are not heard.
-  controller_.set_medium_idle(!is_directed_ && received_bytes_.get_rate(node_.now) < kMaxIdleMediumRate);
-  if (const std::optional<Duration> queue_delay = prober_.take_sample()) {
-    controller_.add_sample(*queue_delay, sent_bytes_.get_rate(node_.now), node_.now - limit_time_ < kRecentLimit,
-                           node_.now);
-  }
-  pacer_.set_rate(controller_.get_rate(), node_.now);
+  pacer_.update_rate();
+}
+
+void Broadcaster::send_due_probe(TrafficClass traffic_class) {
+  if (const std::optional<PeerId> member = prober_.send_due_probe(traffic_class)) pacer_.add_probe(*member);
 }
 
 void Broadcaster::count_drops(const GroupPacket& packet, DropReason reason, std::size_t count) {
   node_.counters[to_index(packet.traffic_class)].dropped_packets[to_index(reason)] += count;
 }
 
+// The repeats of a packet that has been sent give way to a new one. An alert also has unicast copies.
+bool Broadcaster::make_room(const GroupPacket& packet) {
+  const auto has_class = [&](const Entry& entry) { return entry.packet.traffic_class == packet.traffic_class; };
+  if (std::cmp_less(std::ranges::count_if(entries_, has_class), kMaxEntryCount)) return true;
+  const auto sent =
+      std::ranges::find_if(entries_, [&](const Entry& entry) { return has_class(entry) && entry.sent_count > 0; });
+  if (sent == entries_.end()) return false;
+  entries_.erase(sent);
+  return true;
+}
+
 void Broadcaster::offer_packet(const GroupPacket& packet, const IpAddress& group, std::span<const PeerId> members,
                                bool includes_all_members, TimePoint ingress_time) {
-  const auto get_class = [](const Entry& entry) { return entry.packet.traffic_class; };
-  if (std::cmp_greater_equal(std::ranges::count(entries_, packet.traffic_class, get_class), kMaxEntryCount)) {
-    return count_drops(packet, DropReason::kPoliced);
-  }
+  if (!make_room(packet)) return count_drops(packet, DropReason::kPoliced);
   const auto find_path = [&](PeerId member) { return peers_[to_index(member)]->find_path(link_); };
   if (const PeerPath* path = find_path(members[node_.jitter.draw_integer() % members.size()])) {
     if (!loss_) loss_ = path->model.loss.get_loss();
     update_average(*loss_, path->model.loss.get_loss(), 1.0 / 32);
   }
-  prober_.send_due_probe(members, packet.traffic_class);
+  prober_.set_members(members, packet.traffic_class);
+  send_due_probe(packet.traffic_class);
   unchecked_size_ = std::max(unchecked_size_, link_.get_mtu() - get_frame_capacity() + get_entry_size(packet));
   check_path_mtu(members);
   std::size_t frame_capacity = get_frame_capacity();
@@ -165,8 +165,6 @@ void Broadcaster::offer_packet(const GroupPacket& packet, const IpAddress& group
   if (is_directed_) {
     std::ranges::transform(members, endpoints.begin(), [&](PeerId member) { return *find_path(member)->endpoint; });
   }
-  controller_.set_protected_rate(is_directed_ ? kDirectedChannelRate * static_cast<double>(endpoints.size())
-                                              : kChannelRate);
   // A repeated packet has spent part of its deadline on the first hop.
   const Duration spread =
       std::min(kMaxSpread, node_.get_class(packet.traffic_class).deadline * 7 / 10) / (packet.origin ? 3 : 1);
@@ -244,11 +242,12 @@ void Broadcaster::send_frame(std::span<Entry* const> entries) {
   for (const Endpoint& endpoint : endpoints) link_.send_frame(std::nullopt, endpoint, bytes, {traffic_class});
   if (entries.empty()) return;
   const std::size_t cost = (bytes.size() + overhead + (is_directed_ ? kTurnCost : 0)) * endpoints.size();
-  pacer_.add_bytes(static_cast<double>(cost), node_.now);
-  sent_bytes_.add_value(static_cast<double>(cost), node_.now);
+  pacer_.add_bytes(cost);
   proven_bytes_.add_value(static_cast<double>(cost), node_.now);
   unchecked_size_ = std::max(unchecked_size_, bytes.size() + overhead);
   prober_.add_sent_bytes(cost);
+  // A probe behind a frame also measures that frame, so it is sent here only while a burst drains.
+  if (node_.now - packet_time_ > kMaxProbeDeferral) send_due_probe(traffic_class);
 }
 
 // A directed frame takes a turn for each member, so a new packet waits for the next repeat of the others.
@@ -267,7 +266,8 @@ std::vector<Broadcaster::Entry*> Broadcaster::select_entries() {
   const TrafficClass first_class =
       frame_count_ % kPositionFrameInterval == 0 ? TrafficClass::kPosition : TrafficClass::kVoice;
   std::ranges::stable_sort(entries, {}, [&](const Entry* entry) {
-    return std::pair(entry->packet.traffic_class != first_class, entry->sent_count);
+    return std::tuple(!is_urgent_stream(entry->packet.stream_id) || entry->sent_count > 0,
+                      entry->packet.traffic_class != first_class, entry->sent_count);
   });
   const auto due = std::ranges::find_if(entries, [&](const Entry* entry) { return get_due_time(*entry) <= node_.now; });
   if (due == entries.end()) return {};
@@ -312,8 +312,9 @@ void Broadcaster::send_due_frames() {
   }
   for (const Entry& entry : entries_) {
     if (get_due_time(entry) < pacer_.get_ready_time()) limit_time_ = now;
-    timer_.schedule(std::max(get_due_time(entry), pacer_.get_ready_time()));
+    timer_.schedule(std::max(get_due_time(entry), std::min(pacer_.get_ready_time(), now + GroupPacer::kPollInterval)));
   }
+  if (limit_time_ == now) pacer_.mark_limited();
   if (node_count_ == 0) return;
   const auto get_beacon_time = [&] {
     return beacon_time_ + std::min({announced_interval_, get_beacon_interval(),

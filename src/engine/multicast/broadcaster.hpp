@@ -6,14 +6,15 @@
 
 #include "base/averages.hpp"
 #include "engine/multicast/group_message.hpp"
-#include "engine/multicast/group_rate_controller.hpp"
+#include "engine/multicast/group_pacer.hpp"
 #include "engine/multicast/queue_prober.hpp"
 
 namespace kestrel {
 
 class Broadcaster {
  public:
-  Broadcaster(NodeContext& node, const PeerList& peers, Link& link, GroupKeySet& keys, bool is_directed);
+  Broadcaster(NodeContext& node, const PeerList& peers, LoadDetector& load_detector, Link& link, GroupKeySet& keys,
+              bool is_directed);
 
   [[nodiscard]] const Link& get_link() const { return link_; }
   [[nodiscard]] bool is_sending_voice() const;
@@ -28,8 +29,8 @@ class Broadcaster {
   // A frame of another node has arrived on this link after `lost_count` lost ones. Radios retry unicast frames and not
   // broadcasts, so the members' paths can understate the loss.
   void add_loss_sample(int lost_count);
-  // Call for each group frame of another node on this link, under any key.
-  void count_received_frame(std::size_t size) { received_bytes_.add_value(static_cast<double>(size), node_.now); }
+  // Call for each group frame of another node on this link.
+  void add_inbound_sample(PeerId source, Duration queue_delay) { pacer_.add_inbound_sample(source, queue_delay); }
   // Sets how many nodes share the link's budget for idle beacons. 0 stops them.
   void set_node_count(std::size_t node_count);
   // A member has just got the keys, and uses broadcasts once it hears one.
@@ -56,7 +57,10 @@ class Broadcaster {
   [[nodiscard]] int plan_copy_count() const;
   [[nodiscard]] Duration get_beacon_interval() const;
   [[nodiscard]] TimePoint get_due_time(const Entry& entry) const;
+  // Returns false if the class of `packet` has no room for it.
+  bool make_room(const GroupPacket& packet);
   void update_rate();
+  void send_due_probe(TrafficClass traffic_class);
   void remove_finished_entries();
   // Returns the entries of the next frame, or none if no entry is due.
   std::vector<Entry*> select_entries();
@@ -72,11 +76,8 @@ class Broadcaster {
   const bool is_directed_;
   Timer timer_;
   QueueProber prober_;
-  GroupRateController controller_;
-  Pacer pacer_;
+  GroupPacer pacer_;
   DecayingSum offered_bytes_{200ms};  // For one endpoint, without repeats.
-  DecayingSum sent_bytes_{100ms};
-  DecayingSum received_bytes_{1s};
   DecayingSum proven_bytes_{500ms};
   double burst_rate_ = 0;  // What the last burst needs for its repeats.
   TimePoint burst_end_ = kDistantPast;

@@ -256,6 +256,7 @@ std::optional<GroupFrame> open_group_frame(ByteView bytes, Aead& cipher, Mutable
   frame.is_limited = (link_and_flag & 1) != 0;
   frame.beacon_sequence = reader.read_byte();
   const std::int64_t ticks = read_ticks(reader);
+  frame.send_time = from_ticks(ticks, kCoarseTick);
   while (reader.get_remaining_size() > 0) {
     const TimePoint ingress_time =
         from_ticks(ticks - static_cast<std::int64_t>(reader.read_varint(ticks)), kCoarseTick);

@@ -89,6 +89,7 @@ struct GroupFrame {
   std::uint8_t beacon_sequence = 0;  // Counts those frames on the link, so that a member can measure their loss.
   bool is_limited = false;           // The link is congested, so unicast copies would not cure the gaps.
   bool is_directed = false;
+  TimePoint send_time;  // On the sender's clock. Only open_group_frame sets it.
 };
 
 // At 30% loss, chance produces this many in a row once in 1,400 beacons, and it then only costs some unicast copies.

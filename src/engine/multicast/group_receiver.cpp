@@ -9,6 +9,15 @@ constexpr double kMaxRecentLossCount = 4;
 constexpr Duration kUnicastDuration = 10s;
 // During speech at an unlimited rate, each beacon interval holds about five frames.
 constexpr int kMissedSpeechBeaconLimit = 3;
+constexpr Duration kCongestedQueueDelay = 25ms;
+
+// `send_time` is on the clock of `source`.
+Duration measure_queue_delay(const Peer& source, const ReceivedFrame& frame, TimePoint send_time) {
+  const PeerPath* path = source.find_path(frame.link);
+  if (path == nullptr || !path->model.delay.has_reverse_delay()) return 0us;
+  const DelayEstimator& delay = path->model.delay;
+  return frame.receive_time - send_time - delay.get_reverse_base(frame.receive_time) - delay.get_jitter();
+}
 
 }  // namespace
 
@@ -156,6 +165,7 @@ void GroupReceiver::handle_grant(PeerId peer, ByteView message) {
 }
 
 void GroupReceiver::handle_unicast_packet(const Delivery& delivery) {
+  if (members_.get_load_detector().handle_message(delivery)) return;
   std::optional<GroupPacket> packet = decode_group_packet(delivery.bytes);
   if (!packet || packet->traffic_class != delivery.traffic_class) {
     return node_.count_rejected_frame(FrameError::kMalformed);
@@ -183,7 +193,12 @@ void GroupReceiver::add_repeated_packet(const Source& repeater, const GroupPacke
   const auto make_delivery = [&](bool is_fast) {
     Delivery delivery{.peer = *origin, .traffic_class = packet.traffic_class, .bytes = packet.bytes, .link = link};
     const ConnectionState& state = repeater.peer.get_connection()->get_state();
-    return set_repeated_times(delivery, *packet.origin, state, is_fast) ? std::optional(delivery) : std::nullopt;
+    if (!set_repeated_times(delivery, *packet.origin, state, is_fast)) return std::optional<Delivery>();
+    if (is_urgent_stream(packet.stream_id)) {
+      const Duration max_age = node_.get_class(packet.traffic_class).max_deadline - kDeliveryMargin;
+      delivery.expiry_time = std::max(delivery.expiry_time, delivery.ingress_time + max_age);
+    }
+    return std::optional(delivery);
   };
   if (node_.shards.owns_peer(*origin)) {
     if (const auto delivery = make_delivery(is_origin_fast(*origin, packet))) {
@@ -212,9 +227,6 @@ void GroupReceiver::handle_broadcast_frame(const ReceivedFrame& received) {
   if (members_.is_own_key_set(key_set_id)) return;
   if (received.bytes[0] == kGroupFrameType) {
     members_.handle_broadcast();
-    if (Broadcaster* broadcaster = members_.find_broadcaster(received.link.get_id())) {
-      broadcaster->count_received_frame(received.bytes.size());
-    }
     broadcast_receive_time_ = node_.now;
     silence_timer_.schedule(node_.now + kMaxMediumSilence);
   }
@@ -228,6 +240,14 @@ void GroupReceiver::handle_broadcast_frame(const ReceivedFrame& received) {
   if (!frame) return node_.count_rejected_frame(FrameError::kForged);
   if (frame->counter > source.counter) {
     source.counter = frame->counter;
+    const Duration queue_delay = measure_queue_delay(source.peer, received, frame->send_time);
+    for (const bool is_directed : {false, true}) {
+      if (Broadcaster* broadcaster = members_.find_broadcaster(received.link.get_id(), is_directed)) {
+        broadcaster->add_inbound_sample(source.peer.get_id(), queue_delay);
+      }
+    }
+    // The sender learns of a queue only after the gaps that it causes.
+    frame->is_limited |= queue_delay > kCongestedQueueDelay;
     if (!frame->is_directed) track_link(source, *frame, received.link.get_id());
     source.peer.get_connection()->handle_contact(received.link);
   }

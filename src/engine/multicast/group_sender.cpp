@@ -13,12 +13,6 @@ constexpr std::size_t kMaxDuplicatedCount = 4;
 // What the queues of all members together may hold of default traffic, which does not expire.
 constexpr std::size_t kMaxHeldBytes = std::size_t{8} << 20;
 
-void count_drop(const ConnectionState& member, TrafficClass traffic_class, DropReason reason) {
-  for (auto* totals : {&member.counters, &member.node.counters}) {
-    ++(*totals)[to_index(traffic_class)].dropped_packets[to_index(reason)];
-  }
-}
-
 GroupPacket replace_bytes(GroupPacket packet, ByteView bytes) {
   packet.bytes = bytes;
   return packet;
@@ -74,9 +68,10 @@ std::vector<PeerId> GroupSender::broadcast_packet(const GroupPacket& packet, con
     }
     if (!can_broadcast || listeners.empty()) continue;
     broadcaster->offer_packet(packet, group, listeners, member_count == members_.get_member_count(), ingress_time);
-    // A member's own request for unicast can take a second over a satellite, or wait behind its overload.
+    // A member's own request for unicast can take a second over a satellite, or wait behind its overload. An alert is
+    // sent once, so it must also outlast a fade or a failure that nobody has noticed yet.
     std::ranges::copy_if(listeners, std::back_inserter(unreached_members), [&](PeerId member) {
-      return has_left_link(*peers_[to_index(member)], broadcaster->get_link());
+      return is_urgent_stream(packet.stream_id) || has_left_link(*peers_[to_index(member)], broadcaster->get_link());
     });
   }
   send_directed(packet, group, ingress_time, unreached_members);
@@ -95,7 +90,7 @@ void GroupSender::limit_copies(std::vector<PeerId>& members, TrafficClass traffi
     Connection& connection = get_connection(member);
     if (!is_real_time(traffic_class) &&
         connection.get_outbound_flows().get_held_bytes() > kMaxHeldBytes / members_.get_member_count()) {
-      count_drop(connection.get_state(), traffic_class, DropReason::kPoliced);
+      count_copy_drop(connection.get_state(), traffic_class, DropReason::kPoliced);
     } else if (!is_reachable(member)) {
       admitted_members.push_back(member);
     } else if (remaining_count > 0) {
@@ -104,7 +99,7 @@ void GroupSender::limit_copies(std::vector<PeerId>& members, TrafficClass traffi
                             traffic_class == TrafficClass::kVideo && connection.get_outbound_flows().is_shedding());
       admitted_members.push_back(member);
     } else {
-      count_drop(connection.get_state(), traffic_class, DropReason::kShed);
+      count_copy_drop(connection.get_state(), traffic_class, DropReason::kShed);
     }
   }
   members = std::move(admitted_members);
@@ -114,27 +109,29 @@ void GroupSender::send_copies(std::vector<PeerId> members, const GroupPacket& pa
                               PacketTraits traits) {
   if (members.empty()) return;
   // Only the last node puts a repeated stream in order, so a loss delays the later packets once.
-  const bool is_unordered = packet.origin || packet.requests_repeat;
+  const bool is_urgent = is_urgent_stream(packet.stream_id);
+  const bool is_unordered = packet.origin || packet.requests_repeat || is_urgent;
+  traits.is_urgent |= is_urgent;
+  traits.is_deferrable = is_urgent;
   const Bytes message = encode_group_packet(packet);
-  // The streams that a gateway repeats share one flow, and so their frames and parity.
-  const std::size_t prefix_size = packet.origin ? 0 : get_prefix_size(packet);
+  // The streams that a gateway repeats share one flow, and so their frames and parity. Alerts must overtake them.
+  const std::size_t prefix_size = packet.origin && !is_urgent ? 0 : get_prefix_size(packet);
   const Policy policy =
       members.size() > kMaxDuplicatedCount ? Policy::kBest : node_.get_class(packet.traffic_class).policy;
-  if (!packet.requests_repeat) {
-    limit_copies(members, packet.traffic_class, packet.bytes.size(),
-                 traits.is_urgent || is_urgent_stream(packet.stream_id));
-  }
-  for (const PeerId member : members) {
-    peers_[to_index(member)]->offer_service_packet({.service = Service::kGroupPacket,
-                                                    .traffic_class = packet.traffic_class,
-                                                    .policy = policy,
-                                                    .payload = message,
-                                                    .ingress_time = ingress_time,
-                                                    .is_unordered = is_unordered,
-                                                    .traits = traits,
-                                                    .prefix_size = prefix_size,
-                                                    .has_counter = policy != Policy::kFec});
-  }
+  // One copy is like any unicast packet, which its own path limits.
+  const bool is_paced = members.size() > 1 && !packet.requests_repeat;
+  if (!packet.requests_repeat) limit_copies(members, packet.traffic_class, packet.bytes.size(), traits.is_urgent);
+  copies_.offer_copies(members,
+                       {.service = Service::kGroupPacket,
+                        .traffic_class = packet.traffic_class,
+                        .policy = policy,
+                        .payload = message,
+                        .ingress_time = ingress_time,
+                        .is_unordered = is_unordered,
+                        .traits = traits,
+                        .prefix_size = prefix_size,
+                        .has_counter = policy != Policy::kFec},
+                       packet.stream_id, is_paced);
 }
 
 template <typename Send>
@@ -149,10 +146,11 @@ void GroupSender::send_on_all_shards(TrafficClass traffic_class, ByteView bytes,
 std::optional<DropReason> GroupSender::offer_packet(ByteView packet, const PacketInfo& info,
                                                     const Classification& classification, TimePoint ingress_time) {
   const FlowKey key = info.key;
+  const TrafficClass traffic_class = classification.traffic_class;
+  if (!is_broadcast_class(traffic_class)) members_.connect_targets(traffic_class);
   if (members_.find_audiences(key.destination) == nullptr && !members_.has_remote_member(key.destination)) {
     return DropReason::kNoRoute;
   }
-  const TrafficClass traffic_class = classification.traffic_class;
   if (!is_broadcast_class(traffic_class)) {
     send_on_all_shards(traffic_class, packet, [=](GroupSender& sender, ByteView bytes) {
       PacketInfo copy_info = *parse_ip_packet(bytes);

@@ -2,6 +2,7 @@
 // gateway that repeats it, and by unicast to the rest.
 #pragma once
 
+#include "engine/multicast/copy_queue.hpp"
 #include "engine/multicast/fan_out_limiter.hpp"
 #include "engine/multicast/member_table.hpp"
 
@@ -50,6 +51,7 @@ class GroupSender {
   const PeerList& peers_;
   MemberTable& members_;
   std::array<FanOutLimiter, kClassCount> limiters_;
+  CopyQueue copies_{node_, peers_, members_.get_load_detector()};
   std::map<std::tuple<FlowKey, TrafficClass, bool>, Stream> streams_;
   std::uint64_t stream_count_;  // Starts at random, so that members tell the streams of two processes apart.
   TimePoint retire_time_ = kDistantPast;

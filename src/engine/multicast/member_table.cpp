@@ -39,7 +39,7 @@ void MemberTable::update_members(std::span<const std::unique_ptr<Link>> links) {
   };
   std::erase_if(broadcasters_, [&](const auto& entry) { return !can_broadcast(links[to_index(entry.first)]); });
   for (const auto& link : links) {
-    if (can_broadcast(link)) broadcasters_.try_emplace(link->get_id(), node_, peers_, *link, keys_);
+    if (can_broadcast(link)) broadcasters_.try_emplace(link->get_id(), node_, peers_, load_detector_, *link, keys_);
   }
   const auto is_removed = [&](const auto& entry) { return !peers_[to_index(entry.first)]; };
   std::erase_if(members_, is_removed);
@@ -245,6 +245,14 @@ std::vector<PeerId> MemberTable::extract_repeaters(std::vector<PeerId>& members,
   return repeaters;
 }
 
+void MemberTable::connect_targets(TrafficClass traffic_class) {
+  for (const auto& [repeater, targets] : served_targets_) {
+    for (const PeerId target : targets) {
+      if (peers_[to_index(target)] && !members_.contains(target)) peers_[to_index(target)]->add_demand(traffic_class);
+    }
+  }
+}
+
 // A target discards slow repeats while it takes its idle paths from this node for fast.
 void MemberTable::monitor_repeater(PeerId repeater) {
   Member& member = members_.at(repeater);
@@ -275,6 +283,7 @@ void MemberTable::review_members() {
   for (auto& [link, senders] : broadcasters_) {
     senders.broadcast.set_node_count(listener_counts[link] > 0 ? listener_counts[link] : members_.size());
   }
+  load_detector_.measure_own_load();
   plan_repeats();
   update_summary();
   update_clients();

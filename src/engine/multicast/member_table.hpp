@@ -30,6 +30,7 @@ class MemberTable {
   void renew_keys();
 
   ControlSender& get_control_sender() { return control_sender_; }
+  LoadDetector& get_load_detector() { return load_detector_; }
   // Returns null if `group` has no member.
   Audiences* find_audiences(const IpAddress& group);
   // Returns null if `link` does not broadcast.
@@ -45,6 +46,8 @@ class MemberTable {
   // Returns the repeaters that are to get a packet for `group`, and removes them and their targets from `members`.
   // The targets of a repeater that has stopped acknowledging stay.
   [[nodiscard]] std::vector<PeerId> extract_repeaters(std::vector<PeerId>& members, const IpAddress& group) const;
+  // Call for each packet of a class that no repeater forwards. Seeks a route to each member that only a repeater knows.
+  void connect_targets(TrafficClass traffic_class);
   // Call for each voice packet to `repeater`. Probes its targets while the way to it stalls or is late.
   void monitor_repeater(PeerId repeater);
 
@@ -72,8 +75,10 @@ class MemberTable {
     Timer timer;
   };
   struct LinkBroadcasters {
-    LinkBroadcasters(NodeContext& node, const PeerList& peers, Link& link, GroupKeySet& keys)
-        : broadcast(node, peers, link, keys, false), directed(node, peers, link, keys, true) {}
+    LinkBroadcasters(NodeContext& node, const PeerList& peers, LoadDetector& load_detector, Link& link,
+                     GroupKeySet& keys)
+        : broadcast(node, peers, load_detector, link, keys, false),
+          directed(node, peers, load_detector, link, keys, true) {}
 
     Broadcaster broadcast;
     Broadcaster directed;
@@ -113,6 +118,7 @@ class MemberTable {
   const PeerList& peers_;
   std::function<void(std::optional<PeerId>)> handle_change_;
   ControlSender control_sender_{node_};
+  LoadDetector load_detector_{node_, peers_};
   GroupKeySet keys_;
   TimePoint key_use_time_ = kNever;  // Of the first packet under `keys_`.
   std::vector<PeerId> known_peers_;  // Of this shard, as of the last reload.

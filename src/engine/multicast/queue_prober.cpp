@@ -7,12 +7,8 @@ namespace {
 
 constexpr std::size_t kProbeSpacingBytes = 1000;
 constexpr Duration kMinProbeInterval = 35ms;
-// Fewer overdue probes in a row may be ordinary losses.
-constexpr std::size_t kMinOverdueCount = 2;
 constexpr Duration kMinMediumSilence = 80ms;
 constexpr Duration kMinFullProbeInterval = 2s;
-constexpr Duration kMinOneWayDuration = 200ms;
-constexpr std::size_t kMaxProbeCount = 32;
 
 }  // namespace
 
@@ -47,15 +43,17 @@ void QueueProber::repeat_overdue_probes(std::span<const PeerId> members) {
   }
 }
 
-void QueueProber::send_due_probe(std::span<const PeerId> members, TrafficClass traffic_class) {
+void QueueProber::set_members(std::span<const PeerId> members, TrafficClass traffic_class) {
+  members_.assign(members.begin(), members.end());
   if (traffic_class == TrafficClass::kVoice) repeat_overdue_probes(members);
-  if (unprobed_bytes_ < kProbeSpacingBytes || node_.now - probe_time_ < kMinProbeInterval) return;
-  const PeerId member = members[probe_count_++ % members.size()];
-  if (const PeerPath* path = find_path(member); path == nullptr || !path->is_alive()) return;
+}
+
+std::optional<PeerId> QueueProber::send_due_probe(TrafficClass traffic_class) {
+  if (unprobed_bytes_ < kProbeSpacingBytes || node_.now - probe_time_ < kMinProbeInterval) return std::nullopt;
+  const PeerId member = members_[probe_count_++ % members_.size()];
+  if (const PeerPath* path = find_path(member); path == nullptr || !path->is_alive()) return std::nullopt;
   unprobed_bytes_ = 0;
   probe_time_ = node_.now;
-  if (probes_.size() == kMaxProbeCount) probes_.pop_back();
-  probes_.push_front({member, node_.now});
   awaited_members_.insert(member);
   // Unlike a ping, it waits in the radio's queue for `traffic_class`.
   peers_[to_index(member)]->offer_service_packet({.service = Service::kGroupPacket,
@@ -64,24 +62,7 @@ void QueueProber::send_due_probe(std::span<const PeerId> members, TrafficClass t
                                                   .ingress_time = node_.now,
                                                   .required_link = link_.get_id(),
                                                   .is_unordered = true});
-}
-
-std::optional<Duration> QueueProber::take_sample() {
-  std::optional<Duration> overdue_duration;
-  for (std::size_t index = 0; index < probes_.size(); ++index) {
-    const PeerPath* path = find_path(probes_[index].member);
-    if (path == nullptr) continue;
-    if (path->model.get_acknowledged_send_time() >= probes_[index].send_time) {
-      probes_.resize(index);
-      return path->model.delay.get_latest_queue_delay();
-    }
-    // Acknowledgements that return on another link may be slow for that reason alone.
-    if (path->model.liveness.get_progress_time() > link_.receive_time + kMinOneWayDuration) continue;
-    const Duration excess =
-        node_.now - probes_[index].send_time - 2 * path->get_one_way_delay() - kMaxAckDelays[to_index(Tier::kUrgent)];
-    if (index + kMinOverdueCount == probes_.size() && excess > 0us) overdue_duration = excess;
-  }
-  return overdue_duration;
+  return member;
 }
 
 }  // namespace kestrel

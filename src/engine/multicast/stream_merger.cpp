@@ -8,6 +8,7 @@ constexpr Duration kIdleStreamLifetime = kMaxDeadline + 5s;
 // A correct sender retires streams too slowly to reach this.
 constexpr std::size_t kMaxStreamCount = 1024;
 constexpr std::size_t kMaxHeldCount = 128;
+constexpr std::size_t kMaxUnorderedCount = 256;
 // The wait for a gap ends this long before the waiting packet expires, which allows for a late timer.
 constexpr Duration kGapMargin = 8ms;
 
@@ -33,6 +34,7 @@ void StreamMerger::add_packet(const GroupPacket& packet, Delivery delivery, bool
     ++node_.counters[to_index(packet.traffic_class)].dropped_packets[to_index(DropReason::kPoliced)];
     return;
   }
+  if (is_urgent_stream(packet.stream_id)) return add_urgent_packet(packet, delivery);
   // The repeats of a new stream's first packets may still arrive.
   const std::uint64_t first_sequence = waits_for_gap && packet.sequence < kMaxHeldCount ? 0 : packet.sequence;
   Stream& stream = streams_.try_emplace(packet.stream_id, Stream{packet.stream_id, first_sequence}).first->second;
@@ -51,11 +53,27 @@ void StreamMerger::add_packet(const GroupPacket& packet, Delivery delivery, bool
   release_packets(stream, 0);
 }
 
+// An alert that is resent after a fade is still due when later ones have arrived.
+void StreamMerger::add_urgent_packet(const GroupPacket& packet, Delivery delivery) {
+  Stream& stream = streams_.try_emplace(packet.stream_id, Stream{packet.stream_id}).first->second;
+  stream.receive_time = node_.now;
+  if (delivery.expiry_time <= node_.now || packet.sequence < stream.next_sequence ||
+      !stream.delivered_sequences.insert(packet.sequence).second) {
+    return;
+  }
+  if (stream.delivered_sequences.size() > kMaxUnorderedCount) {
+    stream.next_sequence = stream.delivered_sequences.extract(stream.delivered_sequences.begin()).value() + 1;
+  }
+  const Bytes bytes = build_ip_packet(packet);
+  delivery.bytes = bytes;
+  deliver_(delivery);
+}
+
 // The ingress time is a lower bound. So a packet that entered after the owner's first delivery is of a later stream.
 bool StreamMerger::claim_flow(std::uint64_t stream_id, const Delivery& delivery) {
   const std::optional<PacketInfo> info = parse_ip_packet(delivery.bytes);
   if (!info || info->is_later_fragment()) return true;
-  const std::tuple key(info->key, delivery.traffic_class, is_urgent_stream(stream_id));
+  const std::tuple key(info->key, delivery.traffic_class);
   if (flow_owners_.size() >= kMaxStreamCount && !flow_owners_.contains(key)) return true;
   FlowOwner& owner = flow_owners_.try_emplace(key, FlowOwner{stream_id, node_.now}).first->second;
   if (owner.stream_id != stream_id) {

@@ -1,6 +1,8 @@
 // Merges the broadcast and unicast copies of one sender's streams: each packet once, in order and before its deadline.
 #pragma once
 
+#include <set>
+
 #include "engine/multicast/group_message.hpp"
 #include "engine/node/node_context.hpp"
 
@@ -25,6 +27,7 @@ class StreamMerger {
     std::uint64_t next_sequence = 0;
     TimePoint receive_time;
     std::map<std::uint64_t, HeldPacket> held_packets;
+    std::set<std::uint64_t> delivered_sequences;  // Of an urgent stream, from `next_sequence` on.
   };
 
   // The stream that carries a flow. A sender that restarts continues the flow in a new stream.
@@ -34,6 +37,7 @@ class StreamMerger {
     TimePoint delivery_time;
   };
 
+  void add_urgent_packet(const GroupPacket& packet, Delivery delivery);
   // Returns false if a later stream may have delivered a packet of the same flow.
   bool claim_flow(std::uint64_t stream_id, const Delivery& delivery);
   void deliver_packet(Stream& stream, std::uint64_t sequence, const Delivery& delivery);
@@ -45,7 +49,7 @@ class StreamMerger {
   std::function<void(const Delivery&)> deliver_;
   std::function<void()> handle_loss_;
   std::map<std::uint64_t, Stream> streams_;
-  std::map<std::tuple<FlowKey, TrafficClass, bool>, FlowOwner> flow_owners_;
+  std::map<std::tuple<FlowKey, TrafficClass>, FlowOwner> flow_owners_;
   std::size_t held_count_ = 0;
   Timer timer_;
   TimePoint retire_time_ = kDistantPast;

@@ -60,12 +60,28 @@ void RetransmitSender::start_pass() {
     timeout_ = kNever;
     for (std::uint64_t sequence = packets_.get_begin(); sequence < next_new_; ++sequence) {
       Packet& packet = packets_[sequence];
-      if (packet.timeout + backlog_age <= get_now()) queue_resend(sequence);
+      if (packet.timeout + backlog_age <= get_now()) handle_timeout(sequence);
       if (packet.missing_units != 0) timeout_ = std::min(timeout_, packet.timeout);
     }
     if (timeout_ != kNever) timeout_ = std::max(timeout_, get_now() + 2ms);
   }
   state_.schedule_wakeup(timeout_ + backlog_age);
+}
+
+// Several nodes' copies of group packets would multiply a queue that delays their acknowledgements.
+void RetransmitSender::handle_timeout(std::uint64_t sequence) {
+  Packet& packet = packets_[sequence];
+  const FlowDescription& flow = get_description();
+  const bool is_group_copy =
+      flow.kind == FlowKind::kService && flow.context.front() == static_cast<std::uint8_t>(Service::kGroupPacket);
+  if (is_group_copy && packet.missing_units != 0 && get_paths().usable.size() == 1) {
+    OverheadBudget& budget = get_paths().usable.front().path->link.get_overhead_budget();
+    if (packet.is_deferrable ? budget.is_overloaded() : budget.are_group_resends_suspended()) {
+      packet.timeout = get_now() + kLastAttemptSpacing;
+      return;
+    }
+  }
+  queue_resend(sequence);
 }
 
 void RetransmitSender::queue_resend(std::uint64_t sequence) {

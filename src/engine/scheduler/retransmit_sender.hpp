@@ -20,6 +20,7 @@ class RetransmitSender final : public FlowSender {
   void handle_outcome(PeerPath& path, const SentItem& item, bool has_arrived) override;
   void handle_extension(std::uint64_t sequence) override { queue_resend(sequence); }
 
+  void handle_timeout(std::uint64_t sequence);
   void queue_resend(std::uint64_t sequence);
   void drop_if_stale(Packet& packet);
   // Returns true if a frame was appended. Clears the packet's unsent units if it cannot arrive in time.
