@@ -8,8 +8,10 @@
 
 **Failed attempt.** A quickly rising ceiling after every unconfirmed overload, the first included, gave 19 Mbit/s, and cost `air-policer` 9 points of video.
 
-**Left.** The test is statistical. In about one run in twelve of that case it still errs once, and bulk then runs at a tenth of the link for up to 60 s.
+**Second fix (MISS33).** The test is statistical, and still erred once in some runs. Every later burst then counted as the same policer, lowered its rate and renewed its 60 s, down to 0.25 of 20 Mbit/s. Now only the detector can lower a known policer's rate much. A first detection far below the overloads just before it is unconfirmed too, because a policer passes the same rate each time. Of 48 seeds, the worst rose from 0.23 to 3.6 Mbit/s, against a mean of 4.4. Without the second rule it was 0.41. `air-policer` did not change.
+
+**Left.** A false detection before the rate has fallen still limits bulk to that overload's rate for up to 60 s.
 
 **Cost.** Twenty senders behind one policer offer it 3% more.
 
-**Test.** `CodedBulkTest.ArrivesAfterBurstsOfLoss`.
+**Tests.** `CodedBulkTest.ArrivesAfterBurstsOfLoss` and `ElasticPacerTest.OneFalsePolicerAmongBurstsOfLossLeavesNoCeiling`.

@@ -20,7 +20,9 @@ constexpr Duration kYieldDuration = 10s;
 // With less, each sender sees the others' queue in time.
 constexpr Duration kMinYieldingJitter = 3ms;
 constexpr Duration kMaxYieldingFrameDuration = 1ms;
-constexpr double kMinYieldingFrameSize = 400;
+constexpr Duration kMaxFrameDurationBesideVoice = 15ms;
+// Unless commands need less. A smaller frame could confirm its own queue as the path's delay.
+constexpr double kMinLimitedFrameSize = 400;
 // Other peers' load explains any queue at about its time, and a short queue for much longer.
 constexpr Duration kOtherLoadGap = 100ms;
 constexpr Duration kOtherLoadMemory = 10s;
@@ -111,11 +113,14 @@ double CongestionController::get_max_elastic_frame_size(TimePoint now) const {
   // A command can wait behind a pair of frames from each sender.
   const double shared_size =
       is_yielding(now)
-          ? std::max(kMinYieldingFrameSize, estimator_.get_peak_bandwidth() * to_seconds(kMaxYieldingFrameDuration))
+          ? std::max(kMinLimitedFrameSize, estimator_.get_peak_bandwidth() * to_seconds(kMaxYieldingFrameDuration))
           : HUGE_VAL;
-  if (!has_commands(now)) return shared_size;
   const double bandwidth = estimator_.get_bandwidth();
   const double rate = std::clamp(estimator_.get_capacity(), bandwidth, 2 * bandwidth);
+  if (!has_commands(now)) {
+    if (now - urgent_time_ > kCommandProtectionTime) return shared_size;
+    return std::clamp(rate * to_seconds(kMaxFrameDurationBesideVoice), kMinLimitedFrameSize, shared_size);
+  }
   const double slack_size = rate * tuning.command_slack_share * to_seconds(command_slack_);
   return std::max(std::clamp(slack_size, kMinElasticFrameSize, kEfficientFrameSize),
                   std::min(shared_size, rate * to_seconds(kMaxFrameDuration)));
@@ -144,8 +149,12 @@ TimePoint CongestionController::get_reserved_ready_time(bool extends_burst) cons
 }
 
 bool CongestionController::is_sparse(TrafficClass traffic_class, TimePoint now) const {
+  if (get_tier(traffic_class) != Tier::kUrgent) return false;
+  // The peak is an initial guess for minutes. Voice keeps that benefit of the doubt, because capacity can be
+  // understated.
+  const bool uses_capacity = traffic_class == TrafficClass::kPosition && estimator_.get_capacity() > 0;
   return traffic_class == TrafficClass::kCommand ||
-         (get_tier(traffic_class) == Tier::kUrgent && urgent_.is_sparse(estimator_.get_peak_bandwidth(), now));
+         urgent_.is_sparse(uses_capacity ? estimator_.get_capacity() : estimator_.get_peak_bandwidth(), now);
 }
 
 TimePoint CongestionController::get_ready_time(TrafficClass traffic_class, TimePoint now) const {

@@ -44,6 +44,8 @@ class CongestionController {
   void reserve_rate(double rate, double peak_rate, TimePoint now);
   // Commands depend on this path, and can wait in its queue for `slack`.
   void protect_commands(Duration slack, TimePoint now);
+  // Voice or positions may use this path, and must not wait for a long frame.
+  void protect_urgent_traffic(TimePoint now) { urgent_time_ = now; }
   // The peer's commands share this path's queue with the load of several nodes.
   void yield_to_commands(TimePoint now) { yield_time_ = now; }
   // This path has only small frames, and the load of other peers fills its link's queue.
@@ -63,10 +65,13 @@ class CongestionController {
   [[nodiscard]] double get_peak_rate(TimePoint now) const { return is_reserved(now) ? video_pacer_.get_rate() : 0; }
   // Returns the rate of the whole medium, as far as this sender can tell.
   [[nodiscard]] double get_link_rate(TimePoint now) const;
-  // Returns the largest elastic frame that commands can wait for.
+  // Returns the largest frame that urgent traffic can wait for.
   [[nodiscard]] double get_max_elastic_frame_size(TimePoint now) const;
   [[nodiscard]] double get_elastic_rate() const { return elastic_.get_rate(); }
-  [[nodiscard]] bool has_elastic_backlog(TimePoint now) const { return elastic_.has_backlog(now); }
+  // True if elastic data waits, and may use little of what real-time traffic leaves of the path.
+  [[nodiscard]] bool is_elastic_starved(TimePoint now) const {
+    return elastic_.is_starved(estimator_.get_peak_bandwidth(), now);
+  }
   // Returns the queue delay that a frame sent now is expected to meet.
   [[nodiscard]] Duration estimate_queue_delay(TimePoint now) const;
   // Returns the mean queue delay of the last second that this path's own bytes do not explain.
@@ -109,6 +114,7 @@ class CongestionController {
   double contention_ = 0;  // In seconds.
   Duration command_slack_{};
   TimePoint command_time_ = kDistantPast;
+  TimePoint urgent_time_ = kDistantPast;
   TimePoint yield_time_ = kDistantPast;
   TimePoint other_load_time_ = kDistantPast;
   TimePoint sample_time_ = kDistantPast;

@@ -1,5 +1,7 @@
 #include "congestion/elastic_pacer.hpp"
 
+#include <utility>
+
 #include "congestion/tuning.hpp"
 
 namespace kestrel {
@@ -12,6 +14,7 @@ constexpr double kPairBytes = 2 * kLargeFrameBytes;
 constexpr double kMaxRealTimeShare = 0.8;
 constexpr double kWarmStartShare = 0.8;
 constexpr double kRecoveryShare = 0.6;
+constexpr double kMaxStarvedShare = 0.25;
 constexpr double kContestedShare = 0.03;
 constexpr double kMaxShare = 1.5;
 // A thin link that is never idle hides a frame's wait in its base delay.
@@ -53,8 +56,11 @@ bool ElasticPacer::is_active(TimePoint now) const {
   return now - std::max(backlog_time_, send_time_) <= 1s + from_seconds(kPairBytes / get_rate());
 }
 
-bool ElasticPacer::has_backlog(TimePoint now) const {
-  return now - backlog_time_ <= 200ms + from_seconds(kPairBytes / get_rate());
+bool ElasticPacer::is_starved(double link_rate, TimePoint now) const {
+  const double real_time_rate = real_time_bytes_.get_rate(now);
+  return now - backlog_time_ <= 200ms + from_seconds(kPairBytes / std::max(kMinRate, get_rate() - real_time_rate)) &&
+         real_time_rate < kMaxRealTimeShare * link_rate &&
+         get_rate() - real_time_rate < kMaxStarvedShare * (link_rate - real_time_rate);
 }
 
 double ElasticPacer::get_policed_rate(TimePoint now) const {
@@ -146,12 +152,15 @@ void ElasticPacer::handle_fade(TimePoint now) {
 }
 
 void ElasticPacer::handle_overload(double rate, bool is_policed, TimePoint now) {
-  // The detector needs more losses than one overload gives to recognize the same policer again.
+  // The detector needs more losses than one overload gives to recognize the same policer again. Without it, a much
+  // lower rate is no evidence, because each burst of radio loss gives one.
   const double known_rate = get_policed_rate(now);
-  is_policed |= known_rate > 0;
+  is_policed |= known_rate > 0 && kMaxPolicedRateRatio * rate > known_rate;
+  if (now - std::exchange(overload_time_, now) > kOverloadLossLifetime) first_overload_rate_ = rate;
   if (is_policed) {
-    const bool is_confirmed = std::max(rate, known_rate) < kMaxPolicedRateRatio * std::min(rate, known_rate);
-    earlier_policed_rate_ = is_confirmed || known_rate == 0 ? 0 : std::max(earlier_policed_rate_, known_rate);
+    const double previous_rate = known_rate > 0 ? known_rate : first_overload_rate_;
+    const bool is_confirmed = std::max(rate, previous_rate) < kMaxPolicedRateRatio * std::min(rate, previous_rate);
+    earlier_policed_rate_ = is_confirmed ? 0 : std::max(known_rate > 0 ? earlier_policed_rate_ : 0, previous_rate);
     policed_rate_ = rate;
     policed_time_ = now;
   }

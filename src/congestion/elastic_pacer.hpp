@@ -49,8 +49,8 @@ class ElasticPacer {
   [[nodiscard]] bool is_starting() const { return reduction_time_ == kDistantPast; }
   // True if elastic data has waited or left recently.
   [[nodiscard]] bool is_active(TimePoint now) const;
-  // True if elastic data has waited recently.
-  [[nodiscard]] bool has_backlog(TimePoint now) const;
+  // True if elastic data has waited recently, at a small share of what real-time traffic leaves of `link_rate`.
+  [[nodiscard]] bool is_starved(double link_rate, TimePoint now) const;
   // Returns the rate of a policer that has dropped frames recently, or 0.
   [[nodiscard]] double get_policed_rate(TimePoint now) const;
 
@@ -64,7 +64,9 @@ class ElasticPacer {
   DecayingSum real_time_bytes_{1s};
   double policed_rate_ = 0;
   double earlier_policed_rate_ = 0;  // Before the falls that are not confirmed.
+  double first_overload_rate_ = 0;   // Of the overloads that follow each other closely.
   double clear_round_count_ = 0;     // Of growth since the last reduction.
+  TimePoint overload_time_ = kDistantPast;
   TimePoint policed_time_ = kDistantPast;
   TimePoint backlog_time_ = kDistantPast;
   TimePoint send_time_ = kDistantPast;

@@ -14,6 +14,7 @@ constexpr std::size_t kProbeCount = 32;
 constexpr std::size_t kMinProbeCount = 12;
 // Frames keep their order, so closer probes are not independent.
 constexpr Duration kProbeInterval = 70ms;
+constexpr Duration kMaxPauseDuration = 15ms;
 // Rate control tolerates such a queue.
 constexpr Duration kTolerance = 2ms;
 constexpr Duration kTimingError = 500us;
@@ -31,7 +32,10 @@ bool DelayEnvelope::add_sample(const Sample& sample, TimePoint now) {
   const Range expected = get_range(now).value_or(sample.expected);
   if (probes_.empty()) {
     unexpected_samples_ <<= 1;
-    unexpected_samples_[0] = sample.delay - sample.transfer_time > expected.max + kTolerance;
+    const Duration delay = sample.delay - sample.transfer_time;
+    unexpected_samples_[0] = delay > expected.max + kTolerance;
+    if (unexpected_samples_.none()) pause_duration_ = 0us;
+    pause_duration_ = std::clamp((delay - expected.min) * 2 / 3, pause_duration_, kMaxPauseDuration);
     if (!sample.is_starved) unexpected_samples_.reset();
     starvation_start_ = sample.is_starved ? std::min(starvation_start_, now) : kNever;
     const bool is_suspect =
@@ -56,7 +60,14 @@ bool DelayEnvelope::add_sample(const Sample& sample, TimePoint now) {
 
 void DelayEnvelope::start_probe(TimePoint now) {
   probes_.push_back({now});
-  probe_time_ = probes_.size() < kProbeCount ? now + kProbeInterval : kNever;
+  probe_time_ = probes_.size() < kProbeCount ? now + kProbeInterval + 2 * pause_duration_ : kNever;
+}
+
+TimePoint DelayEnvelope::get_load_ready_time(TimePoint now) const {
+  if (probes_.empty()) return kDistantPast;
+  const bool is_probe_due = probe_time_ != kNever && std::chrono::abs(now - probe_time_) < pause_duration_;
+  // A frame that arrives with a ping would replace it in the acknowledgement.
+  return (is_probe_due ? probe_time_ : probes_.back().send_time) + pause_duration_;
 }
 
 void DelayEnvelope::finish_measurement(Duration known_jitter, TimePoint now) {

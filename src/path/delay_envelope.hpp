@@ -35,6 +35,9 @@ class DelayEnvelope {
   // Returns when to send two pings together, or kNever.
   [[nodiscard]] TimePoint get_probe_time() const { return probe_time_; }
   void start_probe(TimePoint now);
+  // Returns when video and elastic traffic may send. Frames keep their order, so pings behind them would show no
+  // jitter.
+  [[nodiscard]] TimePoint get_load_ready_time(TimePoint now) const;
 
   [[nodiscard]] std::optional<Range> get_range(TimePoint now) const {
     return now < expiry_time_ ? std::optional(range_) : std::nullopt;
@@ -55,6 +58,7 @@ class DelayEnvelope {
   TimePoint probe_time_ = kNever;
   TimePoint retry_time_ = kDistantPast;
   Duration retry_interval_{};
+  Duration pause_duration_{};  // Of the load before each probe, and after it.
   Range range_;
   TimePoint expiry_time_ = kDistantPast;
 };

@@ -169,7 +169,9 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
   const bool is_queued = fixed_rate_ == 0 && frame.forecast.own_queue_delay - serialization > kMaxUnqueuedDelay / 2;
   delay.add_forward_sample(raw_delay, serialization, now, is_queued);
   const bool is_starved = congestion.get_elastic_rate() < kMaxStarvedRate;
-  if (fixed_rate_ == 0 && (frame.tier == Tier::kElastic || is_starved) && get_shared_capacity(now) == 0 &&
+  // On a shared medium, the differences also hold the other senders' queue.
+  const bool is_idle = is_starved || (frame.tier == Tier::kElastic && !congestion.is_yielding(now));
+  if (fixed_rate_ == 0 && is_idle && get_shared_capacity(now) == 0 &&
       std::max(congestion.get_elastic_rate(), get_send_rate(now)) < kMaxIdleShare * get_capacity()) {
     delay.add_idle_sample(raw_delay - frame.forecast.own_queue_delay, is_starved);
   }
@@ -186,15 +188,13 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
   const Duration base = delay.get_forward_base(now);
   Duration jitter = delay.get_jitter();
   if (fixed_rate_ == 0) {
-    const double max_starved_rate = kMaxIdleShare * congestion.get_estimator().get_peak_bandwidth();
     const bool is_probe =
         envelope.add_sample({.send_time = frame.send_time,
                              .delay = raw_delay,
                              .transfer_time = serialization,
                              .expected = {base + rise, base + rise + jitter},
                              .is_ping_sized = frame.wire_size <= kMaxClearFrameSize && !frame.has_lower_tier(),
-                             .is_starved = congestion.has_elastic_backlog(now) && get_shared_capacity(now) == 0 &&
-                                           congestion.get_elastic_rate() < max_starved_rate},
+                             .is_starved = get_shared_capacity(now) == 0 && congestion.is_elastic_starved(now)},
                             now);
     // More samples would mean more reductions, for the senders that already have the least.
     if (is_probe) return;
@@ -264,6 +264,7 @@ TimePoint Path::get_ready_time(TrafficClass traffic_class, TimePoint now) const 
       congestion.get_estimator().get_bytes_in_flight() > 5 * kLargeFrameBytes;
   if (is_stalled && !congestion.is_sparse(traffic_class, now)) return kNever;
   const TimePoint ready_time = congestion.get_ready_time(traffic_class, now);
+  if (get_tier(traffic_class) != Tier::kUrgent) return std::max(ready_time, envelope.get_load_ready_time(now));
   // The model takes a longer delay for a queue until it is confirmed, which must not stop commands.
   return traffic_class == TrafficClass::kCommand ? std::min(ready_time, queue_end_time_) : ready_time;
 }

@@ -35,6 +35,20 @@ TEST_F(ElasticPacerTest, OnlyFadesThatOutlastAnOverloadEndItsCeiling) {
   EXPECT_GT(pacer_.get_rate(), kBandwidth);
 }
 
+// Each burst of radio loss passes a share of whatever is sent, and the policer detector errs once the rate has fallen.
+TEST_F(ElasticPacerTest, OneFalsePolicerAmongBurstsOfLossLeavesNoCeiling) {
+  for (int false_index = 2; false_index < 6; ++false_index) {
+    pacer_ = {};
+    raise_rate_for(3s);
+    for (int index = 0; index < 8; ++index) {
+      pacer_.handle_overload(0.4 * std::min(kBandwidth, pacer_.get_rate()), index == false_index, now_);
+      raise_rate_for(100ms);
+    }
+    raise_rate_for(10s);
+    EXPECT_GT(pacer_.get_rate(), kBandwidth / 3) << false_index;
+  }
+}
+
 TEST_F(ElasticPacerTest, OtherSendersQueueRemovesAnUnusedRate) {
   raise_rate_for(2s);
   ASSERT_GT(pacer_.get_rate(), kBandwidth);

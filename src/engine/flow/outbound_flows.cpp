@@ -311,6 +311,9 @@ void OutboundFlows::offer_packet(Flow& flow, const OfferedPacket& offered) {
   sender.offer_packet(flow.first_counter ? remove_counter(offered, *flow.first_counter + sender.get_next_sequence())
                                          : offered);
   sender.count_offer(offered.payload.size());
+  if (traffic_class == TrafficClass::kVoice || traffic_class == TrafficClass::kPosition) {
+    for (const auto& path : state_.paths) path->model.congestion.protect_urgent_traffic(state_.get_now());
+  }
   activate_flow(flow);
 }
 
