@@ -6,6 +6,7 @@ namespace {
 // The time of a request with a synced write to a solid-state disk.
 constexpr Duration kRequestLatency = 1ms;
 constexpr double kDiskBytesPerSecond = 200e6;
+constexpr Duration kRatePollInterval = 10ms;
 
 }  // namespace
 
@@ -25,18 +26,20 @@ BulkClients::BulkClients(const Topology& topology, EventQueue& queue, std::deque
 void BulkClients::submit_message(const Stream& stream, const std::string& idempotency_key, Bytes body) {
   const Duration latency = kRequestLatency + from_seconds(static_cast<double>(body.size()) / kDiskBytesPerSecond);
   queue_.schedule_event(queue_.get_time() + latency, [this, &stream, key = idempotency_key, body = std::move(body)] {
-    experiment_.handle_submit_result(stream, post_message(clients_.at(stream.index), key, body));
+    post_message(clients_.at(stream.index), key, body);
   });
 }
 
-SubmitResult BulkClients::post_message(Client& client, const std::string& idempotency_key, ByteView body) {
+void BulkClients::post_message(Client& client, const std::string& idempotency_key, ByteView body) {
   SubmitResult result = SubmitResult::kFailed;
+  bool is_measuring_rate = false;
   hosts_[client.stream->source].run_bulk_operation([&](BulkCore& core, TimePoint now) {
     const BulkResult<PostReceipt> receipt = core.post_message(client.outbox, body, idempotency_key, now);
     if (receipt) {
       client.unread_ids[idempotency_key] = receipt->id;
       client.unread_keys[receipt->id] = idempotency_key;
       result = SubmitResult::kConfirmed;
+      is_measuring_rate = receipt->is_measuring_rate;
     } else if (receipt.error().code == BulkErrorCode::kStorageFull ||
                receipt.error().code == BulkErrorCode::kBacklogFull) {
       result = SubmitResult::kRefused;
@@ -44,7 +47,19 @@ SubmitResult BulkClients::post_message(Client& client, const std::string& idempo
       ++error_count_;
     }
   });
-  return result;
+  if (is_measuring_rate) return wait_for_rate(client);
+  experiment_.handle_submit_result(*client.stream, result);
+}
+
+void BulkClients::wait_for_rate(const Client& client) {
+  queue_.schedule_event(queue_.get_time() + kRatePollInterval, [this, &client] {
+    bool is_measuring_rate = false;
+    hosts_[client.stream->source].run_bulk_operation([&](BulkCore& core, TimePoint now) {
+      is_measuring_rate = core.is_measuring_rate(client.outbox.peer, now).value_or(false);
+    });
+    if (is_measuring_rate) return wait_for_rate(client);
+    experiment_.handle_submit_result(*client.stream, SubmitResult::kConfirmed);
+  });
 }
 
 bool BulkClients::is_message_expired(const Stream& stream, const std::string& idempotency_key) {

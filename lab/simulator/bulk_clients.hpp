@@ -30,7 +30,9 @@ class BulkClients {
     std::map<MessageId, std::string> unread_keys;
   };
 
-  SubmitResult post_message(Client& client, const std::string& idempotency_key, ByteView body);
+  void post_message(Client& client, const std::string& idempotency_key, ByteView body);
+  // Delays the confirmation of a stored message, as BulkService::post_message does.
+  void wait_for_rate(const Client& client);
   void read_messages(Client& client);
 
   EventQueue& queue_;

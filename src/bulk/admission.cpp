@@ -10,6 +10,10 @@ namespace {
 constexpr double kMaxBacklogFraction = 0.5;
 constexpr double kShortStreamFraction = 1.0 / 32;
 constexpr double kMaxShortStreamBacklogFraction = 0.75;
+// A share of a medium can fall to a small part of itself, so beside other senders a stream is refused once this
+// fraction of the lifetime is waiting, or kMinContendedBacklogTime if that is more.
+constexpr double kMaxContendedBacklogFraction = 1.0 / 16;
+constexpr Duration kMinContendedBacklogTime = 30s;
 
 // Two nodes whose outboxes filled their stores could never receive from each other.
 std::uint64_t get_outbox_limit(std::uint64_t max_bytes) {
@@ -59,12 +63,19 @@ BulkResult<> admit_message(StoreContext& context, std::uint64_t size, const Back
       get_channel_bytes(backlog.stream_messages) + static_cast<double>(size) <= capacity * kShortStreamFraction;
   const double limit = capacity * (is_short_stream ? kMaxShortStreamBacklogFraction : kMaxBacklogFraction);
   const double backlog_bytes = get_channel_bytes(backlog.peer_messages) + static_cast<double>(size);
-  if (backlog.rate > 0 && backlog_bytes > limit) {
+  const double contended_limit =
+      std::max(capacity * kMaxContendedBacklogFraction, backlog.rate * to_seconds(kMinContendedBacklogTime));
+  const bool is_exempt =
+      is_short_stream && get_channel_bytes(backlog.stream_messages) <= contended_limit * kShortStreamFraction;
+  const bool exceeds_share =
+      backlog.is_contended && !is_exempt && get_channel_bytes(backlog.peer_messages) > contended_limit;
+  if (backlog.rate > 0 && (backlog_bytes > limit || exceeds_share)) {
     ++context.counters.backlog_refusal_count;
     return tl::unexpected(BulkError{
         BulkErrorCode::kBacklogFull,
-        fmt::format("a backlog of {:.0f} bytes at {:.0f} bytes/s might not arrive within the lifetime of {} s",
-                    backlog_bytes, backlog.rate, to_seconds(context.settings.lifetime))});
+        fmt::format("a backlog of {:.0f} bytes at {:.0f} bytes/s{} might not arrive within the lifetime of {} s",
+                    backlog_bytes, backlog.rate, backlog.is_contended ? " beside other senders" : "",
+                    to_seconds(context.settings.lifetime))});
   }
   return {};
 }

@@ -15,7 +15,8 @@ constexpr double get_channel_bytes(const MessageTotals& totals) {
 struct Backlog {
   MessageTotals peer_messages;
   MessageTotals stream_messages;
-  double rate = 0;  // Bytes per second, or 0 if the peer is unreachable or the rate is unknown.
+  double rate = 0;            // Bytes per second, or 0 if the peer is unreachable or the rate is unknown.
+  bool is_contended = false;  // Other senders share the links.
 };
 
 // As BulkStatus::outbox_fill_ratio.

@@ -5,6 +5,8 @@
 // flight are then lost. The channel has no receive-side back pressure; the bulk protocol grants its own credit.
 #pragma once
 
+#include <optional>
+
 #include "base/bytes.hpp"
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
@@ -19,6 +21,9 @@ struct ChannelState {
   // Bytes per second that the peer acknowledged over the last second, or 0 if the channel was not backlogged
   // throughout that second.
   double backlogged_rate = 0;
+  bool is_contended = false;  // Most of that rate is on paths that other senders load too.
+  // Set when a path has died: an estimate of the bytes per second that the others can carry.
+  std::optional<double> remaining_capacity;
 };
 
 // Called on the engine's thread. No method may block or call the engine.
@@ -36,8 +41,11 @@ class ChannelHandler {
   // `peer_time` is an upper bound on the peer's monotonic clock at `now`.
   virtual void write_channel_bytes(PeerId peer, ByteView bytes, TimePoint peer_time, TimePoint now) = 0;
 
-  // Called when reachability changes, and about once a second while the channel is backlogged.
+  // Called when a path dies or reachability changes, and about once a second while the channel is backlogged.
   virtual void handle_channel_state(PeerId peer, const ChannelState& state, TimePoint now) = 0;
+
+  // Whether messages are at risk of expiring at the present rate. Called after handle_channel_state.
+  [[nodiscard]] virtual bool has_urgent_backlog(PeerId /*peer*/) const { return false; }
 };
 
 }  // namespace kestrel

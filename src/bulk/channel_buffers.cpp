@@ -26,6 +26,12 @@ constexpr double kMaxOutputBytes = 2 << 20;
 constexpr Duration kRatePeriod = 15s;
 // Fewer samples are dominated by the start of a transfer, so their highest counts instead of their mean.
 constexpr int kMinMeanSampleCount = 10;
+// The channel is contended while more than this fraction of its recent bytes is.
+constexpr double kMaxLoneContendedFraction = 0.3;
+constexpr int kMinConfirmedSampleCount = 3;
+// A sender that has taken a whole medium cannot see those that it starves, so a run of contended samples is remembered.
+constexpr int kMinContendedRunLength = 6;
+constexpr Duration kContentionMemory = 10min;
 
 Duration get_commit_delay(const BulkFrame& frame) {
   const auto* data = std::get_if<DataFrame>(&frame);
@@ -147,20 +153,44 @@ void ChannelBuffers::handle_channel_state(PeerId peer, const ChannelState& state
   Channel& channel = entry->second;
   channel.is_reachable = state.is_reachable;
   const Duration period_age = now - channel.rate_period_start;
-  if (!state.is_reachable || period_age >= kRatePeriod) {
-    channel.previous_rates = state.is_reachable && period_age < 2 * kRatePeriod ? channel.current_rates : RateSamples{};
+  const bool is_rate_valid =
+      state.is_reachable && state.remaining_capacity.value_or(HUGE_VAL) >= channel.get_recent_rate();
+  if (!is_rate_valid || period_age >= kRatePeriod) {
+    channel.previous_rates = is_rate_valid && period_age < 2 * kRatePeriod ? channel.current_rates : RateSamples{};
     channel.current_rates = {};
     channel.rate_period_start = now;
   }
   if (!state.is_reachable || state.backlogged_rate <= 0) return;
+  // A greeting that waits for a new path makes the channel look backlogged, and says nothing about its rate.
+  if (state.backlogged_rate < kMinFragmentBytes && channel.get_output_bytes() < kMinFragmentBytes) return;
   RateSamples& rates = channel.current_rates;
-  rates = {std::max(rates.max_rate, state.backlogged_rate), rates.rate_sum + state.backlogged_rate, rates.count + 1};
+  rates = {std::max(rates.max_rate, state.backlogged_rate), rates.rate_sum + state.backlogged_rate,
+           rates.contended_rate_sum + (state.is_contended ? state.backlogged_rate : 0), rates.count + 1};
+  channel.contended_run_length =
+      state.is_contended ? std::min(channel.contended_run_length + 1, kMinContendedRunLength) : 0;
+  if (channel.contended_run_length == kMinContendedRunLength) channel.contention_end_time = now + kContentionMemory;
 }
 
 double ChannelBuffers::Channel::get_recent_rate() const {
   const int count = current_rates.count + previous_rates.count;
   if (count < kMinMeanSampleCount) return std::max(current_rates.max_rate, previous_rates.max_rate);
   return (current_rates.rate_sum + previous_rates.rate_sum) / count;
+}
+
+bool ChannelBuffers::Channel::has_contended_rates() const {
+  return current_rates.contended_rate_sum + previous_rates.contended_rate_sum >
+         kMaxLoneContendedFraction * (current_rates.rate_sum + previous_rates.rate_sum);
+}
+
+bool ChannelBuffers::has_urgent_backlog(PeerId peer) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = channels_.find(peer);
+  return entry != channels_.end() && entry->second.get_recent_rate() < entry->second.required_rate;
+}
+
+void ChannelBuffers::set_required_rate(PeerId peer, double rate) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = channels_.find(peer); entry != channels_.end()) entry->second.required_rate = rate;
 }
 
 TimePoint ChannelBuffers::get_next_timeout() const {
@@ -185,10 +215,16 @@ ChannelSnapshot ChannelBuffers::get_snapshot(PeerId peer, TimePoint now) const {
   return {.session = channel.session,
           .is_reachable = channel.is_reachable,
           .recent_rate = is_rate_recent ? channel.get_recent_rate() : 0,
-          .output_bytes = channel.get_output_bytes(),
-          .report_bytes = channel.reports.byte_count,
-          .target_output_bytes = static_cast<std::size_t>(std::clamp(recent_bytes, kMinOutputBytes, kMaxOutputBytes)),
-          .is_input_congested = now - channel.backlog_start_time > kCongestionDelay,
+          .is_contended = now < channel.contention_end_time || channel.has_contended_rates(),
+          .is_contention_unconfirmed =
+              now >= channel.contention_end_time && channel.has_contended_rates() &&
+              channel.current_rates.count +
+                  channel.previous_rates.count<kMinConfirmedSampleCount, .output_bytes = channel.get_output_bytes(),
+                                               .report_bytes = channel.reports.byte_count,
+                                               .target_output_bytes = static_cast<std::size_t>(
+                                                   std::clamp(recent_bytes, kMinOutputBytes, kMaxOutputBytes)),
+                                               .is_input_congested = now - channel.backlog_start_time>
+                      kCongestionDelay,
           .has_received_hello = channel.peer_generation != 0};
 }
 

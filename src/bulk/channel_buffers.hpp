@@ -20,7 +20,9 @@ namespace kestrel {
 struct ChannelSnapshot {
   std::uint64_t session = 0;  // Unique within the process, or 0 if no channel has opened.
   bool is_reachable = false;
-  double recent_rate = 0;  // Bytes per second, or 0 without a recent measurement.
+  double recent_rate = 0;                  // Bytes per second, or 0 without a recent measurement.
+  bool is_contended = false;               // Other senders share the links, or did so recently.
+  bool is_contention_unconfirmed = false;  // Only the first samples show it, as they may in a lone start.
   std::size_t output_bytes = 0;
   std::size_t report_bytes = 0;         // The part of output_bytes that is acknowledgements and credit.
   std::size_t target_output_bytes = 0;  // What keeps the engine supplied until the next refill.
@@ -50,6 +52,7 @@ class ChannelBuffers final : public ChannelHandler {
   std::size_t read_channel_bytes(PeerId peer, MutableByteView output, TimePoint now) override;
   void write_channel_bytes(PeerId peer, ByteView bytes, TimePoint peer_time, TimePoint now) override;
   void handle_channel_state(PeerId peer, const ChannelState& state, TimePoint now) override;
+  [[nodiscard]] bool has_urgent_backlog(PeerId peer) const override;
 
   // When take_pending_peers should next be called.
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -68,6 +71,8 @@ class ChannelBuffers final : public ChannelHandler {
                      Bytes reports = {});
   void reset_session(PeerId peer, std::uint64_t session, TimePoint now);
 
+  // Below `rate`, in bytes per second, the backlog is urgent.
+  void set_required_rate(PeerId peer, double rate);
   void remove_channel(PeerId peer);
 
  private:
@@ -93,12 +98,14 @@ class ChannelBuffers final : public ChannelHandler {
   struct RateSamples {
     double max_rate = 0;
     double rate_sum = 0;
+    double contended_rate_sum = 0;
     int count = 0;
   };
 
   struct Channel {
     [[nodiscard]] std::size_t get_output_bytes() const { return output.byte_count + reports.byte_count; }
     [[nodiscard]] double get_recent_rate() const;
+    [[nodiscard]] bool has_contended_rates() const;
 
     std::uint64_t session = 0;
     std::uint64_t generation = 0;
@@ -121,6 +128,9 @@ class ChannelBuffers final : public ChannelHandler {
     RateSamples current_rates;
     RateSamples previous_rates;
     TimePoint rate_period_start{};
+    int contended_run_length = 0;  // Of the latest samples.
+    TimePoint contention_end_time = kDistantPast;
+    double required_rate = 0;
   };
 
   // Holds the mutex, and calls notify_timeout_changed_ after releasing it if the timeout became earlier.

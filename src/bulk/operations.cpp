@@ -186,8 +186,9 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
 
   StoreContext& context = store.get_context();
   const EpochSet& epochs = peer.get_epochs(Mailbox::kOutbox);
-  const Backlog backlog{epochs.get_usage().stored, epochs.get_stream_usage(address.stream).stored,
-                        peer.get_channel().recent_rate};
+  const ChannelSnapshot channel = peer.get_channel();
+  const Backlog backlog{epochs.get_usage().stored, epochs.get_stream_usage(address.stream).stored, channel.recent_rate,
+                        channel.is_contended};
   const StreamAddress storage_address{epochs.get_peer(), address.stream};
   IdentityTables& identities = context.store.get_identities();
   MessageKey key;
@@ -198,8 +199,9 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
     const std::optional<PostedKey> posted = identities.find_posted_key(storage_address, idempotency_key);
     const bool is_recent = posted && context.get_uptime() - context.settings.lifetime - kKeyRetention < posted->uptime;
     if (posted && (posted->body_hash == key.body_hash || (posted->body_hash == 0 && is_recent))) {
-      if (!peer.get_outbox().is_discarded(address.stream, *posted))
+      if (!peer.get_outbox().is_discarded(address.stream, *posted)) {
         return PostReceipt{posted->id, true, backlog.stream_messages.bytes};
+      }
       // It is stored again under its id, by which the receiver discards it if the first copy arrived.
       purged_id = posted->id;
     } else if (is_recent) {

@@ -1,6 +1,7 @@
 #include "files/peer_outbox.hpp"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 
 namespace kestrel {
 namespace {
@@ -10,6 +11,8 @@ constexpr int kScanPauseFactor = 4;
 // Many removals share one scan.
 constexpr Duration kRescanDelay = 50ms;
 constexpr Duration kSyncRetryInterval = 10s;
+// An extended attribute of a peer's directory: it has been empty, so it has no file that an earlier version has sent.
+constexpr const char* kDrainedAttribute = "user.kestrel.drained";
 
 bool is_entry_error(const FileError& error) {
   return std::set{EACCES, ELOOP, ENOENT, ENOTDIR, EWOULDBLOCK}.contains(error.error_number);
@@ -86,7 +89,7 @@ void PeerOutbox::scan_files() {
   if (is_scan_truncated_) return;
   std::erase_if(failures_, [&](const auto& entry) { return entry.second.scan_number != scan_number_; });
   is_retrying_ = false;
-  has_initial_files_ &= get_status().file_count > 0;
+  if (has_initial_files_ && get_status().file_count == 0) mark_directory_drained();
 }
 
 void PeerOutbox::scan_directory(const FileDescriptor& directory, const std::string& prefix) {
@@ -143,6 +146,22 @@ void PeerOutbox::identify_directory(const FileDescriptor& directory) {
   if (std::exchange(directory_identity_, identity) == identity) return;
   const WallTime birth_time{std::chrono::nanoseconds(read_birth_time_ns(directory))};
   has_initial_files_ = birth_time < context_.start_time || birth_time > context_.read_wall_time();
+  if (fgetxattr(directory.get_number(), kDrainedAttribute, nullptr, 0) >= 0) {
+    has_initial_files_ = false;
+  } else if (!has_initial_files_) {
+    mark_directory_drained();
+  }
+}
+
+// Without extended attributes, the mark lasts only for this run.
+void PeerOutbox::mark_directory_drained() try {
+  has_initial_files_ = false;
+  const FileDescriptor directory = open_entry(context_.root, peer_, O_RDONLY | O_DIRECTORY);
+  const struct stat status = read_file_status(directory);
+  if (directory_identity_ != std::pair(status.st_dev, status.st_ino)) return;
+  fsetxattr(directory.get_number(), kDrainedAttribute, "", 0, 0);
+} catch (const FileError&) {
+  return;
 }
 
 void PeerOutbox::scan_file(const FileDescriptor& directory, const std::string& entry_name, const std::string& name) {

@@ -1,5 +1,6 @@
 // Which earlier arrival a ledger entry stands for: by the file's origin, and by the peer's key.
 #include <gtest/gtest.h>
+#include <sys/xattr.h>
 
 #include "bulk/database.hpp"
 #include "command_fixture.hpp"
@@ -43,6 +44,18 @@ TEST_F(LedgerIdentityTest, EntryWithoutAnOriginStandsForNoFileThatWasAddedLater)
   Database(inbox / ".kestrel/.ledger.db", nullptr).execute_script("UPDATE files SET is_copied = NULL");
   run_step();
   fs::rename(flight_, source / "flight");
+  ASSERT_TRUE(drain_outbox());
+  EXPECT_EQ(consume_files(), expected_files_);
+}
+
+TEST_F(LedgerIdentityTest, RestartDoesNotForgetThatTheDirectoryHasBeenEmpty) {
+  if (setxattr(directory.get_path().c_str(), "user.test", "", 0, 0) < 0) GTEST_SKIP() << "no extended attributes";
+  send_directory();
+  restart_receiver();
+  Database(inbox / ".kestrel/.ledger.db", nullptr).execute_script("UPDATE files SET is_copied = NULL");
+  run_step();
+  fs::rename(flight_, source / "flight");
+  restart_sender();
   ASSERT_TRUE(drain_outbox());
   EXPECT_EQ(consume_files(), expected_files_);
 }
