@@ -226,7 +226,8 @@ std::optional<Duration> EngineNetwork::find_working_delay(std::size_t medium, st
       std::ranges::any_of(outages_[medium][is_reverse ? 1 : 0], overlaps)) {
     return std::nullopt;
   }
-  return scale_duration(settings.delay, is_reverse ? settings.asymmetry : 1) + settings.jitter;
+  return scale_duration(settings.delay, is_reverse ? settings.asymmetry : 1) + settings.jitter +
+         from_seconds(static_cast<double>(judged_frame_size) / 125 / settings.rate_kbit);
 }
 
 bool EngineNetwork::has_fast_medium(std::size_t source, std::size_t host, TrafficClass traffic_class,

@@ -98,6 +98,8 @@ class EngineNetwork {
   // Sees each frame that a host sends, and returns false to drop it.
   std::function<bool(const WireFrame&)> filter_frame = [](const WireFrame&) { return true; };
   std::function<void(ByteView)> observe_delivery = [](ByteView) {};
+  // A medium is fast only if it is so with the transmission time of this many bytes.
+  std::size_t judged_frame_size = 0;
   // What comes from this node's addresses is not checked.
   std::optional<std::size_t> faulty_index;
 
