@@ -242,7 +242,8 @@ void OutboundFlows::offer_service_packet(const ServicePacket& packet) {
   queue_packet(*flow,
                {.payload = packet.payload.subspan(key.service_prefix.size()),
                 .ingress_time = packet.ingress_time,
-                .is_unordered = packet.is_unordered},
+                .is_unordered = packet.is_unordered,
+                .is_deferrable = packet.traits.is_deferrable},
                packet.traits);
 }
 
