@@ -10,8 +10,11 @@ was stale at 250 ms while the queue waited for 500 ms. On other links the two th
 **Failed attempt.** The sender's threshold was raised to two thirds of the lifetime. That fixed the radio, and cost up to 40% of the
 packets when every message has its own key, because they then start too late to arrive.
 
-**Fix.** A packet gets its extended deadline when the sender takes it. The sender drops no event that waited in the queue, and once it has dropped
-anything, the queue thins at half of its usual wait until the overload ends.
+A second attempt made the queue thin earlier once the sender had dropped something. It kept the events, but left the same race for
+[TAK tracks](tracks-starved-under-overload.md).
+
+**Fix.** A packet gets its extended deadline when the sender takes it. Only the queue judges the packets that it holds: while the backlog is long, it
+thins recently sent state at 3/8 of the time that the link leaves, drops any state at 5/8, and keeps events.
 
 **Left.** On a UDP link of a few hundred kbit/s, the position class also queues in the link. With 300 ms of delay, or at several times the
 link's rate, most packets then arrive too old, whatever their kind (`overload-positions-queue-in-thin-link`).

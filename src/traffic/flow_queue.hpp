@@ -36,8 +36,11 @@ class FlowQueue {
     return std::min(1.0, to_seconds(now - arrival_time) / max_wait);
   }
 
-  // The flow's sender dropped a packet at `time` without regard to its kind, so state must be thinned earlier.
-  void handle_overload(TimePoint time) { thinning_time_ = std::max(thinning_time_, time); }
+  // A packet that is sent now waits for `link_delay` in its link, and takes about `packet_duration` of it.
+  void set_delays(Duration link_delay, Duration packet_duration) {
+    link_delay_ = link_delay;
+    packet_duration_ = packet_duration;
+  }
 
   // `expiry_time` is the last time at which the packet could be sent and still meet its deadline.
   void push_packet(Packet packet, const PacketTraits& traits, TimePoint now, TimePoint expiry_time, auto&& on_drop) {
@@ -51,7 +54,7 @@ class FlowQueue {
       }
       key.position = position;
     }
-    Entry entry{std::move(packet), traits, expiry_time, overload_times_.end()};
+    Entry entry{std::move(packet), traits, now, expiry_time, overload_times_.end()};
     if (!traits.is_unordered && traits.replaces_queued_state && traits.supersession_key != 0) {
       KeyState& key = insert_key(traits.supersession_key, now);
       // A key that changes faster than the queue moves would otherwise never reach its head.
@@ -80,7 +83,6 @@ class FlowQueue {
         shed_end_ = transfer_end_ - 1;
         shed_time_ = now;
       }
-      if (reason == QueueDrop::kSuperseded && is_thinning_early(now)) thinning_time_ = now;
       drop_entry(entries_.begin(), *reason, on_drop);
     }
     return nullptr;
@@ -132,6 +134,7 @@ class FlowQueue {
   struct Entry {
     Packet packet;
     PacketTraits traits;
+    TimePoint arrival_time;
     TimePoint expiry_time;
     OverloadTimes::iterator overload_time;  // Valid only for an ordered packet.
     bool is_replaceable = false;
@@ -146,20 +149,29 @@ class FlowQueue {
     return traits.is_deferrable && traits.supersession_key == 0 && !traits.is_urgent && !traits.is_unordered;
   }
 
-  [[nodiscard]] bool is_thinning_early(TimePoint now) const { return now - thinning_time_ < kOverloadMemory; }
+  // Returns true if the packet has waited for `share` of its time, and the backlog needs over a quarter of that time.
+  // An overloaded flow gives up such packets, or each would start just in time and arrive too late.
+  [[nodiscard]] bool is_stale(const Entry& entry, double share, TimePoint now) const {
+    const Duration lifetime = entry.expiry_time - entry.arrival_time - link_delay_ - packet_duration_;
+    return !entry.traits.is_deferrable && now - entry.arrival_time > scale_duration(lifetime, share) &&
+           packet_duration_ * (std::ssize(entries_) - 1) > std::max(0us, lifetime / 4);
+  }
 
   [[nodiscard]] std::optional<QueueDrop> get_drop_reason(const Entries::value_type& item, TimePoint now) const {
     const auto& [position, entry] = item;
     if (now > entry.expiry_time) return QueueDrop::kExpired;
     const PacketTraits& traits = entry.traits;
-    if (traits.is_urgent || traits.is_unordered) return std::nullopt;
+    if (traits.is_urgent) return std::nullopt;
+    if (traits.is_unordered) return is_stale(entry, 0.5, now) ? std::optional(QueueDrop::kExpired) : std::nullopt;
     if (traits.supersession_key == 0) {
       const bool is_overloaded = now > overload_times_.begin()->first || position.second < shed_end_;
       return is_overloaded && traits.is_deferrable ? std::optional(QueueDrop::kOverloaded) : std::nullopt;
     }
-    const double max_fill_ratio = is_thinning_early(now) ? 0.5 : 1;
     const bool delays_transfer = now - shed_time_ < kOverloadMemory && position.second < transfer_end_;
-    if (delays_transfer ? state_credit_ >= kStateCost : get_fill_ratio(now) < max_fill_ratio) return std::nullopt;
+    if (is_stale(entry, 0.625, now)) return QueueDrop::kSuperseded;
+    if (!is_stale(entry, 0.375, now) && (delays_transfer ? state_credit_ >= kStateCost : get_fill_ratio(now) < 1)) {
+      return std::nullopt;
+    }
     const auto key = keys_.find(traits.supersession_key);
     const bool was_sent_recently = key != keys_.end() && now - key->second.send_time < kMaxStateInterval;
     return was_sent_recently ? std::optional(QueueDrop::kSuperseded) : std::nullopt;
@@ -201,7 +213,8 @@ class FlowQueue {
   std::uint64_t transfer_end_ = 0;  // The sequence after that of the newest transfer.
   std::uint64_t shed_end_ = 0;      // Transfers with a lower sequence are shed.
   TimePoint shed_time_ = kDistantPast;
-  TimePoint thinning_time_ = kDistantPast;
+  Duration link_delay_{};
+  Duration packet_duration_{};
   int state_credit_ = 0;
 };
 

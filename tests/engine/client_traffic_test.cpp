@@ -96,6 +96,33 @@ TEST_F(ClientTrafficTest, AlertPassesABurstOfTracksOnARadio) {
   EXPECT_EQ(count_arrivals([&](const Arrival& arrival) { return arrival.payload == alert; }), 1U);
 }
 
+TEST_F(ClientTrafficTest, TracksThatExceedALinkTakeTurns) {
+  for (const Duration delay : {35ms, 150ms, 300ms}) {
+    for (const auto& [rate_kbit, track_count] : {std::pair{128, 60}, {128, 150}, {512, 300}}) {
+      for (const bool is_burst : {false, true}) {
+        SCOPED_TRACE(testing::Message() << "delay_ms=" << delay / 1ms << " rate_kbit=" << rate_kbit
+                                        << " track_count=" << track_count << " is_burst=" << is_burst);
+        start_network({{"link", delay, 0, static_cast<double>(rate_kbit)}});
+        for (int second = 0; second < 50; ++second) {
+          if (second == 10) arrivals.clear();
+          for (int track = 0; track < track_count; ++track) {
+            std::string event =
+                "<event type='a-f' uid='" + std::to_string(1000 + track) + "'>" + std::to_string(second);
+            event.resize(292, ' ');
+            send_datagram(6969, encode_text(event + "</event>"));
+            if (!is_burst) network->run_for(1'000'000us / track_count);
+          }
+          if (is_burst) network->run_for(1s);
+        }
+        std::set<Bytes> uids;
+        for (const Arrival& arrival : arrivals) uids.emplace(arrival.payload.begin(), arrival.payload.begin() + 28);
+        // A burst can use the link only for its deadline, which a long delay nearly fills.
+        EXPECT_GE(std::ssize(uids), delay < 100ms ? track_count : track_count * 2 / 3);
+      }
+    }
+  }
+}
+
 TEST_F(ClientTrafficTest, AlertSurvivesAnOutageThatATrackDoesNot) {
   for (const Duration outage : {700ms, 1000ms, 1400ms}) {
     arrivals.clear();

@@ -56,7 +56,7 @@ FlowSender::Packet& FlowSender::append_packet(const OfferedPacket& offered) {
       is_real_time(get_class()) && get_paths().is_extended && state_.node.may_extend_deadline(offered.ingress_time);
   packet.prefers_radio = offered.prefers_radio;
   packet.is_deferrable = offered.is_deferrable;
-  packet.is_event = offered.is_event;
+  packet.is_selected = offered.is_selected;
   packet.is_unordered = offered.is_unordered;
   packet.is_uncompressed = offered.is_uncompressed;
   packet.is_counted = description_.kind == FlowKind::kService;

@@ -44,7 +44,7 @@ struct OfferedPacket {
   std::uint64_t supersession_key = 0;
   bool prefers_radio = false;  // See PathRequest::radio_start_time.
   bool is_deferrable = false;  // Its deadline is the class's max_deadline.
-  bool is_event = false;       // An urgent packet that has waited behind others, which overload drops instead.
+  bool is_selected = false;    // A FlowQueue has judged its age, so the sender does not drop it as stale.
 };
 
 class FlowSender {
@@ -74,8 +74,6 @@ class FlowSender {
   [[nodiscard]] bool is_window_full(std::size_t max_bytes) const {
     return packets_.size() >= kFlowWindow || held_bytes_ + kMaxPayloadSize > max_bytes;
   }
-  // Returns when the flow last dropped a packet because of its backlog.
-  [[nodiscard]] TimePoint get_overload_time() const { return overload_time_; }
   [[nodiscard]] TimePoint get_offer_time() const { return offer_time_; }
   [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_; }
   // Returns bytes per second.
@@ -96,7 +94,7 @@ class FlowSender {
     std::uint64_t unsent_units = 0;
     bool is_extended = false;  // No fast path was alive.
     bool is_deferrable = false;
-    bool is_event = false;
+    bool is_selected = false;
     bool is_unordered = false;
     bool is_uncompressed = false;
     bool prefers_radio = false;
@@ -150,7 +148,6 @@ class FlowSender {
   ConnectionState& state_;
   SequenceRing<Packet> packets_;
   QueueLimiter limiter_;
-  TimePoint overload_time_ = kDistantPast;
 
  private:
   // A command that was sent and has expired. It may have arrived in time, so it counts as missed only at `timeout`.

@@ -269,18 +269,29 @@ void OutboundFlows::queue_packet(Flow& flow, OfferedPacket offered, const Packet
   } else if (!paths.usable.empty()) {
     lifetime -= std::ranges::min(paths.usable, {}, &PathOption::base_delay).base_delay;
   }
-  offered.is_event = traits.is_urgent;
+  offered.is_selected = traits.is_urgent || traits.supersession_key != 0;
   const ByteView payload = std::exchange(offered.payload, {});
   context_.memory.add_bytes(payload.size());
+  flow.queued_packet_size = payload.size();
   flow.queue.push_packet({{payload.begin(), payload.end()}, offered}, traits, state_.get_now(),
                          offered.ingress_time + lifetime, on_drop);
   activate_flow(flow);
 }
 
+void OutboundFlows::update_queue_delays(Flow& flow) {
+  const TrafficClass traffic_class = flow.key.traffic_class;
+  const auto& usable = context_.selector.get_paths(traffic_class).usable;
+  double rate = 0;
+  for (const PathOption& option : usable) rate += context_.selector.get_rate(*option.path, traffic_class);
+  if (rate <= 0) return flow.queue.set_delays(0us, 0us);
+  flow.queue.set_delays(std::ranges::min(usable, {}, &PathOption::get_delay).queue_delay,
+                        from_seconds(static_cast<double>(flow.queued_packet_size) / rate));
+}
+
 // Passes packets to the sender: any that may not be shed, and others only while it has less than a frame to send.
 bool OutboundFlows::read_queue(Flow& flow) {
   const auto on_drop = [&](const QueuedPacket& packet, QueueDrop reason) { drop_queued_packet(flow, packet, reason); };
-  flow.queue.handle_overload(flow.sender->get_overload_time());
+  if (!flow.queue.empty()) update_queue_delays(flow);
   bool has_read = false;
   while (flow.queue.select_packet(state_.get_now(), on_drop) != nullptr &&
          !(is_sheddable(flow.queue.get_selected_traits()) && flow.sender->has_full_frame())) {

@@ -88,6 +88,7 @@ class OutboundFlows final : public ItemListener {
     bool is_last_packet_urgent = false;  // Of those that the sender has.
     // Packets that may be shed wait here, without a sequence number, until the sender has sent all of its own.
     FlowQueue<QueuedPacket> queue;
+    std::size_t queued_packet_size = 0;          // Of the newest packet.
     std::unique_ptr<MediaParser> media_parser;   // Only for video under the fec policy.
     std::optional<std::uint64_t> first_counter;  // Of a service flow whose packets have one.
     std::uint64_t rule_version = 0;              // When its last packet was classified.
@@ -110,6 +111,7 @@ class OutboundFlows final : public ItemListener {
   bool may_defer_packet(const Classification& classification, std::size_t payload_size);
   void offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered);
   void queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits);
+  void update_queue_delays(Flow& flow);
   bool read_queue(Flow& flow);
   void drop_queued_packet(const Flow& flow, const QueuedPacket& packet, QueueDrop reason);
   void offer_packet(Flow& flow, const OfferedPacket& offered);

@@ -129,9 +129,9 @@ bool RetransmitSender::send_next() {
 // A queue as long as the deadline would make every packet late.
 void RetransmitSender::drop_if_stale(Packet& packet) {
   if (!packet.is_new || get_now() - packet.ingress_time <= get_deadline(packet) - get_now()) return;
-  if (get_class() != TrafficClass::kVideo && (packet.is_deferrable || !is_overdue(packet, new_bytes_))) return;
-  overload_time_ = get_now();
-  if (packet.is_event) return;
+  if (get_class() != TrafficClass::kVideo &&
+      (packet.is_deferrable || packet.is_selected || !is_overdue(packet, new_bytes_)))
+    return;
   packet.is_new = false;
   finish_packet(packet, DropReason::kPoliced);
 }
