@@ -12,8 +12,9 @@ class BulkLogSpaceTest : public BulkTransferTest {
   static constexpr std::size_t kMessageCount = 50;
 
   void fill_inbox() {
-    for (std::size_t index = 0; index < kMessageCount; ++index)
+    for (std::size_t index = 0; index < kMessageCount; ++index) {
       ASSERT_TRUE(try_post(1000, "log", std::to_string(index)));
+    }
     network_.run_for(20s, 100ms);
   }
 

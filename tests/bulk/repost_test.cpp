@@ -20,6 +20,7 @@ TEST_F(BulkRepostTest, StoresExactlyThePurgedMessagesAgainAfterAnyNumberOfPurges
   constexpr std::size_t kCount = 900;
   network_.set_connected(0, 1, false);
   std::vector<MessageId> ids;
+  ids.reserve(kCount);
   for (std::size_t index = 0; index < kCount; ++index) ids.push_back(post_keyed_message(index));
   // Fewer runs than the receiver's limit of skipped ranges, in an order that extends, joins and separates them.
   std::set<std::size_t> purged_indexes;
