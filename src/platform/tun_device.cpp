@@ -177,10 +177,11 @@ void TunDevice::read_command_tap() {
     // That is more than the tap held when the call began.
     if (count == 2 * kCommandQueueLength) return;
     const ByteView bytes = ByteView(command_buffer_).first(command_tap_->read_oldest_packet(command_buffer_));
-    const TimePoint ingress_time = command_clock_.take_ingress_time(read_clock());
+    const TimePoint now = read_clock();
+    const TimePoint ingress_time = command_clock_.take_ingress_time(now);
     if (bytes.empty()) continue;
     const PacketInfo info = parse_ip_packet(bytes.subspan(sizeof(OffloadHeader))).value_or(PacketInfo{});
-    held_commands_.push_back({{bytes.begin(), bytes.end()}, ingress_time, info.key, info.is_first_fragment});
+    held_commands_.push_back({{bytes.begin(), bytes.end()}, ingress_time, now, info.key, info.is_first_fragment});
   }
   command_clock_.handle_empty_timestamps();
 }
@@ -205,7 +206,7 @@ void TunDevice::bypass_queue(const PacketHandler& handle_packet) {
   if (next_filter_) return;
   read_command_tap();
   for (HeldCommand& command : std::exchange(held_commands_, {})) {
-    if (fragmented_flows_.contains(command.flow) && command.ingress_time >= queue_ingress_time_) {
+    if (fragmented_flows_.contains(command.flow) && command.read_time >= queue_ingress_time_) {
       held_commands_.push_back(std::move(command));
     } else {
       pass_command(command, handle_packet);

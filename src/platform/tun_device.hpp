@@ -47,8 +47,9 @@ class TunDevice {
   struct HeldCommand {
     [[nodiscard]] ByteView get_packet() const { return ByteView(bytes).subspan(sizeof(OffloadHeader)); }
 
-    Bytes bytes;  // An OffloadHeader and the packet.
-    TimePoint ingress_time;
+    Bytes bytes;             // An OffloadHeader and the packet.
+    TimePoint ingress_time;  // A lower bound.
+    TimePoint read_time;     // An upper bound of the same.
     FlowKey flow;
     bool is_first_fragment = false;
   };

@@ -182,6 +182,26 @@ TEST_F(TunQueueTest, OnlyCommandsOfOtherFlowsOvertakeAFragmentedOneInAFlood) {
   }
 }
 
+TEST_F(TunQueueTest, CommandThatEntersDuringABatchDoesNotOvertakeAFragmentedOne) {
+  select_flow(true);
+  std::this_thread::sleep_for(2 * IngressClock::kMaxEnqueueDelay);
+  read_batch();
+  send_other_packets(2);
+  bool has_sent = false;
+  std::vector<bool> fragments;
+  while (wait_until_readable(tun_->get_descriptor(), 0s)) {
+    ASSERT_TRUE(tun_->read_packets(true, [&](ByteView packet, TimePoint, TimePoint) {
+      const PacketInfo info = parse_ip_packet(packet).value();
+      if (info.is_fragment || info.key.destination_port == kFlowPort) fragments.push_back(info.is_fragment);
+      if (std::exchange(has_sent, true)) return;
+      send_other_packets(5 * TunDevice::kBatchPacketCount);
+      socket_->send_datagram("10.9.0.2:7", Bytes(2000));
+      socket_->send_datagram("10.9.0.2:7", {1});
+    }));
+  }
+  EXPECT_THAT(fragments, testing::ElementsAre(true, true, false));
+}
+
 TEST_F(TunQueueTest, NeverPostdatesAPacketInALongerQueue) {
   for (const std::size_t queue_length : {TunDevice::kQueueLength + 100, 3 * TunDevice::kQueueLength}) {
     run_command(fmt::format("ip link set tun0 txqueuelen {}", queue_length));
