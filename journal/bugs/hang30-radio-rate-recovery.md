@@ -4,7 +4,7 @@
 
 **Cause.** A confirmed rate is kept for 60 s, because each probe above a radio's rate delays commands.
 
-**Fix.** No probe is needed: a frame takes longer on a slow radio. When the delay is again as short as it was at a higher rate, the pacer returns to that rate. This counts once for each dip, since a shorter route or a new clock could look the same.
+**Fix.** No probe is needed: a frame takes longer on a slow radio. When the delay is again as short as it was at a higher rate, the pacer returns to that rate. This counts three times for each dip, since a shorter route or a new clock could look the same. Counting once let an outlier during the dip use up the evidence, in 22 of 150 seeds (now 0); requiring two consecutive samples did not help (19 of 150).
 
 **Left.** A multipoint radio, and one that never carried a higher rate, still find more capacity only by probing after 60 s.
 

@@ -21,6 +21,9 @@ constexpr Duration kConfirmedRateLifetime = 60s;
 constexpr double kSlowGrowth = 0.01;
 constexpr double kFastGrowth = 0.15;
 constexpr double kMinRecoveryFactor = 1.5;
+// A short delay during a dip can be an outlier, so the evidence counts more than once. It is limited, in case the route
+// or the peer's clock has changed instead.
+constexpr int kMaxRecoveryCount = 3;
 // Queued frames merge into long air packets, which arrive late and are lost together. At the full rate the queue of a
 // stall stands until its report arrives, so a radio that has had a queue keeps some idle time, in which the next
 // drains.
@@ -89,14 +92,14 @@ void RadioRateController::detect_recovery(Duration net_delay, double frame_size,
   if (const double rate = sent_bytes_.get_rate(now); rate >= (1 - kHeadroom) * clear_rate_) {
     clear_rate_ = std::max(clear_rate_, rate);
     clear_delay_ = net_delay;
+    recovery_count_ = 0;
     return;
   }
   const double rate = frame_size / (frame_size / clear_rate_ + std::max(0.0, to_seconds(net_delay - clear_delay_)));
   if (service_rate_ == 0 || rate < kMinRecoveryFactor * service_rate_) return;
   service_rate_ = rate;
   growth_time_ = now - from_seconds(2 * kHeadroom / kSlowGrowth);
-  // The evidence counts once, in case the route or the peer's clock has changed instead.
-  clear_rate_ = 0;
+  if (++recovery_count_ == kMaxRecoveryCount) clear_rate_ = 0;
 }
 
 void RadioRateController::handle_delay_rise(Duration rise, Pacer& pacer) {
