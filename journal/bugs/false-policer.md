@@ -6,6 +6,8 @@
 
 **Fix.** A policer is assumed only if the difference also shows within intervals of 50 ms. A fall of the policed rate that no second overload confirms is undone within seconds. Over 12 simulated seeds, bulk under `fec` rose from 2.7 to 24.8 Mbit/s, and the worst seed from 0.27 to 3.2.
 
+A new path whose first 24 frames had no loss also took 10% of radio loss for an overload, and bulk stayed at a tenth of the link for 2 s. For its first three intervals, the variance of the usual loss now assumes one lost frame in each (`OverloadDetectorStartTest`).
+
 **Failed attempt.** A quickly rising ceiling after every unconfirmed overload, the first included, gave 19 Mbit/s, and cost `air-policer` 9 points of video.
 
 **Second fix (MISS33).** The test is statistical, and still erred once in some runs. Every later burst then counted as the same policer, lowered its rate and renewed its 60 s, down to 0.25 of 20 Mbit/s. Now only the detector can lower a known policer's rate much. A first detection far below the overloads just before it is unconfirmed too, because a policer passes the same rate each time. Of 48 seeds, the worst rose from 0.23 to 3.6 Mbit/s, against a mean of 4.4. Without the second rule it was 0.41. `air-policer` did not change.

@@ -64,6 +64,14 @@ TEST_P(OverloadDetectorTest, DoesNotAverageOverIdleTime) {
   EXPECT_THAT(send_frames(1s, 0.4), testing::Each(testing::Gt(0.2)));
 }
 
+TEST(OverloadDetectorStartTest, FirstIntervalWithoutALossDoesNotMakeTheRadiosLossAnOverload) {
+  OverloadDetector detector;
+  TimePoint now{1h};
+  for (int index = 0; index < 1000; ++index, now += 10ms) {
+    ASSERT_FALSE(detector.add_outcome(1300, index >= 24 && index % 8 == 0, false, now, now + 40ms)) << index;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Links, OverloadDetectorTest,
                          testing::Combine(testing::Values(80, 500, 5000), testing::Values(0.0, 0.05, 0.2)));
 
