@@ -17,7 +17,7 @@ std::uint64_t read_number(ByteReader& reader) {
 // Braces evaluate their elements in order.
 BulkFrame read_frame(ByteReader& reader, std::uint64_t local_epoch, Bytes& storage) {
   const auto number = [&] { return read_number(reader); };
-  switch (reader.read_byte() % 11) {
+  switch (reader.read_byte() % 12) {
     case 0:
       return HelloFrame{number()};
     case 1:
@@ -46,8 +46,10 @@ BulkFrame read_frame(ByteReader& reader, std::uint64_t local_epoch, Bytes& stora
       ack.forgotten_sequence = number() / 4;
       return ack;
     }
-    default:
+    case 10:
       return CreditFrame{number(), number()};
+    default:
+      return StartFrame{reader.read_byte(), reader.read_byte(), number()};
   }
 }
 

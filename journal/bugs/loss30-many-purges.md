@@ -7,10 +7,10 @@
 **Cause.** An epoch kept only its newest 64 purged ranges. The same mistake dropped the repost of a message whose row damage
 had destroyed.
 
-**Fix.** An epoch keeps every range. A repeated key stores its message again unless the outbox holds it or knows that it was
-acknowledged, and the receiver discards a second copy.
+**Fix.** An epoch keeps every range. A repair adds the unconsumed messages that it finds missing.
 
-**Attempts and cost.** Storing again below a watermark alone would have left acknowledged messages at 404. An epoch's record
+**Attempts and cost.** Storing again below a watermark alone would have left acknowledged messages at 404. Storing again whatever a
+repair had made uncertain repeated acknowledged messages, as a reviewer showed (`store-repost-after-repair-repeats`). An epoch's record
 grows by about 4 bytes for each range, so one with 64 takes no new messages. A message that 0.1.0 purged is still not stored
 again: it cannot be told from an acknowledged one, and its key did not reach the receiver.
 

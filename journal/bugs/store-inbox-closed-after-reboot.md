@@ -7,8 +7,13 @@
 **Cause.** A reboot cannot be told from a [restored disk](wrong5-receiver-rollback.md), whose messages may have been
 acknowledged.
 
-**Fix.** **Open.** The 204 now has `Kestrel-Inbox-Closed`, and `allow_repeats=true` reads at once.
+**Fix.** A clean stop writes a record that is bound to the last commit and to the inodes and change times of the files, which no
+copy keeps. If it is valid, the inbox opens once the peer has answered, or after 5 s without the peer. An upgrade within one
+boot counts the same.
 
-**Attempts and cost.** A mark of a clean stop would not help, because backups are taken after one.
+**Attempts and cost.** A plain mark of a clean stop would not help, because backups are taken after one. A block-level image
+that was taken after a clean stop has a valid record, so with its peer away it repeats messages, marked as possible repeats, as
+0.1.0 did unmarked. **Partly open:** the disk after a power loss is byte for byte a restored image of a running node, so its inbox still
+waits for the peer.
 
-**Test.** The case of this name still fails.
+**Test.** `BulkRebootTest`, `BulkStopRecordTest`; the case of this name. The case `store-inbox-closed-after-power-loss` still fails.

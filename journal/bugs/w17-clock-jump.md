@@ -1,14 +1,21 @@
-# A forward clock jump between boots expires messages
+# A clock jump between boots expired messages (W17, LOSS31)
 
 **Found by.** A review of the manual (a model).
 
-**How it showed.** A message is `expired` seconds after its post.
+**How it showed.** A message is `expired` seconds after its post. After a backward jump, a stale one is delivered.
 
-**Cause.** Only the wall clock measures the time without power.
+**Cause.** Only the wall clock measured the time without power.
 
-**Fix.** **Open.** A wrong clock cannot be told from a long stop.
+**Fix.** Each session names its boot, and the sender keeps a reading of the peer's monotonic clock. After a reboot the downtime
+does not count until the peer answers, which precedes any sending. The peer's clock then overrides a wall clock that is over 2 s off.
+Without such a reading, the wall clock is read again at that moment, so it counts if NTP or GNSS has set it back since the boot.
+Counting forward steps too let a wrong one expire messages.
+The correction is kept with each epoch, so no row is rewritten and later messages are not affected.
 
-**Attempts and cost.** Counting no downtime would deliver stale messages after every long stop, so it was not tried. The
-messages are kept, and can be retried.
+**Attempts and cost.** Counting no downtime would deliver stale messages. Asking any peer was rejected, since one peer could then expire the
+messages to another. The ids replace the first Credit frame of a store with ample space, and cost a smaller one 11 bytes
+for each session. Adding 18 bytes to every session changed which seeds of several marginal scenarios fail. After a long stop with the peer away, an expiry is reported up to one lifetime late.
+**Partly open:** if the peer has rebooted too, or was never met, only wall clocks remain, and two that disagree do not say which is
+right. The sender's then decides, because an early expiry can be retried and a stale delivery cannot be undone.
 
-**Test.** The case `store-clock-jump-expires-early` still fails.
+**Test.** `BulkPeerClockTest`; the case `store-clock-jump-expires-early`. The case `store-clock-jump-both-reboot` still fails.

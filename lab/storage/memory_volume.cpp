@@ -300,6 +300,7 @@ struct MemoryVolume::FileSystem {
   Disk disk;
   std::string name;
   sqlite3_vfs vfs{};
+  std::uint64_t restore_count = 0;
 };
 
 MemoryVolume::MemoryVolume() : file_system_(std::make_unique<FileSystem>()) {
@@ -349,11 +350,13 @@ MemoryVolume::Snapshot MemoryVolume::take_snapshot() const {
 }
 
 void MemoryVolume::restore_snapshot(const Snapshot& snapshot) {
+  ++file_system_->restore_count;
   file_system_->disk.files.clear();
   for (const auto& [name, bytes] : snapshot) file_system_->disk.files[name].bytes = bytes;
 }
 
 void MemoryVolume::restore_unsynced_snapshot(const Snapshot& snapshot) {
+  ++file_system_->restore_count;
   file_system_->disk.files.clear();
   for (const auto& [name, bytes] : snapshot) file_system_->disk.files[name].record_change(0, bytes);
 }
@@ -371,6 +374,10 @@ std::unique_ptr<VolumeFile> MemoryVolume::open_file(const std::string& name, Sto
 }
 
 std::uint64_t MemoryVolume::find_file_id(const std::string& name) const { return file_system_->disk.files.count(name); }
+
+std::string MemoryVolume::get_change_stamp(const std::string& /*name*/) const {
+  return std::to_string(file_system_->restore_count);
+}
 
 void MemoryVolume::rename_file(const std::string& name, const std::string& new_name) {
   auto& files = file_system_->disk.files;

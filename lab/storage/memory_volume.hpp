@@ -40,6 +40,7 @@ class MemoryVolume final : public Volume {
   void drop_unsynced_writes(SeededRandom& random, double survival_probability);
 
   [[nodiscard]] Snapshot take_snapshot() const;
+  // As a copy of the files, which changes their inodes.
   void restore_snapshot(const Snapshot& snapshot);
   // As a copy that only the page cache holds: a power loss leaves each file empty until it is synced.
   void restore_unsynced_snapshot(const Snapshot& snapshot);
@@ -50,6 +51,7 @@ class MemoryVolume final : public Volume {
   [[nodiscard]] const char* get_vfs_name(StoreAccess access) const override;
   std::unique_ptr<VolumeFile> open_file(const std::string& name, StoreAccess access) override;
   [[nodiscard]] std::uint64_t find_file_id(const std::string& name) const override;
+  [[nodiscard]] std::string get_change_stamp(const std::string& name) const override;
   void rename_file(const std::string& name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;
   [[nodiscard]] std::uint64_t get_available_bytes() const override;

@@ -218,14 +218,13 @@ ChannelSnapshot ChannelBuffers::get_snapshot(PeerId peer, TimePoint now) const {
           .is_contended = now < channel.contention_end_time || channel.has_contended_rates(),
           .is_contention_unconfirmed =
               now >= channel.contention_end_time && channel.has_contended_rates() &&
-              channel.current_rates.count +
-                  channel.previous_rates.count<kMinConfirmedSampleCount, .output_bytes = channel.get_output_bytes(),
-                                               .report_bytes = channel.reports.byte_count,
-                                               .target_output_bytes = static_cast<std::size_t>(
-                                                   std::clamp(recent_bytes, kMinOutputBytes, kMaxOutputBytes)),
-                                               .is_input_congested = now - channel.backlog_start_time>
-                      kCongestionDelay,
-          .has_received_hello = channel.peer_generation != 0};
+              (channel.current_rates.count + channel.previous_rates.count < kMinConfirmedSampleCount),
+          .output_bytes = channel.get_output_bytes(),
+          .report_bytes = channel.reports.byte_count,
+          .target_output_bytes = static_cast<std::size_t>(std::clamp(recent_bytes, kMinOutputBytes, kMaxOutputBytes)),
+          .is_input_congested = now - channel.backlog_start_time > kCongestionDelay,
+          .has_received_hello = channel.peer_generation != 0,
+          .peer_clock = channel.peer_clock};
 }
 
 std::vector<InputBlock> ChannelBuffers::take_input(PeerId peer, std::uint64_t session, std::size_t max_bytes,
@@ -294,6 +293,8 @@ void ChannelBuffers::start_session(PeerId peer, Channel& channel, std::uint64_t 
 
 void ChannelBuffers::handle_frame(PeerId peer, Channel& channel, ByteView frame, TimePoint peer_time, TimePoint now) {
   const std::optional<BulkFrame> decoded = decode_bulk_frame(frame);
+  const auto* start = decoded ? std::get_if<StartFrame>(&*decoded) : nullptr;
+  channel.peer_clock = {start != nullptr ? start->boot_hash : channel.peer_clock.boot_hash, peer_time, now};
   if (const auto* hello = decoded ? std::get_if<HelloFrame>(&*decoded) : nullptr) {
     channel.peer_generation = hello->generation;
     if (hello->generation > channel.generation) start_session(peer, channel, hello->generation, now);

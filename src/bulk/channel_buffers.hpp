@@ -28,6 +28,7 @@ struct ChannelSnapshot {
   std::size_t target_output_bytes = 0;  // What keeps the engine supplied until the next refill.
   bool is_input_congested = false;      // The store has not kept up with the channel.
   bool has_received_hello = false;
+  PeerClockReading peer_clock;  // At the last input.
 };
 
 // Whole frames, each after the peer's time at its arrival.
@@ -112,6 +113,7 @@ class ChannelBuffers final : public ChannelHandler {
     std::uint64_t peer_generation = 0;
     bool has_sent_hello = false;
     bool is_pending = false;
+    PeerClockReading peer_clock;
 
     Bytes incomplete_frame;
     std::deque<InputBlock> input;

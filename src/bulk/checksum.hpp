@@ -28,4 +28,7 @@ inline std::uint64_t compute_content_hash(ByteView bytes) {
   return std::max<std::uint64_t>(crc64_ecma_refl(0, bytes.data(), bytes.size()), 1);
 }
 
+// For the ids of a StartFrame. Never 0.
+inline std::uint32_t shorten_hash(std::uint64_t hash) { return std::max(static_cast<std::uint32_t>(hash), 1U); }
+
 }  // namespace kestrel

@@ -4,6 +4,7 @@
 #include "bulk/disk_check.hpp"
 #include "bulk/open_schedule.hpp"
 #include "bulk/operations.hpp"
+#include "bulk/stop_record.hpp"
 #include "bulk/store_repair.hpp"
 
 namespace kestrel {
@@ -48,13 +49,17 @@ class BulkCore::Driver {
     }
     const std::lock_guard lock(status_mutex_);
     status_.max_bytes = settings.max_bytes;
-    if (is_renamed) peer_statuses_.clear();
+    if (!is_renamed) return;
+    status_.is_available = false;
+    peer_statuses_.clear();
   }
 
   void flush_log() {
     try {
       if (!is_writable()) return;
-      store_->get_context().store.flush_log();
+      Store& store = store_->get_context().store;
+      store.flush_log();
+      save_stop_record(volume_, store.load_header().value_or(StoreHeader{}));
       allocate_empty_log(volume_);
     } catch (const StoreError& error) {
       handle_write_error(error, store_->get_context().now);
@@ -150,6 +155,8 @@ class BulkCore::Driver {
 
   void prepare_volume() {
     volume_.prepare_directory();
+    // An attempt that fails can change the files.
+    if (retained_state_.stop_record == 0) retained_state_.stop_record = load_stop_record(volume_);
     finish_repair(volume_);
     volume_.reload_log();
   }

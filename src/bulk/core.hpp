@@ -57,7 +57,8 @@ class BulkCore {
   [[nodiscard]] BulkStatus get_status() const;
 
   void process_timeouts(TimePoint now);
-  // Before a clean stop: empties the log, in whose last commit damage cannot be told from a power loss.
+  // Before a clean stop: empties the log, in whose last commit damage cannot be told from a power loss, and saves
+  // the stop record.
   void flush_log();
   // May be in the past.
   [[nodiscard]] TimePoint get_next_timeout() const;

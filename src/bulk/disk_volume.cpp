@@ -156,6 +156,12 @@ std::uint64_t DiskVolume::find_file_id(const std::string& name) const {
   return 0;
 }
 
+std::string DiskVolume::get_change_stamp(const std::string& name) const {
+  struct stat status{};
+  if (fstatat(descriptor_.get_number(), name.c_str(), &status, 0) != 0) return {};
+  return fmt::format("{} {}.{}", status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+}
+
 void DiskVolume::rename_file(const std::string& name, const std::string& new_name) {
   if (renameat(descriptor_.get_number(), name.c_str(), descriptor_.get_number(), new_name.c_str()) != 0 &&
       errno != ENOENT) {

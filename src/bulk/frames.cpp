@@ -20,6 +20,7 @@ class FieldEncoder {
   [[nodiscard]] static bool has_tail(bool is_present) { return is_present; }
   void visit_flag(bool value) { writer_.write_byte(value ? 1 : 0); }
   void visit_identifier(std::uint64_t value) { writer_.write_integer(value, sizeof(value)); }
+  void visit_hash(std::uint32_t value) { writer_.write_integer(value, sizeof(value)); }
   void visit_tail(ByteView bytes) { writer_.write_bytes(bytes); }
   void visit_stream(const std::string& name) { writer_.write_bytes(to_bytes(name)); }
 
@@ -56,6 +57,7 @@ class FieldDecoder {
   }
   [[nodiscard]] bool has_tail(bool /*is_present*/) const { return reader_.get_remaining_size() > 0; }
   void visit_flag(bool& value) { value = reader_.read_varint(1) == 1; }
+  void visit_hash(std::uint32_t& value) { value = static_cast<std::uint32_t>(reader_.read_integer(sizeof(value))); }
   void visit_tail(ByteView& bytes) { bytes = reader_.read_remaining_bytes(); }
 
   void visit_identifier(std::uint64_t& value) {
@@ -144,6 +146,10 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
   } else if constexpr (std::is_same_v<Type, CreditFrame>) {
     codec.visit_varint(frame.window_limit);
     codec.visit_varint(frame.space_limit);
+  } else if constexpr (std::is_same_v<Type, StartFrame>) {
+    codec.visit_hash(frame.boot_hash);
+    codec.visit_hash(frame.store_id);
+    codec.visit_varint(frame.space_exponent, 63);
   }
 }
 

@@ -109,9 +109,22 @@ struct CreditFrame {
   bool operator==(const CreditFrame&) const = default;
 };
 
+// Follows the HelloFrame, and stands for the first CreditFrame if that is ample.
+struct StartFrame {
+  std::uint32_t boot_hash = 0;  // Of the boot to which this side's monotonic clock belongs.
+  std::uint32_t store_id = 0;   // Changes if this side's store is wiped. A read-only store of format 1 has 0.
+  // Unless 0, the window limit is kMaxCreditWindowBytes, and the space limit is 2 to this power.
+  std::uint64_t space_exponent = 0;
+
+  bool operator==(const StartFrame&) const = default;
+  [[nodiscard]] CreditFrame get_credit() const {
+    return space_exponent == 0 ? CreditFrame{} : CreditFrame{kMaxCreditWindowBytes, std::uint64_t{1} << space_exponent};
+  }
+};
+
 // The index of an alternative is its type byte.
 using BulkFrame = std::variant<HelloFrame, SyncEndFrame, SyncReplyFrame, EpochFrame, ForgetFrame, SelectFrame,
-                               BeginFrame, DataFrame, SkipFrame, AckFrame, CreditFrame>;
+                               BeginFrame, DataFrame, SkipFrame, AckFrame, CreditFrame, StartFrame>;
 
 void append_bulk_frame(Bytes& output, const BulkFrame& frame);
 // Returns the size of the frame that starts with `prefix`, or a lower bound above prefix.size() if the length field is

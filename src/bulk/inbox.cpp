@@ -11,6 +11,9 @@ constexpr Duration kPartialGracePeriod = 3s;
 constexpr Duration kMaxPartialLifetime = 24h;
 // Skipped ranges outlive the sender's record of them, in case the sender returns with an old disk.
 constexpr std::size_t kKeptSkippedRangeCount = 64;
+// An image of the whole disk has a valid stop record, so after a clean stop the peer still gets this time to answer.
+constexpr Duration kUnreachableCatchUpTimeout = 5s;
+constexpr Duration kReachableCatchUpTimeout = 60s;
 
 std::uint64_t get_partial_cost(const PartialMessage& partial) {
   return partial.payload_key == 0 ? 0 : get_message_cost(partial.size);
@@ -30,11 +33,35 @@ void Inbox::restore_epoch(Epoch epoch) {
 
 std::uint64_t Inbox::get_used_bytes() const { return get_total_cost(epochs_.get_usage().inbox) + partial_cost_; }
 
+void Inbox::update_catch_up_timeout(bool is_peer_reachable) {
+  catch_up_timeout_ = kNever;
+  if (is_caught_up() || may_be_old_copy() || epochs_.get_usage().inbox.count == 0) {
+    return;
+  }
+  const TimePoint timeout =
+      context_.start_time + (is_peer_reachable ? kReachableCatchUpTimeout : kUnreachableCatchUpTimeout);
+  has_timed_out_ = context_.now >= timeout;
+  if (!has_timed_out_) catch_up_timeout_ = timeout;
+}
+
+void Inbox::record_store_id(std::uint64_t store_id) {
+  if (store_id == 0 || store_id == record_.store_id) return;
+  if (std::exchange(record_.store_id, store_id) != 0) {
+    record_.gap_timeout = context_.get_uptime() + kUnknownStreamGapTime;
+  }
+  context_.store.save_peer(epochs_.get_peer(), record_);
+}
+
 void Inbox::finish_catch_up(const SyncReplyFrame& frame) {
+  PeerRecord record = record_;
+  record.recovery_key = context_.recovery_key;
   // The number falls if the sender has lost its own disk, and would then cover its new messages.
-  const PeerRecord record{context_.recovery_key,
-                          is_caught_up() ? std::min(record_.uncertain_number, frame.sent_number) : frame.sent_number,
-                          record_.last_retry};
+  record.uncertain_number =
+      has_watermarks() ? std::min(record_.uncertain_number, frame.sent_number) : frame.sent_number;
+  if (has_watermarks() && record.uncertain_number < record_.uncertain_number) {
+    record.held_key = context_.next_key;
+    record.held_number = std::max(record_.held_number, record_.uncertain_number);
+  }
   if (std::exchange(record_, record) != record) context_.store.save_peer(epochs_.get_peer(), record);
 }
 
@@ -58,8 +85,7 @@ BulkResult<std::optional<InboxMessage>> Inbox::read_message(const std::string& s
                                     fmt::format("the message has {} bytes, and max_size is {}", row.size, max_size)});
   }
   const bool is_possible_repeat =
-      may_be_in_lost_disk(row) ||
-      (row.origin.epoch != 0 && find_first_copy(stream, row.origin) == FirstCopy::kForgotten);
+      may_be_in_lost_disk(row) || (row.origin.epoch != 0 && may_have_lost_first_copy(stream, row.origin));
   InboxMessage message{first->epoch->get_message_id(row), Bytes(row.size), row.expired_count, row.follows_gap,
                        is_possible_repeat};
   context_.store.get_payloads().read_payload(row.payload_key, 0, message.payload);
@@ -76,7 +102,7 @@ void Inbox::acknowledge_message(Epoch& epoch, const MessageRow& row) {
 }
 
 void Inbox::acknowledge_absent_message(const std::string& stream, MessageId id) {
-  const bool is_recovering = !is_caught_up() || record_.uncertain_number > 0;
+  const bool is_recovering = !has_watermarks() || record_.uncertain_number > 0;
   const FirstCopy copy = find_first_copy(stream, id);
   if (copy != FirstCopy::kAcknowledged && (is_recovering || copy != FirstCopy::kAbsent)) {
     context_.store.get_identities().save_acknowledged_id({epochs_.get_peer(), stream}, id);
@@ -121,7 +147,8 @@ Result<Epoch*> Inbox::open_epoch(const EpochFrame& frame) {
 
   const std::optional<Epoch> previous = epochs_.load_last_epoch(frame.stream);
   Epoch& epoch = epochs_.create_epoch(frame.epoch, frame.stream);
-  if (frame.predecessor == kLostPredecessor) {
+  if (frame.predecessor == kLostPredecessor ||
+      (frame.predecessor.epoch == 0 && context_.get_uptime() < record_.gap_timeout)) {
     epoch.inbound.marks.has_gap = true;
     return &epoch;
   }
@@ -309,8 +336,17 @@ bool Inbox::is_duplicate(const Epoch& epoch, const MessageRow& row) {
           identities.has_acknowledged_id(address, epoch.get_message_id(row)));
 }
 
+// A message that is posted again after a purge has a new posting number, so uncertain_number cannot be compared with
+// it.
+bool Inbox::may_have_lost_first_copy(const std::string& stream, MessageId id) {
+  if (record_.uncertain_number > 0 || record_.held_number > 0) return true;
+  const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
+  return find_first_copy(stream, id) == FirstCopy::kForgotten || (epoch && id.sequence <= epoch->inbound.lost_sequence);
+}
+
 bool Inbox::may_be_in_lost_disk(const MessageRow& row) const {
-  return !is_caught_up() || row.payload_key < context_.recovery_key || row.posting_number <= record_.uncertain_number;
+  return !has_watermarks() || row.payload_key < context_.recovery_key ||
+         row.posting_number <= (row.payload_key < record_.held_key ? record_.held_number : record_.uncertain_number);
 }
 
 std::optional<MessageLocation> Inbox::find_first_message(const std::string& stream) {

@@ -18,14 +18,19 @@ class Inbox {
   // What the peer's messages count toward max_bytes.
   [[nodiscard]] std::uint64_t get_used_bytes() const;
 
-  // False from a start without proof that the store is current until the peer has sent its watermarks, because an old
-  // copy of the disk can hold messages that the application has already acknowledged.
-  [[nodiscard]] bool is_caught_up() const { return record_.recovery_key == context_.recovery_key; }
+  // An old copy of the disk can hold messages that the application has already acknowledged. After a start without
+  // proof that the store is current, the inbox opens when the peer has sent its watermarks. After a clean stop it also
+  // opens at a timeout.
+  [[nodiscard]] bool is_caught_up() const { return has_watermarks() || has_timed_out_; }
+  // Whether the peer has not answered since a start that followed neither a commit of its boot nor a clean stop.
+  [[nodiscard]] bool may_be_old_copy() const { return record_.recovery_key < context_.history.trusted_key; }
+  void update_catch_up_timeout(bool is_peer_reachable);
+  void record_store_id(std::uint64_t store_id);
   void finish_catch_up(const SyncReplyFrame& frame);
   [[nodiscard]] SyncEndFrame make_sync_end() const { return {record_.last_retry}; }
   // Returns AckFrame::uncertain_number.
   [[nodiscard]] std::uint64_t get_uncertain_number() const {
-    return is_caught_up() ? record_.uncertain_number : kMaxSequence;
+    return has_watermarks() ? record_.uncertain_number : kMaxSequence;
   }
 
   // Deletes the second copies that precede the stream's first message. Returns whether there were any.
@@ -55,7 +60,9 @@ class Inbox {
 
   // Discards the partial messages of `stream`, or of all if it is empty, whose timeout is at or before `time`.
   void discard_partial_messages(const std::string& stream, TimePoint time);
-  [[nodiscard]] TimePoint get_next_timeout() const { return partial_cost_ == 0 ? kNever : partial_timeout_; }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(partial_cost_ == 0 ? kNever : partial_timeout_, catch_up_timeout_);
+  }
 
   // The streams that have gained a message, and the ids of the epochs that have lost one, since the last call.
   std::set<std::string> take_readable_streams() { return std::exchange(readable_streams_, {}); }
@@ -67,7 +74,9 @@ class Inbox {
   // What the epoch of an id records about the first copy of its message.
   enum class FirstCopy : std::uint8_t { kAbsent, kSkipped, kForgotten, kHeld, kAcknowledged };
 
+  [[nodiscard]] bool has_watermarks() const { return record_.recovery_key == context_.recovery_key; }
   FirstCopy find_first_copy(const std::string& stream, MessageId id);
+  bool may_have_lost_first_copy(const std::string& stream, MessageId id);
   bool is_duplicate(const Epoch& epoch, const MessageRow& row);
   [[nodiscard]] bool may_be_in_lost_disk(const MessageRow& row) const;
   std::optional<MessageLocation> find_first_message(const std::string& stream);
@@ -84,6 +93,8 @@ class Inbox {
   StoreContext& context_;
   EpochSet epochs_;
   PeerRecord record_;
+  TimePoint catch_up_timeout_ = kNever;
+  bool has_timed_out_ = false;
   std::uint64_t partial_cost_ = 0;
   TimePoint partial_timeout_ = kNever;  // No partial message has an earlier one.
   std::map<std::uint64_t, std::uint64_t> purged_sequences_;

@@ -1,5 +1,9 @@
 #include "bulk/open_store.hpp"
 
+#include "base/strings.hpp"
+#include "bulk/checksum.hpp"
+#include "bulk/stop_record.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -22,30 +26,34 @@ OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironm
       disk_manager_(context_, volume),
       peer_names_(store_.get_database()) {
   const std::optional<StoreHeader> header = store_.load_header();
+  context_.boot_hash = shorten_hash(compute_content_hash(to_bytes(environment.boot_id)));
   restore_clock(header);
   if (header) {
     context_.next_key = header->next_key;
     context_.recovery_key = header->recovery_key;
     context_.lost_count = header->lost_count;
+    context_.history = header->history;
     commit_number_ = header->commit_number;
   }
   restore_epochs(peers);
   // The header is ahead of the counter if the daemon stopped between the two, before it confirmed that commit.
   const bool is_current = header && header->boot_id == environment.boot_id && retained_state.commit_number &&
                           header->commit_number >= *retained_state.commit_number;
-  if (!is_current) begin_recovery();
+  if (!is_current) begin_recovery(header.value_or(StoreHeader{}));
   set_peers(peers);
 }
 
 bool OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
-  std::set<std::string> used_names;
+  std::map<std::string, PeerUse> uses;
   for (auto& [name, peer] : peers_) {
     for (const Mailbox mailbox : {Mailbox::kOutbox, Mailbox::kInbox}) {
       const EpochSet& epochs = peer.get_epochs(mailbox);
-      if (epochs.get_epoch_count() > 0) used_names.insert(epochs.get_peer());
+      for (const auto& [stream, stream_epochs] : epochs.get_streams()) {
+        for (const Epoch* epoch : stream_epochs) uses[epochs.get_peer()].add_epoch(mailbox, *epoch);
+      }
     }
   }
-  if (peer_names_.bind_peers(peers, used_names)) return false;
+  if (peer_names_.bind_peers(peers, uses)) return false;
   std::unordered_map<PeerId, PeerEndpoint*> peers_by_id;
   for (const BulkPeer& peer : peers) peers_by_id[peer.id] = &open_peer(peer.name);
   for (const auto& [id, peer] : peers_by_id_) {
@@ -62,6 +70,12 @@ bool OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
 
 void OpenStore::begin_step(TimePoint now) {
   context_.now = now;
+  if (const std::optional<Duration> stop_time = retained_state_.previous_boot_wall_time) {
+    const RetainedState::ClockReading& first_reading = *retained_state_.first_clock_reading;
+    const Duration start_time = environment_.read_wall_time() - (now - first_reading.monotonic_time);
+    // A step to before the stop is no correction.
+    context_.boot_downtime_error = start_time >= *stop_time ? first_reading.wall_time - start_time : Duration{};
+  }
   context_.batch_message_count = context_.batch_page_count = 0;
   if (!context_.is_read_only) disk_manager_.update_budget();
   store_.begin_transaction();
@@ -69,7 +83,10 @@ void OpenStore::begin_step(TimePoint now) {
 
 void OpenStore::commit_step() {
   activate_due_peers();
-  for (const auto& [name, peer] : active_peers_) peer->update_store(kStepInputBytes / active_peers_.size());
+  for (const auto& [name, peer] : active_peers_) {
+    peer->update_store(kStepInputBytes / active_peers_.size());
+    peer->get_inbox().update_catch_up_timeout(peer->get_channel().is_reachable);
+  }
   const bool has_saved_header = !context_.is_read_only && maintain_disk();
   store_.commit_transaction();
   if (has_saved_header) {
@@ -82,8 +99,7 @@ void OpenStore::commit_step() {
 void OpenStore::retain_committed_state() {
   if (std::exchange(is_first_step_, false)) retained_state_.watermarks.clear();
   for (const auto& [name, peer] : active_peers_) peer->copy_watermarks(retained_state_.watermarks[peer->get_name()]);
-  if (context_.is_read_only) return;
-  retained_state_.undelivered_count = context_.usage.stored.count + context_.usage.expired.count;
+  retained_state_.has_committed = true;
   retained_state_.lost_count = context_.lost_count;
 }
 
@@ -94,9 +110,20 @@ bool OpenStore::maintain_disk() {
       context_.lost_count == retained_state_.lost_count) {
     return false;
   }
-  store_.save_header({context_.get_store_time(), environment_.read_wall_time(), context_.now.time_since_epoch(),
-                      environment_.boot_id, context_.next_key, context_.downtime, ++commit_number_,
-                      context_.recovery_key, context_.lost_count});
+  StoreHeader header{context_.get_store_time(),
+                     environment_.read_wall_time(),
+                     context_.now.time_since_epoch(),
+                     environment_.boot_id,
+                     context_.next_key,
+                     context_.downtime,
+                     ++commit_number_,
+                     context_.recovery_key,
+                     context_.lost_count,
+                     context_.history};
+  if (header.history.store_id == 0) {
+    context_.history.store_id = header.history.store_id = shorten_hash(get_commit_hash(header));
+  }
+  store_.save_header(header);
   disk_manager_.record_write();
   return true;
 }
@@ -151,12 +178,13 @@ PeerEndpoint& OpenStore::open_peer(const std::string& name) {
 }
 
 // Within one boot the monotonic clock measures the time since the last commit. Across a reboot only the wall clock
-// does, and if it went backward no time is counted. It is read once, because on a full disk the store opens many times
-// before a commit.
+// does, until PeerClock corrects it, and if it went backward no time is counted. It is read once, because on a full
+// disk the store opens many times before a commit.
 void OpenStore::restore_clock(const std::optional<StoreHeader>& header) {
   if (!retained_state_.first_clock_reading) {
     retained_state_.first_clock_reading = {context_.now, environment_.read_wall_time()};
   }
+  context_.start_time = retained_state_.first_clock_reading->monotonic_time;
   const Duration monotonic_time = context_.now.time_since_epoch();
   context_.clock_offset = -monotonic_time;
   if (!header) return;
@@ -165,7 +193,8 @@ void OpenStore::restore_clock(const std::optional<StoreHeader>& header) {
   if (header->boot_id != environment_.boot_id || elapsed < Duration{}) {
     const RetainedState::ClockReading& first_reading = *retained_state_.first_clock_reading;
     const Duration downtime = std::max(first_reading.wall_time, header->wall_time) - header->wall_time;
-    context_.downtime += downtime;
+    retained_state_.previous_boot_wall_time = header->wall_time;
+    context_.downtime += std::max(downtime, Duration{1});
     elapsed = downtime + (context_.now - first_reading.monotonic_time);
   }
   context_.clock_offset += header->store_time + elapsed;
@@ -181,23 +210,50 @@ void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers) {
   if (outbox_count != store_.count_epoch_copies() || (!epochs.empty() && epochs.back().position >= context_.next_key)) {
     report_corruption("the epochs do not match their copies or the header");
   }
-  std::set<std::string> used_names;
-  for (const StoredEpoch& stored : epochs) used_names.insert(stored.peer);
-  peer_names_.bind_peers(peers, used_names);
+  std::map<std::string, PeerUse> uses;
+  for (const StoredEpoch& stored : epochs) uses[stored.peer].add_epoch(stored.mailbox, stored.epoch);
+  peer_names_.bind_peers(peers, uses);
   for (StoredEpoch& stored : epochs) {
     open_peer(peer_names_.get_name(stored.peer)).restore_epoch(stored.mailbox, std::move(stored.epoch));
   }
 }
 
 // The store may be an old copy, so every inbox closes until its peer answers.
-void OpenStore::begin_recovery() {
+void OpenStore::begin_recovery(const StoreHeader& header) {
   context_.recovery_key = context_.next_key++;
+  StoreHistory& history = context_.history;
+  // Format 1 has no stop record, so its last commit must be of this boot.
+  const bool is_upgrade = header.recovery_key == 0 && header.boot_id == environment_.boot_id;
+  if (retained_state_.commit_number || !(is_upgrade || retained_state_.stop_record == get_commit_hash(header))) {
+    history.trusted_key = context_.recovery_key;
+  }
+  const std::uint64_t missing_count = count_lost_messages();
+  // The counter names a commit that the store lacks. A new or repaired store has no number.
+  if (retained_state_.commit_number && header.commit_number != 0 &&
+      (missing_count > 0 || !retained_state_.has_committed)) {
+    history.rollback_key = context_.recovery_key;
+    history.rollback_uptime = context_.get_uptime();
+  }
   // The clock keeps the numbers above those of this boot's other copies, also if the counter's file is lost.
   commit_number_ = std::max(retained_state_.commit_number.value_or(0), encode_time(context_.now.time_since_epoch()));
-  // Messages are missing if the files changed under this process.
-  const std::uint64_t missing_count = subtract_saturating(retained_state_.undelivered_count,
-                                                          context_.usage.stored.count + context_.usage.expired.count);
   context_.lost_count = std::max(context_.lost_count, retained_state_.lost_count + missing_count);
+}
+
+// Messages are missing if the files have changed under this process, perhaps to those of an unrelated store.
+std::uint64_t OpenStore::count_lost_messages() {
+  std::map<std::uint64_t, std::uint64_t> last_sequences;  // By epoch id.
+  for (auto& [name, peer] : peers_) {
+    for (const auto& [stream, epochs] : peer.get_epochs(Mailbox::kOutbox).get_streams()) {
+      for (const Epoch* epoch : epochs) last_sequences[epoch->id] = epoch->last_sequence;
+    }
+  }
+  std::uint64_t lost_count = 0;
+  for (const auto& [name, watermarks] : retained_state_.watermarks) {
+    for (const auto& [id, count] : watermarks.undelivered_counts) {
+      lost_count += std::min(count, subtract_saturating(watermarks.epochs.at(id).last_sequence, last_sequences[id]));
+    }
+  }
+  return lost_count;
 }
 
 void OpenStore::activate_due_peers() {

@@ -16,11 +16,13 @@ struct RetainedState {
   };
 
   std::optional<ClockReading> first_clock_reading;
-  std::optional<std::uint64_t> commit_number;  // Of the last commit during this boot.
+  std::optional<Duration> previous_boot_wall_time;  // Of the last commit, if this process has measured the downtime.
+  std::optional<std::uint64_t> commit_number;       // Of the last commit during this boot.
+  std::uint64_t stop_record = 0;                    // From load_stop_record.
 
   // As of the last commit.
   std::map<std::string, OutboxWatermarks> watermarks;  // By peer.
-  std::uint64_t undelivered_count = 0;
+  bool has_committed = false;
   std::uint64_t lost_count = 0;
 };
 
@@ -53,7 +55,8 @@ class OpenStore {
   PeerEndpoint& open_peer(const std::string& name);
   void restore_clock(const std::optional<StoreHeader>& header);
   void restore_epochs(const std::vector<BulkPeer>& peers);
-  void begin_recovery();
+  void begin_recovery(const StoreHeader& header);
+  std::uint64_t count_lost_messages();
   void retain_committed_state();
   void activate_due_peers();
   // Returns whether it saved the header.

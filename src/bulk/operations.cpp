@@ -75,7 +75,9 @@ MessageInfo describe_message(const StoreContext& context, PeerEndpoint& peer, co
     info.remaining_lifetime = row.expiry_time - context.get_store_time();
   } else {
     info.state = MessageState::kExpired;
-    info.may_have_arrived = peer.get_outbox().may_have_arrived(epoch, row);
+    // Only the peer knows of a retry that an old copy lacks.
+    info.may_have_arrived = peer.get_outbox().may_have_arrived(epoch, row) ||
+                            (row.payload_key < context.history.trusted_key && peer.get_inbox().may_be_old_copy());
   }
   return info;
 }
@@ -199,7 +201,7 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
     const std::optional<PostedKey> posted = identities.find_posted_key(storage_address, idempotency_key);
     const bool is_recent = posted && context.get_uptime() - context.settings.lifetime - kKeyRetention < posted->uptime;
     if (posted && (posted->body_hash == key.body_hash || (posted->body_hash == 0 && is_recent))) {
-      if (!peer.get_outbox().is_discarded(address.stream, *posted)) {
+      if (!peer.get_outbox().is_discarded(address.stream, posted->id)) {
         return PostReceipt{posted->id, true, backlog.stream_messages.bytes};
       }
       // It is stored again under its id, by which the receiver discards it if the first copy arrived.

@@ -26,7 +26,25 @@ void Outbox::restore_epoch(Epoch epoch) {
   epoch.outbound.sent_sequence = epoch.last_sequence;
   if (count_messages(epoch.usage) > 0) sent_number_ = context_.next_key - 1;
   if (epoch.usage.stored.count > 0 && !context_.is_read_only) expiry_timeout_ = context_.now;
+  context_.store.set_expiry_offset(epoch.key, epoch.outbound.downtime_error + clock_.get_unconfirmed_downtime(epoch));
   epochs_.restore_epoch(std::move(epoch));
+}
+
+void Outbox::apply_peer_clock(const PeerClockReading& reading) {
+  if (reading.boot_hash == 0) return;
+  if (clock_.has_unconfirmed_downtime()) {
+    for (const auto& [stream, epochs] : epochs_.get_streams()) {
+      for (Epoch* epoch : epochs) {
+        if (count_messages(epoch->usage) == 0) continue;
+        const Duration error = clock_.measure_downtime_error(*epoch, reading);
+        epoch->outbound.downtime_error += error;
+        context_.store.set_expiry_offset(epoch->key, epoch->outbound.downtime_error);
+        if (error != Duration{} && !context_.is_read_only) epochs_.mark_modified(*epoch);
+      }
+    }
+    if (!context_.is_read_only) expiry_timeout_ = context_.now;
+  }
+  clock_.record_reading(reading);
 }
 
 std::optional<MessageId> Outbox::append_message(const std::string& stream, ByteView payload, const MessageKey& key,
@@ -82,12 +100,10 @@ void Outbox::modify_progress(std::uint64_t id, const std::function<void(Outbound
   }
 }
 
-bool Outbox::is_discarded(const std::string& stream, const PostedKey& key) {
-  const std::optional<Epoch> epoch = epochs_.load_epoch(key.id.epoch);
-  if (!epoch) return false;
-  if (contains_sequence(epoch->outbound.purged_ranges, key.id.sequence)) return true;
-  // A key of format 1 did not travel with its message, so the receiver could not discard a second copy.
-  return key.body_hash != 0 && !is_acknowledged(stream, key.id) && !epochs_.find_message(stream, key.id);
+bool Outbox::is_discarded(const std::string& stream, MessageId id) {
+  const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
+  // A repair cannot tell a lost row from one that a retry has moved.
+  return epoch && contains_sequence(epoch->outbound.purged_ranges, id.sequence) && !epochs_.find_message(stream, id);
 }
 
 void Outbox::detect_lost_retry(MessageId position) {
@@ -247,8 +263,13 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
     if (progress.is_current) return epochs.back();
   }
   const std::optional<Epoch> previous = epochs_.load_last_epoch(stream);
-  MessageId predecessor = context_.lost_count > 0 ? kLostPredecessor : MessageId{};
-  if (previous) predecessor = {previous->id, previous->last_sequence};
+  const StoreHistory& history = context_.history;
+  const bool is_rollback_recent =
+      history.rollback_key != 0 && context_.get_uptime() < history.rollback_uptime + kUnknownStreamGapTime;
+  MessageId predecessor = previous ? MessageId{previous->id, previous->last_sequence} : MessageId{};
+  if (previous ? previous->key < history.rollback_key : context_.lost_count > 0 || is_rollback_recent) {
+    predecessor = kLostPredecessor;
+  }
 
   // At the limit, an epoch whose messages have all been purged is evicted although the receiver has not been told.
   const bool is_at_limit = epochs_.get_epoch_count() >= kMaxOutboundEpochCount;
@@ -265,6 +286,7 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
   Epoch& epoch = epochs_.create_epoch(id, stream);
   epoch.outbound.is_current = true;
   epoch.outbound.predecessor = predecessor;
+  epoch.outbound.start_downtime = context_.downtime;
   context_.store.save_epoch_copy(epochs_.get_peer(), epoch);
   return &epoch;
 }

@@ -3,6 +3,7 @@
 
 #include "bulk/epoch_set.hpp"
 #include "bulk/frames.hpp"
+#include "bulk/peer_clock.hpp"
 
 namespace kestrel {
 
@@ -13,11 +14,16 @@ EpochFrame make_epoch_frame(const Epoch& epoch);
 class Outbox {
  public:
   Outbox(StoreContext& context, const std::string& peer)
-      : context_(context), epochs_(context, peer, Mailbox::kOutbox), rollback_(context.store.load_rollback(peer)) {}
+      : context_(context),
+        epochs_(context, peer, Mailbox::kOutbox),
+        rollback_(context.store.load_rollback(peer)),
+        clock_(context, peer) {}
 
   EpochSet& get_epochs() { return epochs_; }
   [[nodiscard]] const EpochSet& get_epochs() const { return epochs_; }
   void restore_epoch(Epoch epoch);
+  // Corrects the lifetimes of messages from earlier boots. It must precede the sending of any of them.
+  void apply_peer_clock(const PeerClockReading& reading);
 
   // Returns nothing if the message needs a new epoch and there are kMaxOutboundEpochCount. A nonzero `id` is that of a
   // discarded message which is posted again.
@@ -32,8 +38,8 @@ class Outbox {
 
   // Whether the message `id`, which the outbox does not hold, is known to have been acknowledged.
   bool is_acknowledged(const std::string& stream, MessageId id);
-  // Whether the message of `key` has been purged, or may have been lost to damage.
-  bool is_discarded(const std::string& stream, const PostedKey& key);
+  // Whether the message `id` has been purged, or lost to damage before it was consumed.
+  bool is_discarded(const std::string& stream, MessageId id);
   // `position` is where the receiver last got a retried message.
   void detect_lost_retry(MessageId position);
   // Whether any copy of a message that is not known to be delivered may have reached the receiver.
@@ -81,6 +87,7 @@ class Outbox {
   StoreContext& context_;
   EpochSet epochs_;
   RollbackRecord rollback_;
+  PeerClock clock_;
   TimePoint expiry_timeout_ = kNever;
   std::uint64_t sent_number_ = 0;
   std::set<std::uint64_t> appended_ids_;

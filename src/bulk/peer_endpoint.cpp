@@ -83,6 +83,8 @@ void PeerEndpoint::update_store(std::size_t max_input_bytes) {
   if (session_) {
     if (channel.is_input_congested) session_->receiver.reduce_window();
     const Result<> result = handle_input(max_input_bytes);
+    // The input may hold an Ack whose StartFrame is newer than `channel`.
+    outbox_.apply_peer_clock(get_channel().peer_clock);
     session_->sender.update_outbox();
     if (session_->receiver.is_resume_refused()) {
       reset_session();
@@ -107,8 +109,10 @@ void PeerEndpoint::copy_watermarks(OutboxWatermarks& watermarks) {
   for (const std::uint64_t id : outbox_.get_epochs().take_changed_epochs()) {
     if (const Epoch* epoch = outbox_.get_epochs().find_epoch(id)) {
       watermarks.epochs[id] = make_epoch_frame(*epoch);
+      watermarks.undelivered_counts[id] = epoch->usage.stored.count + epoch->usage.expired.count;
     } else {
       watermarks.epochs.erase(id);
+      watermarks.undelivered_counts.erase(id);
     }
   }
 }
@@ -177,6 +181,9 @@ Result<> PeerEndpoint::handle_frame(const BulkFrame& frame, TimePoint peer_time)
             session.receiver.clean_unannounced_epochs();
             outbox_.detect_lost_retry(fields.last_retry);
           }
+        } else if constexpr (std::is_same_v<Frame, StartFrame>) {
+          if (!context_.is_read_only) inbox_.record_store_id(fields.store_id);
+          return session.sender.handle_frame(fields.get_credit());
         } else if constexpr (std::is_same_v<Frame, AckFrame> || std::is_same_v<Frame, CreditFrame>) {
           return session.sender.handle_frame(fields);
         } else if (context_.is_read_only) {

@@ -14,6 +14,17 @@ std::uint64_t compute_name_checksum(const PeerName& record) {
   return compute_checksum(compute_checksum(record.key, to_bytes(names)), ByteView(record.public_key));
 }
 
+std::optional<PeerName> fetch_peer_name(Query query, std::uint64_t min_key) {
+  if (!query.fetch_row()) return std::nullopt;
+  PeerName record{query.get_integer(0), query.get_text(1), query.get_text(2)};
+  const ByteView public_key = query.get_blob(3);
+  if (public_key.size() == record.public_key.size()) copy_bytes(public_key, record.public_key);
+  if (record.key < min_key || query.get_integer(4) != compute_name_checksum(record)) {
+    report_corruption(fmt::format("peer name {} has a wrong checksum", record.key));
+  }
+  return record;
+}
+
 // Returns `name`, with a suffix if it is a key of `used_names`.
 template <typename Map>
 std::string make_unused_name(const std::string& name, const Map& used_names) {
@@ -22,29 +33,51 @@ std::string make_unused_name(const std::string& name, const Map& used_names) {
   return candidate;
 }
 
+// Whether the node of `record` is a spare that takes over `removed_record`, and not a renamed node with its own
+// history.
+bool is_replacement(const PeerName& record, const PeerName& removed_record,
+                    const std::map<std::string, PeerUse>& uses) {
+  const auto use = uses.find(record.storage_name);
+  const auto removed_use = uses.find(removed_record.storage_name);
+  if (removed_use == uses.end()) return false;
+  if (use == uses.end()) return true;
+  return !use->second.has_contact &&
+         (!use->second.has_messages || (removed_use->second.has_contact && removed_use->second.has_messages));
+}
+
 }  // namespace
 
+void PeerUse::add_epoch(Mailbox mailbox, const Epoch& epoch) {
+  has_messages |= count_messages(epoch.usage) > 0;
+  has_contact |= mailbox == Mailbox::kInbox || epoch.resolved_sequence > 0;
+}
+
 std::optional<PeerName> find_next_peer_name(Database& database, std::uint64_t key) {
-  Query query = database.start_query("SELECT * FROM peer_names WHERE key >= ? ORDER BY key", key);
-  if (!query.fetch_row()) return std::nullopt;
-  PeerName record{query.get_integer(0), query.get_text(1), query.get_text(2)};
-  const ByteView public_key = query.get_blob(3);
-  if (public_key.size() == record.public_key.size()) copy_bytes(public_key, record.public_key);
-  if (record.key < key || query.get_integer(4) != compute_name_checksum(record)) {
-    report_corruption(fmt::format("peer name {} has a wrong checksum", record.key));
-  }
-  return record;
+  return fetch_peer_name(database.start_query("SELECT * FROM peer_names WHERE key >= ? ORDER BY key", key), key);
+}
+
+std::optional<PeerName> find_next_name_copy(Database& database, std::uint64_t key) {
+  return fetch_peer_name(database.start_query("SELECT * FROM name_copies WHERE key >= ? ORDER BY key", key), key);
 }
 
 void save_peer_name(Database& database, const PeerName& record) {
-  database.execute_statement("REPLACE INTO peer_names VALUES (?, ?, ?, ?, ?)", record.key, record.storage_name,
-                             record.name, ByteView(record.public_key), compute_name_checksum(record));
+  for (const char* sql :
+       {"REPLACE INTO peer_names VALUES (?, ?, ?, ?, ?)", "REPLACE INTO name_copies VALUES (?, ?, ?, ?, ?)"}) {
+    database.execute_statement(sql, record.key, record.storage_name, record.name, ByteView(record.public_key),
+                               compute_name_checksum(record));
+  }
 }
 
 PeerNames::PeerNames(Database& database) : database_(database) {
+  std::uint64_t row_count = 0;
   while (const std::optional<PeerName> record = find_next_peer_name(database, next_key_)) {
     records_[record->storage_name] = *record;
     next_key_ = record->key + 1;
+    ++row_count;
+  }
+  // A damaged page header can hide rows without an error.
+  if (row_count != database.query_integer("SELECT count(*) FROM name_copies")) {
+    report_corruption("the peer names do not match their copies");
   }
 }
 
@@ -52,7 +85,7 @@ void PeerNames::add_stored_peer(const std::string& storage_name) {
   if (!records_.contains(storage_name)) add_record(storage_name, storage_name);
 }
 
-bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::set<std::string>& used_names) {
+bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::map<std::string, PeerUse>& uses) {
   std::map<Key, PeerName*> records_by_key;
   std::multimap<std::string, PeerName*> records_by_name;
   for (auto& [storage_name, record] : records_) {
@@ -80,7 +113,7 @@ bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::set<st
     PeerName& record = *by_key->second;
     const auto by_name = records_by_name.find(peer.name);
     if (by_name != records_by_name.end() && !configured_keys.contains(by_name->second->public_key) &&
-        used_names.contains(by_name->second->storage_name) && !used_names.contains(record.storage_name)) {
+        is_replacement(record, *by_name->second, uses)) {
       // A spare node has taken the place of the one with this name.
       record.public_key = {};
       modified_names_.insert(record.storage_name);

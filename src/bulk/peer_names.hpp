@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "bulk/database.hpp"
+#include "bulk/records.hpp"
 #include "bulk/settings.hpp"
 
 namespace kestrel {
@@ -19,8 +20,18 @@ struct PeerName {
   Key public_key{};
 };
 
+// What a peer's epochs show.
+struct PeerUse {
+  bool has_messages = false;
+  bool has_contact = false;  // A message has been exchanged.
+
+  void add_epoch(Mailbox mailbox, const Epoch& epoch);
+};
+
 // Returns the first row at or after `key`.
 std::optional<PeerName> find_next_peer_name(Database& database, std::uint64_t key);
+// Reads the copies, for a repair.
+std::optional<PeerName> find_next_name_copy(Database& database, std::uint64_t key);
 void save_peer_name(Database& database, const PeerName& record);
 
 class PeerNames {
@@ -30,10 +41,10 @@ class PeerNames {
   // Adds a record for a peer that has rows, unless it has one. Format 1 has none.
   void add_stored_peer(const std::string& storage_name);
   // Gives each of `peers` a record: the one with its key, else the one with its name, else a new one. If no peer has
-  // the key of the one with its name, that one is preferred if it is in `used_names`, the storage names with
-  // epochs, and the other is not. Any other record whose name is taken gets a suffix. Returns whether a name or a key
+  // the key of the one with its name, that one is preferred if the other is an unused spare's. `uses` has the storage
+  // names with epochs. Any other record whose name is taken gets a suffix. Returns whether a name or a key
   // has moved to another record.
-  bool bind_peers(const std::vector<BulkPeer>& peers, const std::set<std::string>& used_names);
+  bool bind_peers(const std::vector<BulkPeer>& peers, const std::map<std::string, PeerUse>& uses);
   // Inside a transaction.
   void save_changes();
 

@@ -1,5 +1,7 @@
 #include "bulk/receiver.hpp"
 
+#include <bit>
+
 namespace kestrel {
 namespace {
 
@@ -143,6 +145,7 @@ void BulkReceiver::clean_unannounced_epochs() {
 void BulkReceiver::reduce_window() { window_ = kMinCreditWindowBytes; }
 
 bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
+  if (!std::exchange(has_sent_start_, true)) append_bulk_frame(output, make_start_frame());
   unacknowledged_ids_.merge(inbox_.take_consumed_epochs());
   for (const auto& [id, sequence] : inbox_.take_purged_sequences()) {
     std::uint64_t& reported_sequence = receptions_[id].reported_sequence;
@@ -179,6 +182,17 @@ bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
     append_bulk_frame(output, ack);
   }
   return false;
+}
+
+StartFrame BulkReceiver::make_start_frame() {
+  StartFrame frame{context_.boot_hash, static_cast<std::uint32_t>(context_.history.store_id)};
+  const CreditFrame credit = get_credit_update().value_or(CreditFrame{});
+  if (credit.window_limit >= kMaxCreditWindowBytes && credit.space_limit / 2 >= kAmpleSpaceCredit) {
+    frame.space_exponent = std::countr_zero(std::bit_floor(credit.space_limit));
+  }
+  credit_ = frame.get_credit();
+  max_space_limit_ = credit_.space_limit;
+  return frame;
 }
 
 bool BulkReceiver::is_credit_low() const {

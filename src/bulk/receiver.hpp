@@ -41,6 +41,7 @@ class BulkReceiver {
     std::uint64_t remaining_size = 0;     // Of `message`.
   };
 
+  StartFrame make_start_frame();
   Result<Epoch*> get_selected_epoch();
   void buffer_fragment(Epoch& epoch, Reception& reception, const DataFrame& frame);
   [[nodiscard]] bool is_unannounced(const Epoch& epoch) const;
@@ -56,6 +57,7 @@ class BulkReceiver {
   std::uint64_t last_acknowledged_id_ = 0;
   std::uint64_t selected_id_ = 0;
   std::size_t buffered_bytes_ = 0;
+  bool has_sent_start_ = false;
   bool has_evicted_epochs_ = false;
   bool is_resume_refused_ = false;
 

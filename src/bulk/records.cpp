@@ -8,7 +8,7 @@ namespace {
 constexpr std::array kUsageFields = {&BulkUsage::stored, &BulkUsage::delivered, &BulkUsage::expired, &BulkUsage::inbox};
 
 // The bits of the integer that follows the fields. The second is set if forgotten_sequence follows it, and the third if
-// acknowledged_sequence, lost_sequence and the purged ranges are next.
+// acknowledged_sequence, lost_sequence, the downtimes and the purged ranges are next.
 constexpr std::uint64_t kGapFlag = 1;
 constexpr std::uint64_t kForgottenSequenceFlag = 2;
 constexpr std::uint64_t kFormat2Flag = 4;
@@ -111,7 +111,7 @@ std::uint64_t count_messages(const BulkUsage& usage) {
 
 Bytes encode_epoch(const Epoch& epoch) {
   const auto fields = list_integer_fields(epoch);
-  Bytes bytes((fields.size() + 5 + 2 * (epoch.inbound.skipped_ranges.size() + epoch.outbound.purged_ranges.size())) *
+  Bytes bytes((fields.size() + 7 + 2 * (epoch.inbound.skipped_ranges.size() + epoch.outbound.purged_ranges.size())) *
               get_varint_size(UINT64_MAX));
   ByteWriter writer(bytes);
   for (const std::uint64_t* field : fields) writer.write_varint(*field);
@@ -120,6 +120,8 @@ Bytes encode_epoch(const Epoch& epoch) {
   if (!epoch.inbound.is_format_1) writer.write_varint(epoch.inbound.forgotten_sequence);
   writer.write_varint(epoch.outbound.acknowledged_sequence);
   writer.write_varint(epoch.inbound.lost_sequence);
+  writer.write_varint(encode_time(epoch.outbound.start_downtime));
+  writer.write_varint(encode_time(epoch.outbound.downtime_error));
   writer.write_varint(epoch.outbound.purged_ranges.size());
   for (const auto* ranges : {&epoch.outbound.purged_ranges, &epoch.inbound.skipped_ranges}) {
     for (const SequenceRange& range : *ranges) {
@@ -144,6 +146,8 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
   if ((flags & kFormat2Flag) != 0) {
     epoch.outbound.acknowledged_sequence = reader.read_varint();
     inbound.lost_sequence = reader.read_varint();
+    epoch.outbound.start_downtime = decode_time(reader.read_varint());
+    epoch.outbound.downtime_error = decode_time(reader.read_varint());
     for (std::uint64_t count = reader.read_varint(bytes.size()); count > 0; --count) {
       epoch.outbound.purged_ranges.push_back({reader.read_varint(), reader.read_varint()});
     }

@@ -15,8 +15,11 @@ inline constexpr std::size_t kMessageBatchCount = 1024;
 // Sequence numbers stay below this, so they are positive in SQLite and adding 1 cannot overflow.
 inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62;
 
-// The predecessor of a stream that a store with lost messages does not know. It may have been among them.
+// The predecessor of an epoch whose stream may have had messages that the store has lost.
 inline constexpr MessageId kLostPredecessor{UINT64_MAX, 1};
+
+// For this long after the loss of a sender's disk, a stream of which neither side has a record starts with a gap.
+inline constexpr Duration kUnknownStreamGapTime = std::chrono::hours(24);
 
 constexpr std::uint64_t encode_time(Duration time) { return static_cast<std::uint64_t>(time.count()); }
 constexpr Duration decode_time(std::uint64_t value) { return Duration{static_cast<Duration::rep>(value)}; }
@@ -79,9 +82,11 @@ struct SequenceRange {
 struct OutboundProgress {
   std::uint64_t consumed_sequence = 0;       // Up to here every message is expired, or acknowledged and deleted.
   std::uint64_t purged_sequence = 0;         // Up to here a missing row may be lost, or purged by format 1.
-  std::vector<SequenceRange> purged_ranges;  // The purged messages.
+  std::vector<SequenceRange> purged_ranges;  // The purged messages, and those that a repair found missing.
   std::uint64_t acknowledged_sequence = 0;   // Of the last message that the application is known to have acknowledged.
   MessageId predecessor;                     // The stream's last message before this epoch, or zero.
+  Duration start_downtime{};                 // StoreHeader::downtime when the epoch was created.
+  Duration downtime_error{};                 // By how much the wall clock has overstated the downtime since then.
 
   // Not stored.
   bool is_current = false;             // Created since the store was opened, so it can take more messages.
@@ -140,6 +145,14 @@ struct Epoch {
   }
 };
 
+// What a store knows about wipes and old copies of itself.
+struct StoreHistory {
+  std::uint64_t store_id = 0;      // Set by the first commit.
+  std::uint64_t trusted_key = 0;   // Each recovery after this recovery key has followed a clean stop.
+  std::uint64_t rollback_key = 0;  // The recovery key of the last start with proof of an old copy, or 0.
+  Duration rollback_uptime{};      // Of that start.
+};
+
 // Store time counts from the store's creation, and continues across restarts. The other fields are readings taken at
 // the same instant.
 struct StoreHeader {
@@ -148,10 +161,11 @@ struct StoreHeader {
   Duration monotonic_time{};
   std::string boot_id;
   std::uint64_t next_key = 1;       // For epochs and payloads.
-  Duration downtime{};              // The part of store_time that the wall clock measured.
+  Duration downtime{};              // The part of store_time that the wall clock measured. Each boot adds to it.
   std::uint64_t commit_number = 0;  // Increases with each commit during one boot.
   std::uint64_t recovery_key = 0;   // Taken from next_key when the store last opened without proof of being current.
   std::uint64_t lost_count = 0;     // BulkStatus::lost_count
+  StoreHistory history;
 };
 
 // A retry that the peer has received and that the outbox has no record of, because this node's disk was an old copy.
@@ -160,12 +174,34 @@ struct RollbackRecord {
   std::uint64_t posting_number = 0;  // Any message below it may have been retried.
 };
 
+// The peer's monotonic clock at `local_time`.
+struct PeerClockReading {
+  std::uint64_t boot_hash = 0;  // Of the peer's boot id, or 0 if there is no reading.
+  TimePoint peer_time{};
+  TimePoint local_time{};
+};
+
+// A PeerClockReading in the store's clocks.
+struct PeerClockRecord {
+  std::uint64_t boot_hash = 0;
+  Duration peer_time{};
+  Duration uptime{};
+  Duration downtime{};
+};
+
 // What the peer said when its inbox last caught up, and since.
 struct PeerRecord {
   std::uint64_t recovery_key = 0;      // The inbox is open if this is the header's.
   std::uint64_t uncertain_number = 0;  // Messages up to this posting number may have been sent to a disk that is lost.
 
   MessageId last_retry;  // The epoch and sequence number at which a retried message last arrived.
+
+  std::uint64_t store_id = 0;  // The peer's.
+  Duration gap_timeout{};      // Until this uptime a new stream follows a gap, because store_id has changed.
+
+  // The messages below this payload key arrived while uncertain_number was as high as held_number.
+  std::uint64_t held_key = 0;
+  std::uint64_t held_number = 0;
 
   bool operator==(const PeerRecord&) const = default;
 };

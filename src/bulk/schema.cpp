@@ -22,44 +22,53 @@ CREATE TABLE idempotency_keys (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, 
   id_sequence INTEGER, store_time INTEGER, UNIQUE (peer, stream, name));
 )";
 
-// No existing row is rewritten or indexed, so the migration needs little space.
+// No existing row is rewritten or indexed, so the migration needs little space. INT is shorter than INTEGER: the schema
+// must fit the first page, which a repair can restore.
 constexpr std::string_view kFormat2Columns = R"(
-ALTER TABLE header ADD downtime INTEGER;
-ALTER TABLE header ADD commit_number INTEGER;
-ALTER TABLE header ADD recovery_key INTEGER;
-ALTER TABLE header ADD lost_count INTEGER;
-ALTER TABLE header ADD checksum INTEGER;
-ALTER TABLE messages ADD flags INTEGER;
-ALTER TABLE messages ADD posting_number INTEGER;
-ALTER TABLE messages ADD name_hash INTEGER;
-ALTER TABLE messages ADD body_hash INTEGER;
-ALTER TABLE messages ADD post_time_s INTEGER;
-ALTER TABLE chunks ADD slot INTEGER;
-ALTER TABLE chunks ADD size INTEGER;
-ALTER TABLE chunks ADD slot_checksum INTEGER;
-ALTER TABLE idempotency_keys ADD body_hash INTEGER;
+ALTER TABLE header ADD downtime INT;
+ALTER TABLE header ADD commit_number INT;
+ALTER TABLE header ADD recovery_key INT;
+ALTER TABLE header ADD lost_count INT;
+ALTER TABLE header ADD checksum INT;
+ALTER TABLE header ADD store_id INT;
+ALTER TABLE header ADD trusted_key INT;
+ALTER TABLE header ADD rollback_key INT;
+ALTER TABLE header ADD rollback_uptime INT;
+ALTER TABLE messages ADD flags INT;
+ALTER TABLE messages ADD posting_number INT;
+ALTER TABLE messages ADD name_hash INT;
+ALTER TABLE messages ADD body_hash INT;
+ALTER TABLE messages ADD post_time_s INT;
+ALTER TABLE chunks ADD slot INT;
+ALTER TABLE chunks ADD size INT;
+ALTER TABLE chunks ADD slot_checksum INT;
+ALTER TABLE idempotency_keys ADD body_hash INT;
 )";
 
 // The argument is the schema that holds the tables.
 constexpr std::string_view kFormat2Tables = R"(
-CREATE TABLE {0}.slot_map (key INTEGER PRIMARY KEY, checksum INTEGER, bits BLOB);
-CREATE TABLE {0}.peers (name TEXT PRIMARY KEY, recovery_key INTEGER, uncertain_number INTEGER,
-  retry_epoch INTEGER, retry_sequence INTEGER) WITHOUT ROWID;
-CREATE TABLE {0}.rollbacks (key INTEGER PRIMARY KEY, peer TEXT UNIQUE, retry_epoch INTEGER, retry_sequence INTEGER,
-  posting_number INTEGER);
-CREATE TABLE {0}.finished_epochs (epoch_key INTEGER, peer TEXT, mailbox INTEGER, stream TEXT, checksum INTEGER,
-  state BLOB, id INTEGER, UNIQUE (peer, mailbox, id));
+CREATE TABLE {0}.slot_map (key INTEGER PRIMARY KEY, checksum INT, bits BLOB);
+CREATE TABLE {0}.peers (name TEXT PRIMARY KEY, recovery_key INT, uncertain_number INT,
+  retry_epoch INT, retry_sequence INT, store_id INT, gap_timeout INT,
+  held_key INT, held_number INT) WITHOUT ROWID;
+CREATE TABLE {0}.rollbacks (key INTEGER PRIMARY KEY, peer TEXT UNIQUE, retry_epoch INT, retry_sequence INT,
+  posting_number INT);
+CREATE TABLE {0}.peer_clocks (key INTEGER PRIMARY KEY, peer TEXT UNIQUE, boot_hash INT, peer_time INT,
+  uptime INT, downtime INT, checksum INT);
+CREATE TABLE {0}.finished_epochs (epoch_key INT, peer TEXT, mailbox INT, stream TEXT, checksum INT,
+  state BLOB, id INT, UNIQUE (peer, mailbox, id));
 CREATE INDEX {0}.finished_streams ON finished_epochs (peer, mailbox, stream, epoch_key);
-CREATE TABLE {0}.epoch_copies (key INTEGER PRIMARY KEY, peer TEXT, mailbox INTEGER, stream TEXT, checksum INTEGER,
+CREATE TABLE {0}.epoch_copies (key INTEGER PRIMARY KEY, peer TEXT, mailbox INT, stream TEXT, checksum INT,
   state BLOB);
 INSERT INTO {0}.epoch_copies SELECT * FROM epochs WHERE mailbox = 0;
-CREATE TABLE {0}.pending_marks (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, expired_count INTEGER,
-  has_gap INTEGER, UNIQUE (peer, stream));
-CREATE TABLE {0}.peer_names (key INTEGER PRIMARY KEY, storage_name TEXT, name TEXT, public_key BLOB, checksum INTEGER);
-CREATE TABLE {0}.acknowledged_keys (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, name_hash INTEGER,
-  body_hash INTEGER, post_time_s INTEGER, uptime INTEGER, UNIQUE (peer, stream, name_hash, body_hash));
-CREATE TABLE {0}.acknowledged_ids (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, id_epoch INTEGER,
-  id_sequence INTEGER, UNIQUE (peer, stream, id_epoch, id_sequence));
+CREATE TABLE {0}.pending_marks (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, expired_count INT,
+  has_gap INT, UNIQUE (peer, stream));
+CREATE TABLE {0}.peer_names (key INTEGER PRIMARY KEY, storage_name TEXT, name TEXT, public_key BLOB, checksum INT);
+CREATE TABLE {0}.name_copies (key INTEGER PRIMARY KEY, storage_name TEXT, name TEXT, public_key BLOB, checksum INT);
+CREATE TABLE {0}.acknowledged_keys (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, name_hash INT,
+  body_hash INT, post_time_s INT, uptime INT, UNIQUE (peer, stream, name_hash, body_hash));
+CREATE TABLE {0}.acknowledged_ids (key INTEGER PRIMARY KEY, peer TEXT, stream TEXT, id_epoch INT,
+  id_sequence INT, UNIQUE (peer, stream, id_epoch, id_sequence));
 )";
 
 // A restored database may exist only in the page cache, and SQLite syncs it only in a checkpoint. SQLite deletes the

@@ -25,10 +25,18 @@ std::array<std::uint64_t, kCount> get_integers(const Query& query, int first_col
 }
 
 std::uint64_t compute_header_checksum(const StoreHeader& header) {
-  return compute_checksum(compute_checksum(0, to_bytes(header.boot_id)),
-                          std::array{encode_time(header.store_time), encode_time(header.wall_time),
-                                     encode_time(header.monotonic_time), header.next_key, encode_time(header.downtime),
-                                     header.commit_number, header.recovery_key, header.lost_count});
+  return compute_checksum(
+      compute_checksum(0, to_bytes(header.boot_id)),
+      std::array{encode_time(header.store_time), encode_time(header.wall_time), encode_time(header.monotonic_time),
+                 header.next_key, encode_time(header.downtime), header.commit_number, header.recovery_key,
+                 header.lost_count, header.history.store_id, header.history.trusted_key, header.history.rollback_key,
+                 encode_time(header.history.rollback_uptime)});
+}
+
+std::uint64_t compute_clock_checksum(const std::string& peer, const PeerClockRecord& record) {
+  return compute_checksum(compute_checksum(0, to_bytes(peer)),
+                          std::array{record.boot_hash, encode_time(record.peer_time), encode_time(record.uptime),
+                                     encode_time(record.downtime)});
 }
 
 std::uint64_t compute_epoch_checksum(std::uint64_t key, const std::string& peer, std::uint64_t mailbox,
@@ -73,7 +81,7 @@ bool has_message_checksum(const Query& query) {
   return query.get_integer(10) == compute_message_checksum(get_integers<10>(query, 0), get_integers<5>(query, 11));
 }
 
-MessageRow decode_message(const Query& query) {
+MessageRow decode_message(const Query& query, Duration expiry_offset) {
   const auto [epoch_key, sequence, origin_epoch, origin_sequence, payload_key, size, state, expiry_time, expired_count,
               follows_gap] = get_integers<10>(query, 0);
   const auto [flags, posting_number, name_hash, body_hash, post_time_s] = get_integers<5>(query, 11);
@@ -86,7 +94,7 @@ MessageRow decode_message(const Query& query) {
           .payload_key = payload_key,
           .size = size,
           .state = static_cast<RowState>(state),
-          .expiry_time = decode_time(expiry_time),
+          .expiry_time = decode_time(expiry_time) + expiry_offset,
           .may_have_arrived = (flags & kMayHaveArrivedFlag) != 0,
           .is_damaged = (flags & kDamagedFlag) != 0,
           .posting_number = posting_number,
@@ -94,9 +102,9 @@ MessageRow decode_message(const Query& query) {
           .follows_gap = follows_gap != 0};
 }
 
-std::optional<MessageRow> fetch_message(Query query) {
+std::optional<MessageRow> fetch_message(Query query, Duration expiry_offset) {
   if (!query.fetch_row()) return std::nullopt;
-  return decode_message(query);
+  return decode_message(query, expiry_offset);
 }
 
 }  // namespace
@@ -132,6 +140,7 @@ std::optional<StoreHeader> Store::load_header(std::uint64_t index) {
   if (!query.fetch_row()) return std::nullopt;
   const auto [store_time, wall_time, monotonic_time] = get_integers<3>(query, 1);
   const auto [next_key, downtime, commit_number, recovery_key, lost_count, checksum] = get_integers<6>(query, 5);
+  const auto [store_id, trusted_key, rollback_key, rollback_uptime] = get_integers<4>(query, 11);
   StoreHeader header{decode_time(store_time),
                      decode_time(wall_time),
                      decode_time(monotonic_time),
@@ -140,7 +149,8 @@ std::optional<StoreHeader> Store::load_header(std::uint64_t index) {
                      decode_time(downtime),
                      commit_number,
                      recovery_key,
-                     lost_count};
+                     lost_count,
+                     {store_id, trusted_key, rollback_key, decode_time(rollback_uptime)}};
   const bool is_format_1 = (downtime | commit_number | recovery_key | lost_count | checksum) == 0;
   if (query.get_integer(0) != index + 1 || (!is_format_1 && checksum != compute_header_checksum(header))) {
     report_corruption("the header has a wrong key or checksum");
@@ -150,23 +160,31 @@ std::optional<StoreHeader> Store::load_header(std::uint64_t index) {
 
 void Store::save_header(const StoreHeader& header) {
   for (const std::uint64_t key : {1, 2}) {
-    database_.execute_statement("REPLACE INTO header VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", key,
-                                encode_time(header.store_time), encode_time(header.wall_time),
-                                encode_time(header.monotonic_time), header.boot_id, header.next_key,
-                                encode_time(header.downtime), header.commit_number, header.recovery_key,
-                                header.lost_count, compute_header_checksum(header));
+    database_.execute_statement(
+        "REPLACE INTO header VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", key, encode_time(header.store_time),
+        encode_time(header.wall_time), encode_time(header.monotonic_time), header.boot_id, header.next_key,
+        encode_time(header.downtime), header.commit_number, header.recovery_key, header.lost_count,
+        compute_header_checksum(header), header.history.store_id, header.history.trusted_key,
+        header.history.rollback_key, encode_time(header.history.rollback_uptime));
   }
 }
 
 PeerRecord Store::load_peer(const std::string& name) {
   Query query = database_.start_query("SELECT * FROM peers WHERE name = ?", name);
   if (!query.fetch_row()) return {};
-  return {query.get_integer(1), query.get_integer(2), {query.get_integer(3), query.get_integer(4)}};
+  return {query.get_integer(1),
+          query.get_integer(2),
+          {query.get_integer(3), query.get_integer(4)},
+          query.get_integer(5),
+          decode_time(query.get_integer(6)),
+          query.get_integer(7),
+          query.get_integer(8)};
 }
 
 void Store::save_peer(const std::string& name, const PeerRecord& record) {
-  database_.execute_statement("REPLACE INTO peers VALUES (?, ?, ?, ?, ?)", name, record.recovery_key,
-                              record.uncertain_number, record.last_retry.epoch, record.last_retry.sequence);
+  database_.execute_statement("REPLACE INTO peers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", name, record.recovery_key,
+                              record.uncertain_number, record.last_retry.epoch, record.last_retry.sequence,
+                              record.store_id, encode_time(record.gap_timeout), record.held_key, record.held_number);
 }
 
 RollbackRecord Store::load_rollback(const std::string& peer) {
@@ -178,6 +196,20 @@ RollbackRecord Store::load_rollback(const std::string& peer) {
 void Store::save_rollback(const std::string& peer, const RollbackRecord& record) {
   database_.execute_statement("REPLACE INTO rollbacks VALUES (NULL, ?, ?, ?, ?)", peer, record.lost_retry.epoch,
                               record.lost_retry.sequence, record.posting_number);
+}
+
+PeerClockRecord Store::load_peer_clock(const std::string& peer) {
+  Query query = database_.start_query("SELECT * FROM peer_clocks WHERE peer = ?", peer);
+  if (!query.fetch_row()) return {};
+  const auto [boot_hash, peer_time, uptime, downtime, checksum] = get_integers<5>(query, 2);
+  const PeerClockRecord record{boot_hash, decode_time(peer_time), decode_time(uptime), decode_time(downtime)};
+  return checksum == compute_clock_checksum(peer, record) ? record : PeerClockRecord{};
+}
+
+void Store::save_peer_clock(const std::string& peer, const PeerClockRecord& record) {
+  database_.execute_statement("REPLACE INTO peer_clocks VALUES (NULL, ?, ?, ?, ?, ?, ?)", peer, record.boot_hash,
+                              encode_time(record.peer_time), encode_time(record.uptime), encode_time(record.downtime),
+                              compute_clock_checksum(peer, record));
 }
 
 std::optional<StoredEpoch> Store::find_next_epoch(std::uint64_t position) {
@@ -199,6 +231,7 @@ void Store::save_epoch(const std::string& peer, Mailbox mailbox, const Epoch& ep
 }
 
 void Store::delete_epoch(std::uint64_t epoch_key) {
+  expiry_offsets_.erase(epoch_key);
   database_.execute_statement("DELETE FROM epochs WHERE key = ?", epoch_key);
   database_.execute_statement("DELETE FROM epoch_copies WHERE key = ?", epoch_key);
 }
@@ -272,13 +305,20 @@ bool Store::prune_finished_epochs(std::uint64_t kept_count, std::uint64_t max_co
                      "DELETE FROM pending_marks WHERE key <= ?");
 }
 
+void Store::set_expiry_offset(std::uint64_t epoch_key, Duration offset) { expiry_offsets_[epoch_key] = offset; }
+
+Duration Store::get_expiry_offset(std::uint64_t epoch_key) const {
+  const auto entry = expiry_offsets_.find(epoch_key);
+  return entry == expiry_offsets_.end() ? Duration{} : entry->second;
+}
+
 std::vector<MessageRow> Store::load_messages(std::uint64_t epoch_key, SequenceRange range, std::size_t max_count) {
   Query query =
       database_.start_query("SELECT * FROM messages WHERE epoch_key = ? AND sequence BETWEEN ? AND ? ORDER BY sequence",
                             epoch_key, range.first, range.last);
   std::vector<MessageRow> rows;
   while (rows.size() < max_count && query.fetch_row()) {
-    const MessageRow& row = rows.emplace_back(decode_message(query));
+    const MessageRow& row = rows.emplace_back(decode_message(query, get_expiry_offset(epoch_key)));
     if (query.get_integer(0) != epoch_key || row.sequence < range.first) {
       report_corruption(fmt::format("the messages of epoch key {} are out of order", epoch_key));
     }
@@ -316,21 +356,25 @@ std::vector<StoredMessage> Store::load_expired_messages(std::uint64_t first_payl
 
 void Store::scan_messages(const std::function<void(const std::optional<StoredMessage>&)>& visit) {
   for (Query query = database_.start_query("SELECT * FROM messages"); query.fetch_row();) {
-    visit(has_message_checksum(query) ? std::optional(StoredMessage{query.get_integer(0), decode_message(query)})
-                                      : std::nullopt);
+    visit(has_message_checksum(query)
+              ? std::optional(
+                    StoredMessage{query.get_integer(0), decode_message(query, get_expiry_offset(query.get_integer(0)))})
+              : std::nullopt);
   }
 }
 
 std::optional<MessageRow> Store::find_message(std::uint64_t epoch_key, std::uint64_t sequence) {
   return fetch_message(
-      database_.start_query("SELECT * FROM messages WHERE epoch_key = ? AND sequence = ?", epoch_key, sequence));
+      database_.start_query("SELECT * FROM messages WHERE epoch_key = ? AND sequence = ?", epoch_key, sequence),
+      get_expiry_offset(epoch_key));
 }
 
 std::optional<MessageRow> Store::find_retried_message(std::uint64_t epoch_key, MessageId origin) {
   return fetch_message(
       database_.start_query("SELECT * FROM messages INDEXED BY retried_messages WHERE epoch_key = ? AND "
                             "origin_epoch = ? AND origin_sequence = ? AND origin_epoch != 0",
-                            epoch_key, origin.epoch, origin.sequence));
+                            epoch_key, origin.epoch, origin.sequence),
+      get_expiry_offset(epoch_key));
 }
 
 std::uint64_t Store::sum_message_costs(std::uint64_t epoch_key, SequenceRange range) {
@@ -344,7 +388,7 @@ void Store::save_message(std::uint64_t epoch_key, const MessageRow& row) {
   const MessageColumns columns = {epoch_key,           row.sequence,
                                   row.origin.epoch,    row.origin.sequence,
                                   row.payload_key,     row.size,
-                                  to_index(row.state), encode_time(row.expiry_time),
+                                  to_index(row.state), encode_time(row.expiry_time - get_expiry_offset(epoch_key)),
                                   row.expired_count,   row.follows_gap ? 1U : 0U};
   const ExtensionColumns extension = {
       (row.may_have_arrived ? kMayHaveArrivedFlag : 0) | (row.is_damaged ? kDamagedFlag : 0), row.posting_number,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "bulk/identity_tables.hpp"
 #include "bulk/payload_table.hpp"
@@ -46,6 +47,9 @@ class Store {
   void save_peer(const std::string& name, const PeerRecord& record);
   RollbackRecord load_rollback(const std::string& peer);
   void save_rollback(const std::string& peer, const RollbackRecord& record);
+  // A damaged record counts as missing.
+  PeerClockRecord load_peer_clock(const std::string& peer);
+  void save_peer_clock(const std::string& peer, const PeerClockRecord& record);
 
   // Each returns the first epoch at or after `position`. That of an unfinished epoch is its key.
   std::optional<StoredEpoch> find_next_epoch(std::uint64_t position);
@@ -67,6 +71,8 @@ class Store {
   // whether it deleted any.
   bool prune_finished_epochs(std::uint64_t kept_count, std::uint64_t max_count);
 
+  // Adds `offset` to the expiry times of an epoch's messages without rewriting them, until the store is closed.
+  void set_expiry_offset(std::uint64_t epoch_key, Duration offset);
   // Returns the first `max_count` rows of `range`.
   std::vector<MessageRow> load_messages(std::uint64_t epoch_key, SequenceRange range, std::size_t max_count);
   // Returns the first `max_count` rows in kOverdue or kExpired from `first_payload_key` on, in posting order. A
@@ -88,6 +94,7 @@ class Store {
 
  private:
   [[nodiscard]] std::array<std::uint64_t, 3> find_file_ids() const;
+  [[nodiscard]] Duration get_expiry_offset(std::uint64_t epoch_key) const;
 
   Volume& volume_;
   std::string database_name_;
@@ -95,6 +102,7 @@ class Store {
   PayloadTable payloads_;
   IdentityTables identities_;
   std::array<std::uint64_t, 3> file_ids_;
+  std::map<std::uint64_t, Duration> expiry_offsets_;  // By epoch key.
   // The payload key, epoch key and sequence number of the next expired rows of a scan, which starts at
   // expired_rows_start_. An index would not fit a disk that expired messages have filled.
   std::vector<std::array<std::uint64_t, 3>> expired_rows_;

@@ -28,6 +28,11 @@ struct StoreContext {
   Duration downtime{};
   std::uint64_t recovery_key = 0;
   std::uint64_t lost_count = 0;
+  StoreHistory history;
+  std::uint32_t boot_hash = 0;
+  // By how much the wall clock has been set back since it measured the downtime before this boot.
+  Duration boot_downtime_error{};
+  TimePoint start_time{};  // When this process first opened the store.
 
   std::size_t peer_count = 0;
   BulkUsage usage;

@@ -68,16 +68,22 @@ class StoreCopier {
       entry = copy_messages(entry->second.mailbox, entry->second.epoch) ? std::next(entry) : epochs.erase(entry);
     }
     for (auto& [key, stored] : epochs) {
+      if (!header) stored.epoch.outbound.downtime_error = {};
       target_.save_epoch(stored.peer, stored.mailbox, prepare_epoch(stored));
       if (stored.mailbox == Mailbox::kOutbox) target_.save_epoch_copy(stored.peer, stored.epoch);
     }
-    scan_readable_rows(std::bind_front(find_next_peer_name, std::ref(source_.get_database())),
-                       [&](const PeerName& record) {
-                         save_peer_name(target_.get_database(), record);
-                         return record.key;
-                       });
+    for (const auto find_next : {find_next_name_copy, find_next_peer_name}) {
+      scan_readable_rows(std::bind_front(find_next, std::ref(source_.get_database())), [&](const PeerName& record) {
+        save_peer_name(target_.get_database(), record);
+        return record.key;
+      });
+    }
     copy_table("SELECT * FROM rollbacks WHERE key >= ? ORDER BY key",
                "INSERT OR IGNORE INTO rollbacks VALUES (?, ?, ?, ?, ?)");
+    if (header) {
+      copy_table("SELECT * FROM peer_clocks WHERE key >= ? ORDER BY key",
+                 "INSERT OR IGNORE INTO peer_clocks VALUES (?, ?, ?, ?, ?, ?, ?)");
+    }
     copy_table("SELECT * FROM pending_marks WHERE key >= ? ORDER BY key",
                "INSERT OR IGNORE INTO pending_marks VALUES (?, ?, ?, ?, ?)");
     scan_readable_rows(std::bind_front(&Store::find_next_finished_epoch, &source_), [&](StoredEpoch stored) {
@@ -180,7 +186,14 @@ class StoreCopier {
       return row.sequence;
     });
     if (mailbox == Mailbox::kOutbox) {
-      lost_count_ += subtract_saturating(expected_count, row_count);
+      if (row_count >= expected_count) return true;
+      lost_count_ += expected_count - row_count;
+      // A repeated key stores these again. Below the consumed watermark most were acknowledged, and must not repeat.
+      absent_ranges.push_back({next_sequence, epoch.last_sequence});
+      for (SequenceRange& range : absent_ranges)
+        range.first = std::max(range.first, epoch.outbound.consumed_sequence + 1);
+      std::erase_if(absent_ranges, [](SequenceRange range) { return range.first > range.last; });
+      merge_ranges(epoch.outbound.purged_ranges, std::move(absent_ranges));
       return true;
     }
 

@@ -15,6 +15,8 @@ constexpr std::array<const char*, 3> kMigrations = {
     "ALTER TABLE files ADD COLUMN name BLOB",
     "CREATE TABLE peer_names (key INTEGER PRIMARY KEY, storage_name TEXT, name TEXT, public_key BLOB, checksum "
     "INTEGER);"
+    "CREATE TABLE name_copies (key INTEGER PRIMARY KEY, storage_name TEXT, name TEXT, public_key BLOB, checksum "
+    "INTEGER);"
     "ALTER TABLE files ADD COLUMN is_copied INTEGER"};
 constexpr std::uint64_t kFormatVersion = kMigrations.size();
 
@@ -45,14 +47,14 @@ FileLedger::FileLedger(const std::string& path, const std::function<PartialSizes
 
 std::map<std::string, std::string> FileLedger::bind_peers(const std::vector<BulkPeer>& peers) {
   PeerNames names(database_);
-  std::set<std::string> used_names;
+  std::map<std::string, PeerUse> uses;
   for (Query query = database_.start_query(
            "SELECT storage_name FROM peer_names WHERE EXISTS (SELECT * FROM files WHERE peer = storage_name) OR "
            "EXISTS (SELECT * FROM partial_files WHERE peer = storage_name)");
        query.fetch_row();) {
-    used_names.insert(query.get_text(0));
+    uses[query.get_text(0)] = {.has_messages = true, .has_contact = true};
   }
-  names.bind_peers(peers, used_names);
+  names.bind_peers(peers, uses);
   database_.execute_statement("BEGIN");
   names.save_changes();
   database_.execute_statement("COMMIT");

@@ -71,7 +71,7 @@ void DeliveryChecker::record_receipt(Stream& stream, std::size_t index, const Po
   if (message.id != receipt.id) message.is_in_snapshot = message.is_reported_acknowledged = false;
   message.id = receipt.id;
   message.confirmed_ids.insert(receipt.id);
-  message.is_post_pending = false;
+  message.is_post_pending = message.is_purged_by_sender = false;
   message.is_lost_by_sender &= !message.is_in_snapshot && receipt.is_duplicate;
 }
 
@@ -79,7 +79,10 @@ void DeliveryChecker::repeat_post(std::size_t stream_index, std::size_t choice, 
   Stream& stream = streams_[stream_index];
   if (!network_.get_node(stream.source).core || stream.messages.empty() || !stream.has_keys) return;
   const std::size_t index = choice % stream.messages.size();
-  const Message& message = stream.messages[index];
+  Message& message = stream.messages[index];
+  message.is_retried |= message.is_purged_by_sender;
+  // A repost does not keep the position of an earlier retry.
+  if (message.is_purged_by_sender) message.retry_number = 0;
   if (!message.id || (changes_body && message.is_lost_by_sender)) return;
   const auto receipt = send_post(stream, index, message.size + (changes_body ? 1 : 0));
   if (!receipt) return;
@@ -187,7 +190,7 @@ void DeliveryChecker::retry_expired_messages(std::size_t stream_index) {
     message.is_repeat_requested |=
         info->may_have_arrived && (message.has_sender_lost_disk || message.has_receiver_lost_disk);
     const bool is_forgotten = info->may_have_arrived && message.has_sender_lost_disk;
-    if (!may_have_expired(stream, message) && !is_forgotten && !message.is_purged) {
+    if (!may_have_expired(stream, message) && !is_forgotten && !message.is_purged && !message.is_damaged) {
       add_violation(stream, index, "the message expired early");
     }
   }
@@ -210,6 +213,71 @@ void DeliveryChecker::purge_received_message(std::size_t stream_index, std::size
   std::ignore = core.purge_messages(filter, {}, now);
 }
 
+void DeliveryChecker::purge_posted_message(std::size_t stream_index, std::size_t choice) {
+  Stream& stream = streams_[stream_index];
+  if (!network_.get_node(stream.source).core) return;
+  const auto page = network_.get_core(stream.source)
+                        .list_messages({.peer = stream.outbox.peer, .stream = stream.outbox.stream}, {},
+                                       network_.get_time(stream.source));
+  if (page && !page->messages.empty()) purge_outbox_message(stream, page->messages[choice % page->messages.size()].id);
+}
+
+void DeliveryChecker::purge_outbox_message(Stream& stream, MessageId id) {
+  for (Message& message : stream.messages) {
+    // An unconfirmed post may have any id.
+    message.is_purged_by_sender |= message.confirmed_ids.contains(id) || !message.id;
+    message.is_retried |= !message.id;
+  }
+  stream.is_expired_count_exact = false;
+  std::ignore = network_.get_core(stream.source)
+                    .purge_messages({.peer = stream.outbox.peer, .stream = stream.outbox.stream, .id = id}, {},
+                                    network_.get_time(stream.source));
+}
+
+// As the manual advises, a damaged message is purged and posted again.
+void DeliveryChecker::replace_damaged_messages(std::size_t stream_index) {
+  Stream& stream = streams_[stream_index];
+  if (std::ranges::none_of(stream.messages, &Message::is_damaged)) return;
+  const auto page =
+      network_.get_core(stream.source)
+          .list_messages({.peer = stream.outbox.peer, .stream = stream.outbox.stream, .state = MessageState::kExpired},
+                         {}, network_.get_time(stream.source));
+  for (const MessageInfo& info : page.value_or(MessagePage{}).messages) {
+    if (!info.is_damaged) continue;
+    purge_outbox_message(stream, info.id);
+    for (std::size_t index = 0; index < stream.messages.size(); ++index) {
+      if (!stream.messages[index].confirmed_ids.contains(info.id)) continue;
+      if (!stream.messages[index].is_damaged) add_violation(stream, index, "an intact message was reported as damaged");
+      repeat_post(stream_index, index, false);
+    }
+  }
+}
+
+void DeliveryChecker::damage_payload(std::size_t stream_index, std::size_t choice) {
+  constexpr std::size_t kPrefixBytes = 24;
+  Stream& stream = streams_[stream_index];
+  if (stream.messages.empty()) return;
+  const std::size_t index = stream.messages.size() - 1 - choice / 2 % std::min<std::size_t>(stream.messages.size(), 4);
+  if (stream.messages[index].size < kPrefixBytes) return;
+  const Bytes prefix = make_message(index, kPrefixBytes);
+  const std::size_t node = choice % 2 == 0 ? stream.source : stream.destination;
+  network_.stop_node(node);
+  MemoryVolume::Snapshot disk = network_.get_node(node).volume.take_snapshot();
+  for (const char* name : {kDatabaseName, kPayloadFileName}) {
+    const auto match = std::ranges::search(disk[name], prefix);
+    if (match.empty()) continue;
+    match.back() ^= 1 << choice / 8 % 8;
+    network_.get_node(node).volume.restore_snapshot(disk);
+    // The messages of all streams with this index have the same prefix.
+    for (Stream& other : streams_) {
+      if (index >= other.messages.size() || (other.source != node && other.destination != node)) continue;
+      other.messages[index].is_damaged = true;
+      other.is_expired_count_exact = false;
+    }
+    return;
+  }
+}
+
 void DeliveryChecker::rename_node(std::size_t node, const std::string& name) {
   network_.get_node(node).name = name;
   for (Stream& stream : streams_) {
@@ -230,7 +298,9 @@ void DeliveryChecker::check_states(std::size_t stream_index) {
     const auto info =
         network_.get_core(stream.source).get_message_info(stream.outbox, *message.id, network_.get_time(stream.source));
     if (!info && info.error().code != BulkErrorCode::kNotFound) return;
-    if (!info && !message.is_lost_by_sender) add_violation(stream, index, "the sender has no record of the message");
+    if (!info && !message.is_lost_by_sender && !message.is_purged_by_sender) {
+      add_violation(stream, index, "the sender has no record of the message");
+    }
     if (info && info->state == MessageState::kExpired && !info->may_have_arrived && message.received_id &&
         !message.has_sender_lost_disk) {
       add_violation(stream, index, "a message that was read was reported as not arrived");
@@ -245,7 +315,9 @@ void DeliveryChecker::check_states(std::size_t stream_index) {
 void DeliveryChecker::record_snapshot(std::size_t node) {
   for (Stream& stream : streams_) {
     if (stream.source != node) continue;
-    for (Message& message : stream.messages) message.is_in_snapshot = message.id && !message.is_lost_by_sender;
+    for (Message& message : stream.messages) {
+      message.is_in_snapshot = message.id && !message.is_lost_by_sender && !message.is_purged_by_sender;
+    }
   }
 }
 
@@ -287,6 +359,7 @@ void DeliveryChecker::drain_streams() {
       if (is_post_pending(streams_[index])) post_message(index, 0);
       while (read_message(index)) {
       }
+      replace_damaged_messages(index);
       retry_expired_messages(index);
       is_drained &= !is_post_pending(streams_[index]);
     }
@@ -299,7 +372,7 @@ void DeliveryChecker::drain_streams() {
   for (const Stream& stream : streams_) {
     for (std::size_t index = 0; index < stream.messages.size(); ++index) {
       const Message& message = stream.messages[index];
-      if (message.id && !message.received_id && !message.is_lost_by_sender) {
+      if (message.id && !message.received_id && !message.is_lost_by_sender && !message.is_purged_by_sender) {
         add_violation(stream, index, "a confirmed message was lost");
       }
     }

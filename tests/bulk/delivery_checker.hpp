@@ -1,6 +1,7 @@
 // Acts as the writer and the reader of streams in a TestNetwork, and records every violation of the guarantees.
 //
-// A confirmed message may be missing only if its sender returned with a disk that lacks it. A message may repeat only
+// A confirmed message may be missing only if its sender returned with a disk that lacks it, or if it was purged
+// from the outbox and not posted again. A message may repeat only
 // if the reader is told so with is_possible_repeat, and in one of these cases:
 // - The reader asked for messages before the inbox had caught up.
 // - The writer retried it although it was reported as possibly arrived, after a disk was lost.
@@ -30,6 +31,10 @@ class DeliveryChecker {
   void retry_expired_messages(std::size_t stream_index);
   // Purges one of the messages that the inbox holds. `choice` selects it.
   void purge_received_message(std::size_t stream_index, std::size_t choice);
+  // Purges one of the messages that the outbox holds. `choice` selects it.
+  void purge_posted_message(std::size_t stream_index, std::size_t choice);
+  // Stops the stream's sender or receiver, and flips a bit in the payload of one of the last messages if it holds that.
+  void damage_payload(std::size_t stream_index, std::size_t choice);
   // Gives the node a new name in the configuration of all others.
   void rename_node(std::size_t node, const std::string& name);
   // Asks the sender for the state of each message that it has not reported as acknowledged.
@@ -62,8 +67,10 @@ class DeliveryChecker {
     bool is_reported_acknowledged = false;
 
     bool is_retried = false;
-    bool is_purged = false;        // From the inbox.
-    std::size_t retry_number = 0;  // Of the stream's last successful retry that listed it.
+    bool is_purged = false;            // From the inbox.
+    bool is_purged_by_sender = false;  // And not posted again since.
+    bool is_damaged = false;           // On either side.
+    std::size_t retry_number = 0;      // Of the stream's last successful retry that listed it.
     bool is_repeat_requested = false;
     bool is_acknowledgement_lost = false;        // By the receiver.
     bool is_acknowledgement_unrecorded = false;  // By the sender, when the receiver lost it.
@@ -88,6 +95,8 @@ class DeliveryChecker {
   [[nodiscard]] static bool is_post_pending(const Stream& stream);
   bool may_have_expired(const Stream& stream, const Message& message);
   BulkResult<PostReceipt> send_post(const Stream& stream, std::size_t index, std::size_t size);
+  void purge_outbox_message(Stream& stream, MessageId id);
+  void replace_damaged_messages(std::size_t stream_index);
   void record_receipt(Stream& stream, std::size_t index, const PostReceipt& receipt);
   void check_delivery(Stream& stream, const InboxMessage& received, InboxAccess access);
   void check_repeat(const Stream& stream, std::size_t index, const InboxMessage& received, InboxAccess access);

@@ -16,18 +16,23 @@ std::uint64_t read_environment_integer(const char* name, std::uint64_t default_v
 
 class FaultSimulation {
  public:
-  explicit FaultSimulation(std::uint64_t seed)
+  FaultSimulation(std::uint64_t seed, bool has_rare_faults)
       : random_(~seed),
         operator_random_(seed << 32),
         network_(2 + seed % 2, seed, {.lifetime = seed % 3 == 0 ? 600s : 4s}),
         checker_(network_),
         faults_(network_.get_node_count()),
+        has_rare_faults_(has_rare_faults),
         has_disk_loss_(seed % 5 < 3),
         small_capacity_(seed % 7 < 3 ? 100'000 : 4'000'000),
         failure_(seed % 8 >= 4 ? DiskOutcome::kFailAndMarkClean : DiskOutcome::kFail) {
     for (const char* name : {"a", "b", "c", "d"}) {
       const auto [source, destination] = draw_node_pair();
       checker_.add_stream(source, destination, name, *name != 'd');
+    }
+    for (std::size_t index = 0; has_rare_faults && seed % 41 == 0 && index < kRareStreamCount; ++index) {
+      const auto [source, destination] = draw_node_pair();
+      checker_.add_stream(source, destination, std::to_string(index));
     }
     for (std::size_t node = 0; node < faults_.size(); ++node) {
       if (seed % 11 < 4) network_.get_node(node).volume.enable_copy_on_write();
@@ -43,7 +48,7 @@ class FaultSimulation {
 
   std::vector<std::string> run_simulation() {
     for (int step = 0; step < 300; ++step) {
-      const std::size_t stream = draw_index(checker_.get_stream_count());
+      const std::size_t stream = draw_index(kBusyStreamCount);
       if (draw_chance(0.4)) checker_.post_message(stream, draw_index(draw_chance(0.1) ? 100'000 : 2000));
       if (draw_chance(0.1)) checker_.repeat_post(stream, draw_index(1000), draw_chance(0.2));
       const InboxAccess access = draw_chance(0.05) ? InboxAccess::kAllowRepeats : InboxAccess::kAfterCatchUp;
@@ -57,6 +62,7 @@ class FaultSimulation {
       if (operator_random_.draw_uniform() < 0.01) {
         checker_.rename_node(operator_random_.draw_integer() % faults_.size(), fmt::format("renamed-{}", step));
       }
+      if (has_rare_faults_) inject_rare_faults(stream);
       network_.advance_time(100ms);
       for (std::size_t node = 0; node < faults_.size(); ++node) recover_node(node);
     }
@@ -67,7 +73,7 @@ class FaultSimulation {
       for (const std::string& line : network_.get_node(node).log) {
         const bool is_protocol_error =
             line.find("restarting") != std::string::npos && line.find("no space") == std::string::npos;
-        const bool is_store_error = line.find("moved to") != std::string::npos ||
+        const bool is_store_error = (line.find("moved to") != std::string::npos && !has_rare_faults_) ||
                                     line.find("erased") != std::string::npos ||
                                     line.find("readonly") != std::string::npos;
         if (is_protocol_error || is_store_error) violations.push_back(line);
@@ -140,6 +146,20 @@ class FaultSimulation {
     }
   }
 
+  void inject_rare_faults(std::size_t stream) {
+    if (draw_chance(0.03)) checker_.purge_posted_message(stream, draw_index(1000));
+    if (draw_chance(0.02)) checker_.damage_payload(stream, draw_index(1024));
+    if (draw_chance(0.02)) {
+      const std::size_t node = draw_index(faults_.size());
+      network_.stop_node(node);
+      cut_power(node);
+    }
+    for (int count = 0; count < 12 && checker_.get_stream_count() > kBusyStreamCount; ++count) {
+      checker_.post_message(kBusyStreamCount + draw_index(kRareStreamCount), draw_index(100));
+      checker_.read_message(kBusyStreamCount + draw_index(kRareStreamCount));
+    }
+  }
+
   void cut_power(std::size_t node) { network_.cut_power(node, random_.draw_uniform()); }
 
   // Only a step between two boots can affect a lifetime.
@@ -182,6 +202,8 @@ class FaultSimulation {
     }
   }
 
+  static constexpr std::size_t kBusyStreamCount = 4;
+  static constexpr std::size_t kRareStreamCount = 3000;
   static constexpr std::uint64_t kAmpleBytes = 1'000'000'000;
 
   SeededRandom random_;
@@ -190,18 +212,23 @@ class FaultSimulation {
   DeliveryChecker checker_;
   std::vector<NodeFault> faults_;
   std::set<std::size_t> slow_streams_;
+  bool has_rare_faults_;
   bool has_disk_loss_;
   std::uint64_t small_capacity_;  // With the lower value, releasing the reserve frees nothing.
   DiskOutcome failure_;
 };
 
-TEST(BulkRandomFaultTest, DeliversEveryConfirmedMessageOnceAndInOrder) {
+void run_seeds(bool has_rare_faults) {
   const std::uint64_t first_seed = read_environment_integer("KESTREL_BULK_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_environment_integer("KESTREL_BULK_SEED_COUNT", 100);
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    EXPECT_THAT(FaultSimulation(seed).run_simulation(), testing::IsEmpty()) << "seed " << seed;
+    EXPECT_THAT(FaultSimulation(seed, has_rare_faults).run_simulation(), testing::IsEmpty()) << "seed " << seed;
   }
 }
+
+TEST(BulkRandomFaultTest, DeliversEveryConfirmedMessageOnceAndInOrder) { run_seeds(false); }
+
+TEST(BulkRandomFaultTest, AlsoWithBitFlipsOutboxPurgesCleanRebootsAndThousandsOfStreams) { run_seeds(true); }
 
 }  // namespace
 }  // namespace kestrel

@@ -65,6 +65,7 @@ TEST_F(BulkRepostTest, StoresAMessageThatDamageDestroyedAgain) {
   ASSERT_EQ(get_status(0).lost_count, 1);
 
   EXPECT_EQ(post_keyed_message(0), read_id);
+  EXPECT_EQ(get_status(0).usage.stored.count, 0);
   for (const std::size_t index : {1, 2, 1}) EXPECT_EQ(post_keyed_message(index), ids[index - 1]);
   network_.run_for(2s);
   EXPECT_THAT(consume_inbox(), testing::ElementsAre(ids[1], ids[0]));
