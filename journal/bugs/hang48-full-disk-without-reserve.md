@@ -15,3 +15,6 @@ made SQLite replay the frames before it over newer pages.
 full before the store had a log or a reserve.
 
 **Test.** `BulkLogSpaceTest`; the cases `store-full-disk-without-reserve`, `store-full-disk-reserve-lost`.
+
+**After review** (a model). **Open:** each acknowledgement of a small keyed message adds a row before it frees a page, so the database cannot
+grow if no freed block returns to the daemon (`store-full-disk-keyed-inbox`). Leaving out the row would allow repeats; it needs preallocated pages.

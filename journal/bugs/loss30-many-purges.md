@@ -15,3 +15,6 @@ grows by about 4 bytes for each range, so one with 64 takes no new messages. A m
 again: it cannot be told from an acknowledged one, and its key did not reach the receiver.
 
 **Test.** `BulkRepostTest`; the case `store-repost-dropped-after-many-purges`.
+
+**After review** (a model). A repair now adds every missing message after the epoch's last acknowledged one, so expired and retried ones count
+(`store-repost-after-damage-dropped`). An expired message that damage destroys before an acknowledged one is reported as lost, but its repost is not stored.

@@ -17,3 +17,7 @@ that was taken after a clean stop has a valid record, so with its peer away it r
 waits for the peer.
 
 **Test.** `BulkRebootTest`, `BulkStopRecordTest`; the case of this name. The case `store-inbox-closed-after-power-loss` still fails.
+
+**After review** (a model). A state directory that was moved back passed for a reboot, so its change time counts too (`store-moved-back-state-repeats`).
+The record's space is taken at the start, since a full disk could not save it (`store-full-disk-reboot-closes-inbox`). The new columns
+made a store of the previous commit look damaged, so the format version is 3, and 2 is refused untouched.

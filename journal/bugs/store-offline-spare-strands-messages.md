@@ -13,3 +13,6 @@ both messages and contact, and its own stay listed under its old name.
 get a retired node's messages. A used spare therefore still leaves the replaced node's messages under `NAME~1`.
 
 **Test.** `BulkOfflineSpareTest`; the case of this name.
+
+**After review** (a model). One expired message of the removed peer outranked the other node's stored ones. Only stored or unread messages
+count now (`store-spare-strands-own-messages`).

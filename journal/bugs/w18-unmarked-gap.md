@@ -16,3 +16,5 @@ the first contact leaves no record anywhere.
 **Test.** `BulkStreamRecordTest.GapIsMarkedOnlyAfterALossHoweverManyStreamsThereAre`,
 `BulkRebootTest.StreamThatThePeerNeverSawFollowsAGapAfterAWipeOrARestore`; the case `store-wipe-unmarked-new-stream`. The case
 `store-restore-unmarked-after-reboot` still fails.
+
+**After review** (a model). A read-only start hid the rollback (`store-read-only-start-hides-rollback`).

@@ -110,6 +110,7 @@ class BulkCore::Driver {
         committed_counters = counters_;
         if (std::exchange(is_reserve_needed_, false)) spend_reserve(volume_);
         open_store(StoreAccess::kReadWrite, now);
+        allocate_stop_record(volume_);
       }
       store_->begin_step(now);
       is_in_batch_ = true;

@@ -99,7 +99,7 @@ void OpenStore::commit_step() {
 void OpenStore::retain_committed_state() {
   if (std::exchange(is_first_step_, false)) retained_state_.watermarks.clear();
   for (const auto& [name, peer] : active_peers_) peer->copy_watermarks(retained_state_.watermarks[peer->get_name()]);
-  retained_state_.has_committed = true;
+  retained_state_.has_committed |= !context_.is_read_only;
   retained_state_.lost_count = context_.lost_count;
 }
 

@@ -38,7 +38,7 @@ class Outbox {
 
   // Whether the message `id`, which the outbox does not hold, is known to have been acknowledged.
   bool is_acknowledged(const std::string& stream, MessageId id);
-  // Whether the message `id` has been purged, or lost to damage before it was consumed.
+  // Whether the message `id` has been purged, or lost to damage before a later one was acknowledged.
   bool is_discarded(const std::string& stream, MessageId id);
   // `position` is where the receiver last got a retried message.
   void detect_lost_retry(MessageId position);

@@ -42,13 +42,14 @@ bool is_replacement(const PeerName& record, const PeerName& removed_record,
   if (removed_use == uses.end()) return false;
   if (use == uses.end()) return true;
   return !use->second.has_contact &&
-         (!use->second.has_messages || (removed_use->second.has_contact && removed_use->second.has_messages));
+         (!use->second.has_messages || (removed_use->second.has_contact && removed_use->second.has_pending_messages));
 }
 
 }  // namespace
 
 void PeerUse::add_epoch(Mailbox mailbox, const Epoch& epoch) {
   has_messages |= count_messages(epoch.usage) > 0;
+  has_pending_messages |= epoch.usage.stored.count + epoch.usage.inbox.count > 0;
   has_contact |= mailbox == Mailbox::kInbox || epoch.resolved_sequence > 0;
 }
 

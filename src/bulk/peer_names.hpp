@@ -23,7 +23,8 @@ struct PeerName {
 // What a peer's epochs show.
 struct PeerUse {
   bool has_messages = false;
-  bool has_contact = false;  // A message has been exchanged.
+  bool has_pending_messages = false;  // Stored, or unread in the inbox.
+  bool has_contact = false;           // A message has been exchanged.
 
   void add_epoch(Mailbox mailbox, const Epoch& epoch);
 };

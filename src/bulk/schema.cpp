@@ -6,7 +6,8 @@ namespace kestrel {
 namespace {
 
 constexpr std::uint64_t kApplicationId = 0x4b53544c;  // "KSTL"
-constexpr std::uint64_t kFormatVersion = 2;
+// Version 2 was never released.
+constexpr std::uint64_t kFormatVersion = 3;
 constexpr std::uint64_t kMaxKeptLogBytes = 8 * kCheckpointBytes;
 
 constexpr std::string_view kFormat1Tables = R"(
@@ -94,9 +95,9 @@ std::uint64_t read_format_version(Database& database) {
   if (database.query_integer("SELECT count(*) - count(DISTINCT rootpage) FROM sqlite_schema") != 0) {
     report_corruption("two tables have the same root page");
   }
-  if (version <= kFormatVersion) return version;
+  if (version == 1 || version == kFormatVersion) return version;
   throw StoreError(StoreFailure::kOther,
-                   fmt::format("the store has format version {}, and this program reads only versions up to {}",
+                   fmt::format("the store has format version {}, and this program reads only versions 1 and {}",
                                version, kFormatVersion));
 }
 

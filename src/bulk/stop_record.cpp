@@ -10,13 +10,23 @@ namespace {
 
 constexpr const char* kStopRecordName = "stopped";
 
-// The directory's change time shows that it has been moved back.
+// The change times of the directory and of the state directory show that one of them has been moved back.
 std::uint64_t get_file_hash(const Volume& volume) {
-  return compute_content_hash(
-      to_bytes(fmt::format("{} {}", volume.get_change_stamp(kDatabaseName), volume.get_change_stamp("."))));
+  return compute_content_hash(to_bytes(fmt::format("{} {} {}", volume.get_change_stamp(kDatabaseName),
+                                                   volume.get_change_stamp("."), volume.get_change_stamp(".."))));
 }
 
 }  // namespace
+
+void allocate_stop_record(Volume& volume) {
+  try {
+    if (volume.open_file(kStopRecordName, StoreAccess::kReadOnly)->get_size() > 0) return;
+    volume.open_file(kStopRecordName, StoreAccess::kReadWrite)->write_bytes(0, Bytes(sizeof(std::uint64_t)));
+  } catch (const StoreError&) {
+    // The store works without it, and the stop tries again.
+    return;
+  }
+}
 
 void save_stop_record(Volume& volume, const StoreHeader& header) {
   // Creating the file changes the directory.

@@ -7,6 +7,9 @@
 
 namespace kestrel {
 
+// Takes the space of the record, so that a stop on a full disk can save it.
+void allocate_stop_record(Volume& volume);
+
 // After the last write to the store. Throws StoreError if it fails.
 void save_stop_record(Volume& volume, const StoreHeader& header);
 

@@ -188,10 +188,11 @@ class StoreCopier {
     if (mailbox == Mailbox::kOutbox) {
       if (row_count >= expected_count) return true;
       lost_count_ += expected_count - row_count;
-      // A repeated key stores these again. Below the consumed watermark most were acknowledged, and must not repeat.
+      // A repeated key stores these again. Up to the last acknowledged one most were acknowledged, and must not repeat.
       absent_ranges.push_back({next_sequence, epoch.last_sequence});
-      for (SequenceRange& range : absent_ranges)
-        range.first = std::max(range.first, epoch.outbound.consumed_sequence + 1);
+      for (SequenceRange& range : absent_ranges) {
+        range.first = std::max(range.first, epoch.outbound.acknowledged_sequence + 1);
+      }
       std::erase_if(absent_ranges, [](SequenceRange range) { return range.first > range.last; });
       merge_ranges(epoch.outbound.purged_ranges, std::move(absent_ranges));
       return true;

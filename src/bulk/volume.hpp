@@ -48,8 +48,8 @@ class Volume {
   virtual std::unique_ptr<VolumeFile> open_file(const std::string& name, StoreAccess access) = 0;
   // Returns 0 if there is no such file. The number changes if an open file is replaced.
   [[nodiscard]] virtual std::uint64_t find_file_id(const std::string& name) const = 0;
-  // Describes the inode of `name`, which may be ".". It lasts through a reboot, and changes if the file is written,
-  // moved or replaced. It is empty if there is no such file.
+  // Describes the inode of `name`, which may be "." or "..". It lasts through a reboot, and changes if the file is
+  // written, moved or replaced. It is empty if there is no such file.
   [[nodiscard]] virtual std::string get_change_stamp(const std::string& name) const = 0;
   // Both are durable when they return, and do nothing if there is no file `name`.
   virtual void rename_file(const std::string& name, const std::string& new_name) = 0;

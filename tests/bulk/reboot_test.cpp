@@ -69,6 +69,31 @@ TEST_F(BulkRebootTest, RestoredBackupOfACleanStopStaysClosedThroughCleanReboots)
   }
 }
 
+TEST_F(BulkRebootTest, InboxOpensAfterACleanRebootOnAFullDisk) {
+  const MessageId id = deliver_message();
+  network_.kill_node(0);
+  get_volume(1).set_capacity(0);
+  reboot_cleanly(1);
+  network_.run_for(7s, 100ms);
+  EXPECT_THAT(consume_inbox(), ElementsAre(id));
+}
+
+TEST_F(BulkRebootTest, RestoredSenderThatStartsReadOnlyStillMarksTheGap) {
+  EXPECT_FALSE(consume_gap_mark("log"));
+  const MemoryVolume::Snapshot backup = get_volume(0).take_snapshot();
+  network_.set_connected(0, 1, false);
+  post_message(20);
+  network_.restart_node(0, backup);
+  get_volume(0).set_fault_injector([](DiskOperation operation) {
+    return operation == DiskOperation::kWrite ? DiskOutcome::kFail : DiskOutcome::kSucceed;
+  });
+  network_.run_for(2s);
+  get_volume(0).set_fault_injector({});
+  network_.set_connected(0, 1, true);
+  network_.run_for(5s);
+  EXPECT_TRUE(consume_gap_mark("log"));
+}
+
 TEST_F(BulkRebootTest, StopRecordDoesNotVouchForLaterCommits) {
   deliver_message();
   network_.kill_node(0);
@@ -84,19 +109,22 @@ TEST(BulkStopRecordTest, IsValidForTheOriginalFilesAndNotForACopy) {
   const std::filesystem::path root = fmt::format("{}/stop-record-{}", testing::TempDir(), getpid());
   const StoreHeader header{.boot_id = "boot", .commit_number = 7};
   const auto is_valid = [&](const char* directory) {
-    DiskVolume volume(root / directory);
+    DiskVolume volume(root / directory / "bulk");
     volume.prepare_directory();
     return load_stop_record(volume) == get_commit_hash(header);
   };
   {
-    DiskVolume volume(root / "original");
+    DiskVolume volume(root / "original/bulk");
     volume.prepare_directory();
     volume.open_file(kDatabaseName, StoreAccess::kReadWrite)->write_bytes(0, Bytes(100));
     save_stop_record(volume, header);
   }
-  std::filesystem::copy(root / "original", root / "copy");
+  std::filesystem::copy(root / "original", root / "copy", std::filesystem::copy_options::recursive);
   EXPECT_TRUE(is_valid("original"));
   EXPECT_FALSE(is_valid("copy"));
+  std::filesystem::create_directory(root / "other");
+  std::filesystem::rename(root / "original/bulk", root / "other/bulk");
+  EXPECT_FALSE(is_valid("other"));
   std::filesystem::remove_all(root);
 }
 

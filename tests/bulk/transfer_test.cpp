@@ -380,10 +380,13 @@ TEST_F(BulkTransferTest, LeavesAStoreOfANewerFormatInPlace) {
   network_.run_for(20s, 1s);
   auto snapshot = get_volume(0).take_snapshot();
   constexpr std::size_t kUserVersionOffset = 63;
-  snapshot.at("store.db").at(kUserVersionOffset) = 3;
-  network_.restart_node(0, snapshot);
-  EXPECT_THAT(try_post(10).error().message, HasSubstr("format version 3"));
-  EXPECT_EQ(get_volume(0).take_snapshot(), snapshot);
+  // Version 2 was never released.
+  for (const std::uint8_t version : {2, 4}) {
+    snapshot.at("store.db").at(kUserVersionOffset) = version;
+    network_.restart_node(0, snapshot);
+    EXPECT_THAT(try_post(10).error().message, HasSubstr(fmt::format("format version {}", version)));
+    EXPECT_EQ(get_volume(0).take_snapshot(), snapshot);
+  }
 }
 
 // Node 1 receives frames that the test makes, in the name of node 2.
