@@ -18,6 +18,11 @@ constexpr std::uint64_t kMaxRepairSpan = 8;
 constexpr Duration kMaxCatchUp = 25ms;
 // Longer repeats at the full rate would only fill the buffer of a radio that has stalled.
 constexpr Duration kMaxFalseAlarmDuration = 300ms;
+// On a route without a serial hop, a failure that lost acknowledgements caused ends within this time. Below this loss
+// it is too rare to matter.
+constexpr Duration kMaxAckGapDuration = 100ms;
+constexpr double kMinAckGapLoss = 0.05;
+constexpr Duration kMaxAckGapQueueDelay = 5ms;
 constexpr Duration kFreshAge = 10ms;
 constexpr Duration kMaxDoubtfulQueue = 70ms;
 // The bytes that a packet takes on a serial link, over its own.
@@ -53,7 +58,11 @@ void BundleSender::start_pass() {
   // The channel gains packets during a pass, and an earlier plan may name a path that no longer exists.
   if (!packets_.empty() || get_class() == TrafficClass::kBulk) {
     const std::size_t size = packets_.empty() ? kMaxPayloadSize : packets_.back().get_payload().size();
-    plan_ = plan_redundancy(state_, get_paths(), get_class(), static_cast<double>(size));
+    RedundancyPlan plan = plan_redundancy(state_, get_paths(), get_class(), static_cast<double>(size));
+    if (plan.entries.empty() && !plan_.entries.empty()) {
+      retained_entries_.assign(plan_.entries.begin(), plan_.entries.end());
+    }
+    plan_ = std::move(plan);
     if (size > 0) remove_harmful_repeats(plan_, static_cast<double>(size), [&] { return get_offered_rate(); });
   }
 }
@@ -295,11 +304,33 @@ void BundleSender::send_packet(const RedundancyPlan::Entry& entry, std::uint64_t
   progress.partial_units = packet.missing_units & ~send_source(path, sequence, packet.missing_units, use, 0);
 }
 
+// Lost acknowledgements fail all routes at once. Probes would then wait for the modeled queue of the repeats before
+// them, which can outlast a command's deadline, so commands keep their last plan until the failure is certain.
+const RedundancyPlan::Entry* BundleSender::find_retained_entry(const PeerPath& path) const {
+  if (get_class() != TrafficClass::kCommand || !plan_.entries.empty() || !path.link.is_relayed() ||
+      path.link.get_traits().has_paced_acks() || path.model.get_radio_loss() < kMinAckGapLoss ||
+      path.model.get_queue_end_time() <= get_now() ||
+      get_now() - path.model.liveness.get_last_failure_time() >= kMaxAckGapDuration) {
+    return nullptr;
+  }
+  const auto entry = std::ranges::find_if(retained_entries_, [&](const RedundancyPlan::Entry& candidate) {
+    // On a slow or queued path the silence may be a rise of the delay, which the repeats would hide.
+    return candidate.option.path == &path && candidate.send_count > 0 &&
+           candidate.option.queue_delay < kMaxAckGapQueueDelay &&
+           candidate.option.get_delay() < state_.node.get_class(get_class()).deadline;
+  });
+  return entry != retained_entries_.end() ? &*entry : nullptr;
+}
+
 // Reports on a radio are far apart, so it often seems to have failed when only a few of them were lost. While that is
 // in doubt it repeats at its full rate, and scores nothing.
 bool BundleSender::send_on_failed_path(PeerPath& path) {
   // A route usually ends on the slow link that is in use, and its pings show when it returns.
   if (path.link.is_relayed() && get_paths().is_extended) return false;
+  if (const RedundancyPlan::Entry* entry = find_retained_entry(path)) {
+    state_.schedule_wakeup(path.model.liveness.get_last_failure_time() + kMaxAckGapDuration);
+    return send_on_path(*entry);
+  }
   // The reports may also have been sent on another path that has failed.
   const auto is_suspect = [&](const auto& other) { return other->get_state(get_now()) == PathState::kSuspect; };
   const bool is_in_doubt = get_now() - path.model.liveness.get_last_failure_time() < kMaxFalseAlarmDuration ||

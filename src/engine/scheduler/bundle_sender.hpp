@@ -35,6 +35,7 @@ class BundleSender final : public FlowSender {
   bool send_on_path(const RedundancyPlan::Entry& entry);
   bool send_on_failed_path(PeerPath& path);
   void probe_failed_path(PeerPath& path);
+  [[nodiscard]] const RedundancyPlan::Entry* find_retained_entry(const PeerPath& path) const;
   // Returns the first packet that did not fit.
   std::uint64_t send_bundle(const RedundancyPlan::Entry& entry, std::uint64_t first, std::uint64_t end);
   void start_repeat(const RedundancyPlan::Entry& entry);
@@ -48,6 +49,7 @@ class BundleSender final : public FlowSender {
   [[nodiscard]] std::uint64_t get_scan_start() const;
 
   RedundancyPlan plan_;
+  std::vector<RedundancyPlan::Entry> retained_entries_;  // Of the last plan that had a path. It may no longer exist.
   TimePoint expected_offer_time_ = kDistantPast;
   std::array<PathProgress, kPathIdCount> progress_;
 };

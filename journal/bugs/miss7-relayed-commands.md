@@ -1,0 +1,19 @@
+# Commands through relays missed 99.9% narrowly
+
+**Found by** the lab: the worst relayed pair of `relay-fleet` had 99.82% of its commands on time, as the mean of 12 seeds, and 11 seeds failed the bound.
+
+**Cause.** The acknowledgements of both routes return on one of them, so a few lost ones failed both at once, for 20 to 40 ms. A failed path carries only probes, and
+those wait for the modeled queue. The repeats of one command stream exceed the 32 kB/s at which that queue drains, so it stood at its limit of 100 ms. Two hops of 20 ms
+leave a command about 14 ms in which to be sent, so each false alarm lost one or two commands.
+
+**Fix.** For 100 ms after its last path has failed, a command flow keeps its last plan on each route that is fast, has no measured queue and loses at least 5%.
+The 12 seeds now lose no relayed command.
+
+**Attempt.** The same rule on direct paths gained nothing on 2,400 drawn incidents, and cost single draws up to 22 points. It is limited to routes.
+
+**Cost.** A route that has really failed carries up to 100 ms more of repeats.
+
+**Not changed.** `relay-serial-hop` has 99.93% as the mean of 12 seeds, and 99.64% in the worst, which is 2 of 560 commands. The route was alive at the miss that was
+examined.
+
+**Test.** `AckGapTest`, and the scenario `relay-fleet`, which no longer needs a floor.
