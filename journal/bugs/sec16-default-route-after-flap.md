@@ -7,6 +7,9 @@
 **Fix.** Each half of a default route has a second route, to `lo`, with a metric above any other. It outlasts the interface, and names it by its index in the
 metric, so it is removed with the filter. IPv6 rejects such packets. IPv4 would deliver them to the host's own sockets, so the filter drops them on `lo`.
 
+A reviewer (a model) found that the rule on `lo` also dropped packets to the host's own IPv6 link-local addresses, which `fib` calls unicast. It now applies only to
+IPv4 (`OverlayFilterTest.KeepsOwnLinkLocalAddressesBesideTheTunnelsDefaultRoute`).
+
 | Rejected | Reason |
 | --- | --- |
 | Dropping every other destination on the uplinks | nftables cannot see that a socket is bound to an interface, so DHCP renewals, name lookups and `ping -I` would stop. |

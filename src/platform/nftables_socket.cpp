@@ -108,6 +108,7 @@ class BatchWriter {
       } else if (rule.field == Field::kForeignDestination) {
         put_route_match(NFTA_FIB_F_DADDR | NFTA_FIB_F_IIF, NFT_FIB_RESULT_ADDRTYPE, NFT_CMP_NEQ, RTN_LOCAL);
       } else if (rule.field == Field::kRemoteDestination) {
+        put_metadata_match(NFT_META_NFPROTO, Bytes{NFPROTO_IPV4});
         put_route_match(NFTA_FIB_F_DADDR, NFT_FIB_RESULT_ADDRTYPE, NFT_CMP_EQ, RTN_UNICAST);
       } else if (rule.field == Field::kUnroutedSource) {
         put_route_match(NFTA_FIB_F_SADDR | NFTA_FIB_F_IIF, NFT_FIB_RESULT_OIF, NFT_CMP_EQ, 0);

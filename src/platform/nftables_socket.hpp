@@ -29,7 +29,7 @@ struct FilterRule {
     kIcmpv6Type,          // Matches `port`.
     kForeignSource,       // It is not an address of the output interface.
     kForeignDestination,  // It is not an address of the input interface.
-    kRemoteDestination,   // It is a unicast address of another host.
+    kRemoteDestination,   // It is an IPv4 unicast address of another host.
     kUnroutedSource,      // The route to it does not use the input interface.
   };
   enum class Verdict : std::uint8_t { kAccept, kDrop, kGoToChain };

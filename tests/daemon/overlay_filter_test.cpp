@@ -178,6 +178,18 @@ TEST_P(OverlayFilterTest, SendsNothingForTheTunnelsDefaultRouteWithoutItsInterfa
   EXPECT_TRUE(is_delivered(1, kWan, kRemote));
 }
 
+TEST_P(OverlayFilterTest, KeepsOwnLinkLocalAddressesBesideTheTunnelsDefaultRoute) {
+  config_.engine.peers[0].allowed_ips.push_back(*parse_prefix(GetParam() ? "::/0" : "0.0.0.0/0"));
+  add_address("lan0", "fe80::7/64");
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  const TestSocket receiver = open_socket(1, "::", 14550);
+  const TestSocket sender = open_socket(1, "::", 9);
+  ASSERT_EQ(setsockopt(sender.get_descriptor().get_number(), SOL_SOCKET, SO_BINDTODEVICE, "lan0", 4), 0);
+  const SocketAddress address = to_socket_address({*parse_address("fe80::7"), 14550});
+  ASSERT_EQ(sendto(sender.get_descriptor().get_number(), "x", 1, 0, &address.generic, sizeof address), 1);
+  EXPECT_TRUE(receiver.receive_datagram(kTestTimeout));
+}
+
 TEST_P(OverlayFilterTest, ARouteOnALinkDoesNotExemptANode) {
   run_command(fmt::format("ip route add {} via {}", get_address(kOverlay, 2), get_address(kMesh, 2)));
   ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
