@@ -13,6 +13,10 @@ one only in its name is the same link.
 
 Paths are not restored if the peer's incarnation has changed too. That peer probes at once, and may have removed a path that would otherwise return.
 
+A reviewer (a model) found two gaps. Links without a broadcast address all compared equal, so renaming two swapped their paths; the interface and the port now
+count too (`RenamedLinksAreMatchedByTheirSockets`). A renamed standby post lost its traffic to the first post; the choice now follows the key, and the post has each class's
+failover delay to connect again (`StandbyTest.StaysWithTheStandbyThatAReloadRenames`).
+
 **Limit.** With several shards, a renamed peer that moves to another shard does not inherit its paths.
 
 **Test.** `LearnedPathReloadTest`; the case `network-reload-forgets-learned-path`.

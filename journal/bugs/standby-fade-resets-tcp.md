@@ -12,6 +12,9 @@ too, so an idle class still leaves a post that has failed for its whole delay.
 
 Exempting only the active classes is not enough: an idle TCP connection is reset in the same way.
 
+A reviewer (a model) found that a loss of carrier still moved an idle class, because a link that is down got no failover delay. Every class but commands and
+voice now gets it (`StandbyTest.ACarrierLossMovesDefaultTrafficOnlyAfterItsFailoverDelay`). Positions to a post whose link is down are lost for those 3 s.
+
 **Cost.** After a fade of 0.3 to 3 s, commands and `default` traffic stay with different posts. Each packet to that prefix then assesses the classes of the other post.
 
 **Test.** `StandbyTest.AFadeThatMovesCommandsMovesNoClassWithALongerFailoverDelay` and `AnOutageOfBothPostsMovesNoIdleClassWithALongerFailoverDelay`; the case

@@ -36,6 +36,7 @@ void read_udp_link(const TomlTable& table, LinkConfig& link, LinkSettings& setti
   link.interface = read_interface_name(interface).value_or("");
   link.port = table.find_value("port").get_integer(1, UINT16_MAX).value_or(kDefaultUdpPort);
   check_port(table.find_value("port"), link, resources);
+  settings.socket_name = fmt::format("{}:{}", link.interface, link.port);
 
   link.marks_dscp = table.find_value("dscp").get_boolean().value_or(link.marks_dscp);
 

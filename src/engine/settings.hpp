@@ -33,6 +33,7 @@ struct LinkSettings {
   bool is_multipoint = false;  // Serial only: several nodes hear each frame. Set alike on all of them.
   // UDP only: a datagram to this endpoint reaches every node in range.
   std::optional<Endpoint> broadcast_endpoint;
+  std::string socket_name;  // UDP only: "INTERFACE:PORT", which identifies the link when a reload renames it.
 
   bool operator==(const LinkSettings&) const = default;
 };

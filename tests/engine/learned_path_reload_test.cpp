@@ -52,6 +52,23 @@ TEST_F(LearnedPathReloadTest, RenameOfTheLinkKeepsTheEndpoint) {
   expect_commands_after_reload([](EngineSettings& settings) { settings.links[1].name = "renamed"; });
 }
 
+TEST_F(LearnedPathReloadTest, RenamedLinksAreMatchedByTheirSockets) {
+  network_.emplace(2);
+  FieldNetwork::Host& host = network_->hosts[0];
+  host.settings.links = {{.name = "satellite", .socket_name = "ppp0:7470"},
+                         {.name = "lte", .socket_name = "ppp1:7470"}};
+  host.settings.peers[0].paths.clear();
+  network_->start_node(0);
+  reload_settings(0, [](EngineSettings& settings) {
+    for (LinkSettings& link : settings.links) link.name += "-1";
+  });
+  EXPECT_EQ(host.engine->find_link("satellite-1"), LinkId{0});
+  EXPECT_EQ(host.engine->find_link("lte-1"), LinkId{1});
+  reload_settings(0,
+                  [](EngineSettings& settings) { settings.links[1] = {.name = "wire", .socket_name = "ppp2:7470"}; });
+  EXPECT_EQ(host.engine->find_link("wire"), LinkId{2});
+}
+
 TEST_F(LearnedPathReloadTest, LearnedPathThatThePeerRemovesAtTheSameTimeIsNotRestored) {
   for (const bool is_rename : {false, true}) {
     network_.emplace(2);

@@ -99,6 +99,36 @@ TEST_F(StandbyTest, AFadeThatMovesCommandsMovesNoClassWithALongerFailoverDelay) 
   }
 }
 
+TEST_F(StandbyTest, ACarrierLossMovesDefaultTrafficOnlyAfterItsFailoverDelay) {
+  for (const std::size_t command_count : {1, 25, 100, 200}) {
+    SCOPED_TRACE(testing::Message() << "command_count=" << command_count);
+    start_network();
+    network_->get_delay = [](const Datagram& datagram) {
+      return delay_if(datagram.source + datagram.destination == datagram.link + 1, 20ms);
+    };
+    network_->start_nodes();
+    FieldNetwork::Host& host = network_->hosts[0];
+    host.engine->set_link_state(LinkId{0}, false, 0, host.get_now());
+    expect_only_post(2, FieldNetwork::kCommandPort, command_count, command_count);
+    host.engine->set_link_state(LinkId{0}, true, 1500, host.get_now());
+    network_->run_for(4s);
+    expect_only_post(20ms * command_count < 3s ? 1 : 2, FieldNetwork::kDefaultPort, 50, 50);
+  }
+}
+
+TEST_F(StandbyTest, StaysWithTheStandbyThatAReloadRenames) {
+  start_network();
+  network_->start_nodes();
+  delays_[0].reset();
+  expect_only_post(2, FieldNetwork::kCommandPort, 250, 200);
+  delays_[0] = 5ms;
+  network_->run_for(10s);
+  FieldNetwork::Host& host = network_->hosts[0];
+  host.settings.peers[1].name = "renamed";
+  host.engine->update_settings(host.settings, host.get_now());
+  for (const std::uint16_t port : kPorts) expect_only_post(2, port, 50, 45);
+}
+
 TEST_F(StandbyTest, AnOutageOfBothPostsMovesNoIdleClassWithALongerFailoverDelay) {
   start_network();
   network_->start_nodes();

@@ -88,7 +88,19 @@ void Node::apply_links(const std::vector<LinkSettings>& links) {
 }
 
 void Node::apply_peers(const std::vector<PeerSettings>& peers) {
+  RouteTable::ActivePeers active_peers = routes_.list_active_peers();
+  std::vector<Key> active_keys;
+  for (const auto& active : active_peers) {
+    active_keys.push_back(context_.directory.get_entries().at(std::get<PeerId>(active)).public_key);
+  }
   context_.directory.update_peers(context_.settings);
+  // A renamed peer has a new identifier, and gets the failover delay of each class to connect again.
+  for (std::size_t index = 0; index < active_peers.size(); ++index) {
+    const std::optional<PeerId> id = context_.directory.find_peer(active_keys[index]);
+    if (id && std::exchange(std::get<PeerId>(active_peers[index]), *id) != *id) {
+      std::get<TimePoint>(active_peers[index]) = context_.now;
+    }
+  }
   std::map<Key, PreviousPaths> previous_paths;
   for (std::unique_ptr<Peer>& peer : peers_) {
     if (!peer || context_.directory.get_entries().contains(peer->get_id())) continue;
@@ -98,7 +110,6 @@ void Node::apply_peers(const std::vector<PeerSettings>& peers) {
   }
   peers_.resize(context_.directory.get_id_limit());
 
-  const RouteTable::ActivePeers active_peers = routes_.list_active_peers();
   routes_ = {};
   configured_endpoints_.clear();
   peers_by_link_.assign(links_.size(), {});

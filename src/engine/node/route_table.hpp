@@ -31,14 +31,15 @@ class RouteTable {
     routes_[make_key(prefix)].peers.push_back(peer);
   }
 
-  // The peer in use for each class of each prefix that several serve.
-  using ActivePeers = std::vector<std::tuple<RouteKey, std::size_t, PeerId>>;
+  // The peer in use for each class of each prefix that several serve, and its confirmation time.
+  using ActivePeers = std::vector<std::tuple<RouteKey, std::size_t, PeerId, TimePoint>>;
 
   [[nodiscard]] ActivePeers list_active_peers() const {
     ActivePeers active_peers;
     for (const auto& [key, route] : routes_) {
       for (std::size_t index = 0; index < kClassCount && route.peers.size() > 1; ++index) {
-        active_peers.emplace_back(key, index, route.peers[route.selections[index].active_index]);
+        const Selection& selection = route.selections[index];
+        active_peers.emplace_back(key, index, route.peers[selection.active_index], selection.confirmation_time);
       }
     }
     return active_peers;
@@ -46,12 +47,13 @@ class RouteTable {
 
   // Skips a peer that no longer serves its prefix.
   void restore_active_peers(const ActivePeers& active_peers) {
-    for (const auto& [key, class_index, peer] : active_peers) {
+    for (const auto& [key, class_index, peer, confirmation_time] : active_peers) {
       const auto entry = routes_.find(key);
       if (entry == routes_.end()) continue;
       Route& route = entry->second;
       const auto position = std::ranges::find(route.peers, peer);
-      if (position != route.peers.end()) route.selections[class_index].active_index = position - route.peers.begin();
+      if (position == route.peers.end()) continue;
+      route.selections[class_index] = {static_cast<std::size_t>(position - route.peers.begin()), confirmation_time};
     }
   }
 

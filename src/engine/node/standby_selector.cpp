@@ -22,8 +22,11 @@ PathQuality get_quality(const Peer& peer, TrafficClass traffic_class, Duration g
   const ClassPaths& paths = connection->get_paths(traffic_class);
   for (const auto& path : state.paths) {
     const bool is_radio = path->link.get_traits().is_reserved_for_commands;
-    const bool is_suspect =
-        !path->is_alive() && path->can_send() && state.get_now() - path->model.liveness.get_last_failure_time() < grace;
+    // Commands and voice are still sent on a failed path, unless its link is down. The next pass records that failure.
+    const Liveness& liveness = path->model.liveness;
+    const TimePoint failure_time = liveness.is_alive() ? state.get_now() : liveness.get_last_failure_time();
+    const bool is_suspect = !path->is_alive() && (path->can_send() || traffic_class > TrafficClass::kVoice) &&
+                            state.get_now() - failure_time < grace;
     if ((!is_suspect && (!path->is_alive() || paths.usable.empty())) ||
         (is_radio && traffic_class == TrafficClass::kVideo)) {
       continue;
