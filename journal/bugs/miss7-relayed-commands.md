@@ -7,13 +7,16 @@ those wait for the modeled queue. The repeats of one command stream exceed the 3
 leave a command about 14 ms in which to be sent, so each false alarm lost one or two commands.
 
 **Fix.** For 100 ms after its last path has failed, a command flow keeps its last plan on each route that is fast, has no measured queue and loses at least 5%.
-The 12 seeds now lose no relayed command.
+The mean is now 99.98%, and 1 seed fails.
 
 **Attempt.** The same rule on direct paths gained nothing on 2,400 drawn incidents, and cost single draws up to 22 points. It is limited to routes.
 
 **Cost.** A route that has really failed carries up to 100 ms more of repeats.
 
-**Not changed.** `relay-serial-hop` has 99.93% as the mean of 12 seeds, and 99.64% in the worst, which is 2 of 560 commands. The route was alive at the miss that was
+**Open.** In seed 1 the only fast route fails falsely while two slower ones, with no time to spare, stay alive. The plan is then not empty, so the rule does not apply, and 3 of
+1,400 commands are lost. Keeping the entry of every route that leaves the plan has not been tried.
+
+`relay-serial-hop` has 99.93% as the mean of 12 seeds, and 99.64% in the worst, which is 2 of 560 commands. The route was alive at the miss that was
 examined.
 
-**Test.** `AckGapTest`, and the scenario `relay-fleet`, which no longer needs a floor.
+**Test.** `AckGapTest`. The scenario `relay-fleet` shows what is open.
