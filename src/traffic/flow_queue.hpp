@@ -95,7 +95,12 @@ class FlowQueue {
   Packet pop_packet(TimePoint now) {
     KESTREL_CHECK(!entries_.empty());
     const std::uint64_t key = get_selected_traits().supersession_key;
-    if (key != 0) insert_key(key, now).send_time = now;
+    if (key != 0) {
+      // Ordered state keeps the time by which it was overdue, or a period just under the interval would be doubled.
+      const Duration max_credit = get_selected_traits().is_unordered ? 0us : kMaxStateInterval;
+      TimePoint& send_time = insert_key(key, now).send_time;
+      send_time = std::clamp(send_time + kMaxStateInterval, now - max_credit, now);
+    }
     state_credit_ = std::clamp(state_credit_ + (key != 0 ? -kStateCost : 1), 0, kMaxStateCredit);
     return remove_entry(entries_.begin());
   }

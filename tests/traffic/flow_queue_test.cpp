@@ -113,6 +113,17 @@ TEST(FlowQueueTest, KeepsHeartbeatsAndStateFlowingInOrderDuringALogDownload) {
   }
 }
 
+TEST(FlowQueueTest, ThinsNoStateBelowOneASecond) {
+  for (const int period_ms : {300, 501, 667, 900, 990, 1000}) {
+    TestLink link(2900, 480ms);
+    link.run_steps(60s, [&](int step) {
+      if (step % 7 == 0) link.offer_packet(make_state(1), 40);
+      if (step % period_ms == 0) link.offer_packet(make_state(2), 40);
+    });
+    EXPECT_GE(link.list_sent(make_state(2)).size(), 59U) << "period_ms=" << period_ms;
+  }
+}
+
 TEST(FlowQueueTest, ShedsATransferInLongRunsAndKeepsItsLastPacket) {
   for (const double rate : {1500, 2000, 2900}) {
     TestLink link(rate, 1900ms);
