@@ -189,7 +189,8 @@ void DeliveryChecker::retry_expired_messages(std::size_t stream_index) {
     message.retry_number = info->may_have_arrived ? 0 : retry_number;
     message.is_repeat_requested |=
         info->may_have_arrived && (message.has_sender_lost_disk || message.has_receiver_lost_disk);
-    const bool is_forgotten = info->may_have_arrived && message.has_sender_lost_disk;
+    // An old copy of the sender's disk still holds a purged message, which the receiver has skipped.
+    const bool is_forgotten = (info->may_have_arrived || message.was_purged_by_sender) && message.has_sender_lost_disk;
     if (!may_have_expired(stream, message) && !is_forgotten && !message.is_purged && !message.is_damaged) {
       add_violation(stream, index, "the message expired early");
     }
@@ -226,6 +227,7 @@ void DeliveryChecker::purge_outbox_message(Stream& stream, MessageId id) {
   for (Message& message : stream.messages) {
     // An unconfirmed post may have any id.
     message.is_purged_by_sender |= message.confirmed_ids.contains(id) || !message.id;
+    message.was_purged_by_sender |= message.is_purged_by_sender;
     message.is_retried |= !message.id;
   }
   stream.is_expired_count_exact = false;

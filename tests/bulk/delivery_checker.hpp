@@ -69,8 +69,9 @@ class DeliveryChecker {
     bool is_retried = false;
     bool is_purged = false;            // From the inbox.
     bool is_purged_by_sender = false;  // And not posted again since.
-    bool is_damaged = false;           // On either side.
-    std::size_t retry_number = 0;      // Of the stream's last successful retry that listed it.
+    bool was_purged_by_sender = false;
+    bool is_damaged = false;       // On either side.
+    std::size_t retry_number = 0;  // Of the stream's last successful retry that listed it.
     bool is_repeat_requested = false;
     bool is_acknowledgement_lost = false;        // By the receiver.
     bool is_acknowledgement_unrecorded = false;  // By the sender, when the receiver lost it.
