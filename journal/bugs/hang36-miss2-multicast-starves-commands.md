@@ -10,8 +10,11 @@ controller started at 6 Mbit/s, and it took a second to come down.
 
 That alone lost 1 to 4 packets of a burst of 40 at 10% loss, so a burst also gets the rate that its repeats need.
 
-**Still open.** On real daemons the feed left 96.8 to 100% of commands on time in six runs, four of them on a loaded machine, and 100% without broadcasts.
-The repeats still fill the link, and the rate probably overshoots each time that it grows.
+On real daemons the feed left 96.8 to 100% of commands on time in six runs, four of them on a loaded machine, and 100% without broadcasts.
+The repeats still filled the link.
+
+**Second fix.** The [group pacer](hang49-multicast-overloads-slow-mesh.md) keeps the mean queue at 5 ms, where the target had been 12, and grows by a tenth as much near it.
+While a feed's repeats ramp up, a queue of 25 ms already ends the ramp. In the simulator the feed went from 0.987 of commands to 0.998.
 
 **Cost.** A new feed has fewer repeats for about a second.
 

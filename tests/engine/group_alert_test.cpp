@@ -41,7 +41,7 @@ void join_group(EngineNetwork& network) {
   }
 }
 
-TEST(GroupAlertTest, DISABLED_OutlastsAFadeAndTheAlertsAfterIt) {
+TEST(GroupAlertTest, OutlastsAFadeAndTheAlertsAfterIt) {
   for (const bool has_broadcasts : {false, true}) {
     for (const Duration fade : {300ms, 600ms, 1200ms}) {
       EngineNetwork network(3, {make_mesh()});

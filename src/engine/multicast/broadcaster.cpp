@@ -168,7 +168,7 @@ void Broadcaster::offer_packet(const GroupPacket& packet, const IpAddress& group
   // A repeated packet has spent part of its deadline on the first hop.
   const Duration spread =
       std::min(kMaxSpread, node_.get_class(packet.traffic_class).deadline * 7 / 10) / (packet.origin ? 3 : 1);
-  const int copy_count = plan_copy_count();
+  const int copy_count = pacer_.is_link_busy() ? std::max(2, plan_copy_count() / 2) : plan_copy_count();
   for (Entry& entry : entries_) {
     entry.is_superseded |= packet.supersession_key != 0 && entry.packet.supersession_key == packet.supersession_key &&
                            entry.packet.stream_id == packet.stream_id;

@@ -26,6 +26,8 @@ constexpr Duration kMaxQueuedSilence = 250ms;
 constexpr Duration kTargetDelay = 5ms;
 constexpr double kMinError = -4;
 constexpr double kErrorWeight = 0.15;
+// A mean delay above that which the lower classes keep by themselves.
+constexpr Duration kBusyDelay = 12ms;
 constexpr double kBusyError = 0.6;
 // Of the congested rate. A delay above the target lowers the rate only to this share, and a lower rate recovers to it.
 constexpr double kRecoveredShare = 0.5;
@@ -33,12 +35,14 @@ constexpr double kRecoveryGain = 1;
 // Otherwise the relative growth in a second starts at kMinGain, and doubles in each kGainPeriod without a queue.
 constexpr double kMinGain = 0.03;
 constexpr double kMaxGain = 8;
+constexpr double kMaxTolerantGain = 2;  // The tolerance hides the start of a new queue.
 constexpr Duration kGainPeriod = 1500ms;
 // In bytes per second squared, for all nodes together.
 constexpr double kAdditiveIncrease = 2000;
 constexpr Duration kQueueMemory = 10s;
 
 constexpr double kMinRate = 1000;
+constexpr double kNearMinRate = 1.5 * kMinRate;
 // A decrease removes the queue in about this time.
 constexpr Duration kDrainDuration = 150ms;
 constexpr double kMinDecreaseFactor = 0.6;
@@ -51,6 +55,15 @@ constexpr Duration kSteadyDuration = 300ms;
 constexpr Duration kSteadyRange = 30ms;
 constexpr Duration kEpisodeProbeInterval = 30ms;
 constexpr Duration kMinPingDelay = 30ms;
+
+constexpr Duration kLongQueueDelay = 45ms;
+constexpr Duration kMaxReturnInterval = 3s;
+constexpr double kReturnDecreaseFactor = 0.3;
+constexpr double kMaxNegligibleRate = 3000;
+constexpr Duration kMaxPromptForeignDelay = 120ms;
+constexpr double kForeignHeadroom = 1.5;
+// Several cycles of a TCP sender.
+constexpr Duration kForeignQueueMemory = 15s;
 
 constexpr Duration kPacerCredit = 10ms;
 constexpr Duration kRampMemory = 300ms;
@@ -95,10 +108,18 @@ Duration GroupPacer::get_delay_rise(PeerId member) const {
 
 bool GroupPacer::has_recent_queue() const { return node_.now - state_.queue_time < kQueueMemory; }
 
-bool GroupPacer::is_ramping() const { return node_.now - ramp_time_ < kRampMemory && !load_detector_.has_load(link_); }
+bool GroupPacer::is_ramping() const {
+  return node_.now - ramp_time_ < kRampMemory && !load_detector_.has_load(link_) && get_tolerance() == 0us;
+}
+
+Duration GroupPacer::get_tolerance() const {
+  return node_.now - foreign_time_ < kForeignQueueMemory ? foreign_delay_ : 0us;
+}
+
+bool GroupPacer::is_link_busy() const { return mean_delay_ > to_seconds(kBusyDelay) && load_detector_.has_load(link_); }
 
 bool GroupPacer::is_link_clear() const {
-  return !has_recent_queue() && latest_delay_ <= kDefaultThresholds.probe_delay &&
+  return !has_recent_queue() && latest_delay_ <= kDefaultThresholds.probe_delay + get_tolerance() &&
          get_overdue_duration(1).value_or(0us) <= 0us;
 }
 
@@ -153,7 +174,8 @@ void GroupPacer::mark_limited() {
 void GroupPacer::update_rate() {
   read_acknowledgements();
   review_overdue_probes();
-  if (has_recent_queue() && pause_end_ <= node_.now && find_path(sampled_probe_.member) != nullptr) {
+  if ((has_recent_queue() || mean_delay_ > to_seconds(kBusyDelay)) && pause_end_ <= node_.now &&
+      find_path(sampled_probe_.member) != nullptr) {
     load_detector_.send_query(link_, sampled_probe_.member);
   }
   if (probes_.empty()) {
@@ -212,7 +234,7 @@ void GroupPacer::review_overdue_probes() {
   const TimePoint now = node_.now;
   const Thresholds& thresholds = get_thresholds(is_regulating() || is_ramping());
   const Duration inbound_delay = now - inbound_time_ < kInboundSampleLifetime ? std::ranges::min(inbound_delays_) : 0us;
-  if (inbound_delay > thresholds.inbound_delay &&
+  if (inbound_delay > thresholds.inbound_delay + get_tolerance() &&
       (latest_delay_ > kMinConfirmingDelay || get_overdue_duration(0) > 0us)) {
     pause_sending(kPollInterval);
     decrease_rate(inbound_delay, now - inbound_delay - kEpisodeProbeInterval);
@@ -222,7 +244,9 @@ void GroupPacer::review_overdue_probes() {
   if (!is_regulating() && now - path.link.receive_time > kMaxQueuedSilence) return;
   const double loss = path.model.loss.get_loss();
   const std::size_t index = thresholds.overdue_index + static_cast<std::size_t>(kOverdueIndexPerLoss * loss);
-  if (get_overdue_duration(index) > thresholds.overdue_duration) pause_sending(kPollInterval);
+  if (get_overdue_duration(index) > thresholds.overdue_duration + 2 * get_tolerance()) {
+    pause_sending(kPollInterval);
+  }
 }
 
 void GroupPacer::pause_sending(Duration duration) {
@@ -235,10 +259,17 @@ void GroupPacer::pause_sending(Duration duration) {
 void GroupPacer::add_sample(Duration delay, TimePoint send_time) {
   const Thresholds& thresholds = get_thresholds(is_regulating() || is_ramping());
   const Duration interval = std::min(kMaxSampleInterval, node_.now - std::exchange(sample_time_, node_.now));
+  update_average(mean_delay_, to_seconds(delay), kErrorWeight);
   // One sample may have met a burst.
   const Duration lasting_delay = std::min(delay, std::exchange(latest_delay_, delay));
-  if (episode_ && delay <= kDrainedDelay && send_time > episode_->start_time) episode_.reset();
-  if (lasting_delay <= (episode_ ? kDrainedDelay : thresholds.probe_delay)) return adjust_rate(delay, interval);
+  if (episode_ && delay <= kDrainedDelay && send_time > episode_->start_time) {
+    finish_episode();
+  }
+  if (episode_) episode_->max_delay = std::max(episode_->max_delay, delay);
+  if (get_tolerance() > 0us && lasting_delay > kDrainedDelay) foreign_time_ = node_.now;
+  if (lasting_delay <= (episode_ ? kDrainedDelay : thresholds.probe_delay + get_tolerance())) {
+    return adjust_rate(delay, interval);
+  }
   if (episode_ && accept_steady_delay(delay, send_time)) return;
   decrease_rate(delay, send_time);
   if (decrease_time_ == node_.now) pause_sending(std::min(kMaxPause, delay - kDrainedDelay));
@@ -250,12 +281,13 @@ void GroupPacer::adjust_rate(Duration delay, Duration interval) {
   if (!is_limited && state_.rate >= state_.congested_rate) return;
   const double period_count =
       to_seconds(std::min<Duration>(node_.now - state_.busy_time, 1min)) / to_seconds(kGainPeriod);
-  double gain = std::min(kMaxGain, kMinGain * std::exp2(period_count));
+  double gain = std::min(get_tolerance() > 0us ? kMaxTolerantGain : kMaxGain, kMinGain * std::exp2(period_count));
   if (state_.rate < kRecoveredShare * state_.congested_rate || load_detector_.has_load(link_)) {
     gain = std::max(gain, kRecoveryGain);
   }
-  const bool may_fall = is_limited && is_regulating() && state_.rate > kRecoveredShare * state_.congested_rate;
-  const Duration target_delay = is_regulating() ? kTargetDelay : kDefaultThresholds.probe_delay;
+  const bool may_fall =
+      is_limited && is_regulating() && state_.rate > std::max(kNearMinRate, kRecoveredShare * state_.congested_rate);
+  const Duration target_delay = is_regulating() ? kTargetDelay : kDefaultThresholds.probe_delay + get_tolerance();
   const double error = std::max(may_fall ? kMinError : 0, 1 - to_seconds(delay) / to_seconds(target_delay));
   if (error < 0) state_.queue_time = node_.now;
   update_average(mean_error_, error, kErrorWeight);
@@ -270,7 +302,7 @@ void GroupPacer::decrease_rate(Duration delay, TimePoint send_time) {
   if (send_time < decrease_time_ || now - decrease_time_ < kMinDecreaseInterval) return;
   const double send_rate = std::min(get_rate(), std::max(sampled_probe_.send_rate, get_send_rate()));
   if (!episode_) {
-    episode_ = {state_, now, send_time, latest_delay_, latest_delay_};
+    episode_ = {state_, now, send_time, latest_delay_, latest_delay_, delay};
     state_.congested_rate = send_rate;
   }
   const double factor = std::max(kMinDecreaseFactor, 1 - to_seconds(delay) / to_seconds(kDrainDuration));
@@ -291,8 +323,32 @@ bool GroupPacer::accept_steady_delay(Duration delay, TimePoint send_time) {
   latest_delay_ -= episode.min_delay;
   state_ = episode.previous_state;
   set_rate(state_.rate);
+  // The peak of a long queue of group packets is steady too.
+  const Duration rise = get_delay_rise(sampled_probe_.member);
+  if (rise < kMaxPromptForeignDelay) tolerate_queue(rise);
   episode_.reset();
   return true;
+}
+
+// A queue of group packets returns only after seconds of growth. One that returns at once lowers the rate sharply, and
+// one that returns at the minimum rate is other traffic's.
+void GroupPacer::finish_episode() {
+  const Episode episode = *std::exchange(episode_, std::nullopt);
+  foreign_time_ = kDistantPast;
+  if (episode.max_delay <= kLongQueueDelay && episode.previous_state.rate > kNearMinRate) return;
+  if (node_.now - std::exchange(overload_time_, node_.now) > kMaxReturnInterval) return;
+  if (episode.previous_state.rate <= kMaxNegligibleRate) {
+    return tolerate_queue(std::max(episode.max_delay, kLongQueueDelay));
+  }
+  if (load_detector_.has_load(link_)) return;
+  set_rate(kReturnDecreaseFactor * state_.rate);
+  state_.congested_rate = state_.rate;
+}
+
+void GroupPacer::tolerate_queue(Duration delay) {
+  foreign_delay_ = scale_duration(delay, kForeignHeadroom);
+  foreign_time_ = node_.now;
+  state_ = {state_.rate};
 }
 
 }  // namespace kestrel

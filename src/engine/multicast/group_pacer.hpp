@@ -35,6 +35,8 @@ class GroupPacer {
   [[nodiscard]] double get_rate() const { return pacer_.get_rate(); }
   // True if the rate results from a recent queue, and is not just the initial one or its growth.
   [[nodiscard]] bool has_recent_queue() const;
+  // True while the lower classes and the group packets together keep a queue, which repeats would lengthen.
+  [[nodiscard]] bool is_link_busy() const;
   // True unless there is any sign of a queue.
   [[nodiscard]] bool is_link_clear() const;
 
@@ -58,7 +60,8 @@ class GroupPacer {
     TimePoint start_time;
     TimePoint steady_time;  // The probes since then have met a delay near `steady_delay`.
     Duration steady_delay{};
-    Duration min_delay{};
+    Duration min_delay{};  // Of those probes.
+    Duration max_delay{};  // Of the whole episode.
   };
 
   [[nodiscard]] const PeerPath* find_path(PeerId member) const;
@@ -67,6 +70,8 @@ class GroupPacer {
   [[nodiscard]] bool is_regulating() const { return has_recent_queue() && !load_detector_.has_load(link_); }
   // True while the maximum rate holds back a growing load, which is then the likely cause of a new queue.
   [[nodiscard]] bool is_ramping() const;
+  // Returns the queue delay that other traffic has recently kept although the rate fell. It raises each threshold.
+  [[nodiscard]] Duration get_tolerance() const;
   // Returns for how long the probe at `index` has been unacknowledged beyond its round trip without a queue.
   [[nodiscard]] std::optional<Duration> get_overdue_duration(std::size_t index) const;
   [[nodiscard]] double get_send_rate() const;
@@ -76,6 +81,8 @@ class GroupPacer {
   void decrease_rate(Duration delay, TimePoint send_time);
   // Returns true if the episode's delay has outlasted the decreases, and now counts as the link's own.
   bool accept_steady_delay(Duration delay, TimePoint send_time);
+  void finish_episode();
+  void tolerate_queue(Duration delay);
   void review_overdue_probes();
   void pause_sending(Duration duration);
   void send_ping(PeerId member);
@@ -98,7 +105,11 @@ class GroupPacer {
   // The part of each member's queue delay that is a longer delay of the link, which its path has yet to adopt.
   std::map<PeerId, Duration> delay_rises_;
   Duration default_delay_rise_{};
+  TimePoint overload_time_ = kDistantPast;  // When the last episode ended that had a long queue or a minimal rate.
+  Duration foreign_delay_{};
+  TimePoint foreign_time_ = kDistantPast;  // When it was measured, or last needed.
   Duration latest_delay_{};
+  double mean_delay_ = 0;  // In seconds.
   double mean_error_ = 0;  // Of the delay: 1 without a queue, and 0 at the target.
   std::array<Duration, 2> inbound_delays_{};
   TimePoint inbound_time_ = kDistantPast;

@@ -1,0 +1,49 @@
+# Multicast from several nodes collapses a slow mesh
+
+**Found** in the simulator, while checking another fix. Three talkers on a 500 kbit/s mesh with broadcasts, or eight vehicles with 10 Hz positions on
+a 2 Mbit/s mesh without them, stop all commands from the first second on. Version 0.1 does the same.
+
+**Cause** (from the timelines and the code). Each sender starts at, and never goes below, a rate that is too high when several share so slow a medium. The queue passes
+half a second within the first second. The paths then count as failed, and copies for unreachable members are outside the limit.
+
+**Attempt.** The overload share was applied to groups of any size above 200 ms of queue, and members heard in the last 5 s stayed under the limit. The queue then
+stayed at 0.2 to 0.9 s for positions and mostly 1 to 2 s for voice, where it had reached 3 and 6 s, but under 10% of commands were on time. It was not kept.
+
+**Cases.** `tests/cases/network-multicast-voice-overloads-slow-mesh.toml` and `network-multicast-positions-overload-slow-mesh.toml`.
+
+## The fix
+
+A grid of simulated meshes showed that the collapse was general: most overloads by several senders left under a third of the commands. Four things sustained it.
+
+| Cause | Change |
+| --- | --- |
+| Each sender had a floor, and unicast copies to a few members had almost no limit. | `GroupPacer` has no floor above 1 kB/s. It paces broadcasts, directed frames and, through `CopyQueue`, the copies of voice and positions. |
+| A queue delays its own samples. The first decrease came 0.7 s after the onset. | The sender pauses when probes are overdue, or when other nodes' group frames arrive late. |
+| Seven copies caused 21 resends, because their acknowledgements were in the same queue. | Copies are not resent on a timeout during a pause, or while the rate is saturated. |
+| Members took late broadcasts for lost ones, and asked for unicast. | A late frame counts as marked congested. |
+
+A controller without a floor yields to every queue. Each row is a first version that was worse than before, and its remedy.
+
+| Queue | Voice on time, first version | Remedy |
+| --- | --- | --- |
+| Video or bulk of other nodes | 0.22 to 0.64 | `LoadDetector` asks the members. With such a load only a queue of 55 ms counts, and repeats are halved above 12 ms. The allocator's lease alone missed most loads. |
+| A longer delay | 0.55 to 0.82 | A delay that outlasts the decreases is subtracted, for each member until its path adopts it. |
+| Another program's TCP | 0.04 to 0.16 | A steady queue, or one that returns at the minimum rate, raises the thresholds for 15 s. |
+
+Wrong guesses: the path's reference delay is no guide, because it adopts the queue of other nodes' group packets. Three long queues in a row do not prove foreign
+traffic, and trusting that brought the collapse back. Sending a burst anyway at its timeout made a queue of 3 s. A probe directly behind a frame measures that frame.
+Marking every frame as backlogged during a pause ended the late commands of an onset, but postponed the confirmation of a longer delay by 0.4 to 0.6 s. It was not kept.
+
+| Commands on time (simulator, 12 seeds, before delay probes were added) | Before | After |
+| --- | --- | --- |
+| Three talkers on 500 kbit/s | 0.137 | 0.979 |
+| Eight talkers on 1.2 Mbit/s | 0.137 | 0.985 |
+| Eight vehicles' positions on 2 Mbit/s without broadcasts | 0.132 | 0.979 |
+
+**Still open.** The onset of an overload costs about half a second of commands, and several seconds if it is many times the link's rate. Commands can then be late.
+The [delay probes](own-queue-taken-for-delay.md) of all paths add to such a queue. With them the first row is 0.84, and a mesh that is too slow for its nodes' probes can still collapse.
+
+**Cost.** When another program's TCP first fills the link, group packets stop for a few seconds. Behind a buffer of 480 ms, 0.5 to 0.6 of the unicast copies of positions arrive,
+where 0.98 did. A rise of the delay by over 55 ms costs about a second of speech. The two messages of `LoadDetector` are new.
+
+**Tests.** `GroupOverloadTest`, and the scenarios `multicast-beside-bulk` and `multicast-foreign-queue`.
