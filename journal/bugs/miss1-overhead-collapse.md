@@ -8,4 +8,4 @@
 
 **Left.** The simulated `wifi-all-peers` still misses its bound for voice.
 
-**Tests.** `OverheadTest`, the scenarios `wifi-all-peers` and `serial-multipoint-idle`, and the cases `command-probe-storm`, `capacity-idle-multipoint` and `command-offline-peers`.
+**Tests.** `OverheadTest`, the scenarios `wifi-all-peers` and `serial-multipoint-idle`, and the cases `command-probe-storm`, `capacity-idle-multipoint` and `command-offline-peers`. The case `command-all-peers-wifi` shows what is left.

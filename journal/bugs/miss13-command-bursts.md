@@ -8,6 +8,8 @@
 
 **Left.** The first burst on a path meets the initial guess of its rate, 400 kbit/s, and still loses about 40%. With real daemons on a loaded host, the tester's case then misses 0.35 to 7% in all, and its limit is 1%. Bursts of eight commands of 1,000 bytes miss 1.7% in virtual time, against 29% before.
 
+At 30% loss each command needs 6 copies for 99.9%. For 25 commands of 250 bytes that is 38 kB within 35 ms, or 9 Mbit/s, and the first report comes too late to help. Assuming such a rate would queue 760 ms on an unmeasured link of 400 kbit/s, so a fix has to measure the path before the burst.
+
 **Failed attempt.** Letting the repeats take nearly the whole rate changed nothing, because the rate is unknown at the first burst.
 
 **Test.** `ClassIsolationTest.BurstsOfCommandsAreRepeatedWhole`.

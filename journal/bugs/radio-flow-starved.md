@@ -8,4 +8,4 @@
 
 **Left.** Each flow plans its repeats alone, so packets of several flows that coincide get fewer. The test requires 95% for each flow, not 99.9%. When all seven flows sent within the same 100 ms, the worst got 87%. With real daemons, the busy flows got 94 to 97%.
 
-**Test.** `ClassIsolationTest.LightCommandFlowsShareALossyRadio`.
+**Test.** `ClassIsolationTest.LightCommandFlowsShareALossyRadio`. The case `command-flows-share-radio` shows what is left.

@@ -10,7 +10,7 @@
 
 **Fix.** The node whose commands suffer is the one that can see the sharing: `CommandDelayDetector` notices that their path is late while other peers' load is. It then asks the senders to yield. They grow by 3% in a round, send frames of 1 ms, allow nothing more for the jitter, and keep their estimate of it. A path with only small frames takes no upper bound from a delay that other peers' load explains.
 
-Missed commands in 14 meshes of 2 to 8 Mbit/s with 2 to 8 senders, up to 20 ms of jitter and up to 30% loss: about 14% before, 0.26% after. In the case itself, 31% and at most 0.1%.
+Missed commands in 14 meshes of 2 to 8 Mbit/s with 2 to 8 senders, up to 20 ms of jitter and up to 30% loss: 13% before, 0.26% after. In the case itself, 31% before and 0.04% after, or 0.2% on the worst of 12 seeds.
 
 **Failed attempts.**
 
@@ -22,4 +22,4 @@ Missed commands in 14 meshes of 2 to 8 Mbit/s with 2 to 8 senders, up to 20 ms o
 
 **Left.** With five or more senders on 2 to 4 Mbit/s at 30% loss, 1 to 3% of the commands still miss. The first queue comes before the request. A node that commands but receives none of the load sends no request.
 
-**Tests.** The scenario `mesh-jitter-uploads` (89% before), and the case `shared-jitter-delays-commands`.
+**Tests.** The scenario `mesh-jitter-uploads` (89% before), and the case `shared-jitter-delays-commands`. The case `shared-jitter-thin-mesh` shows what is left.
