@@ -136,8 +136,9 @@ bool RetransmitSender::send_next() {
 void RetransmitSender::drop_if_stale(Packet& packet) {
   if (!packet.is_new || get_now() - packet.ingress_time <= get_deadline(packet) - get_now()) return;
   if (get_class() != TrafficClass::kVideo &&
-      (packet.is_deferrable || packet.is_selected || !is_overdue(packet, new_bytes_)))
+      (packet.is_deferrable || packet.is_selected || !is_overdue(packet, new_bytes_))) {
     return;
+  }
   packet.is_new = false;
   finish_packet(packet, DropReason::kPoliced);
 }
