@@ -8,4 +8,9 @@
 
 **Fix.** A key keeps up to 1 s of the time by which it was overdue, so its mean rate is one a second.
 
+A reviewer (a model) showed that 130 ADS-B targets at 1 Hz then fill a radio, and 103 of 750 parameters arrived, where 379 to 586 had. So a key keeps
+nothing for 5 s after a transfer was shed (`routing-one-hertz-state-starves-transfer`).
+
+**Cost.** Where state at 1 Hz fills the link by itself, events wait behind it for about 1 s.
+
 **Test.** `FlowQueueTest.ThinsNoStateBelowOneASecond`; the case `traffic-one-hertz-state-halved`.

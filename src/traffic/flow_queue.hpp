@@ -97,7 +97,9 @@ class FlowQueue {
     const std::uint64_t key = get_selected_traits().supersession_key;
     if (key != 0) {
       // Ordered state keeps the time by which it was overdue, or a period just under the interval would be doubled.
-      const Duration max_credit = get_selected_traits().is_unordered ? 0us : kMaxStateInterval;
+      // While transfers are shed it does not, or many keys at that rate would starve them.
+      const bool has_credit = !get_selected_traits().is_unordered && now - shed_time_ >= kOverloadMemory;
+      const Duration max_credit = has_credit ? kMaxStateInterval : 0us;
       TimePoint& send_time = insert_key(key, now).send_time;
       send_time = std::clamp(send_time + kMaxStateInterval, now - max_credit, now);
     }

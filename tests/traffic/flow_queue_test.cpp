@@ -124,6 +124,17 @@ TEST(FlowQueueTest, ThinsNoStateBelowOneASecond) {
   }
 }
 
+TEST(FlowQueueTest, ManyKeysAtOneASecondDoNotStarveATransfer) {
+  for (const int key_count : {140, 150, 160}) {
+    TestLink link(8000, 1900ms);
+    link.run_steps(60s, [&](int step) {
+      if (step % 1000 < 6 * key_count && step % 1000 % 6 == 0) link.offer_packet(make_state(1 + step % 1000), 55);
+      if (step % 40 == 0) link.offer_packet(kTransfer, 37);
+    });
+    EXPECT_GE(link.list_sent(kTransfer).size(), 1500U / 2) << "key_count=" << key_count;
+  }
+}
+
 TEST(FlowQueueTest, ShedsATransferInLongRunsAndKeepsItsLastPacket) {
   for (const double rate : {1500, 2000, 2900}) {
     TestLink link(rate, 1900ms);
