@@ -20,7 +20,7 @@ A grid of simulated meshes showed that the collapse was general: most overloads 
 | Each sender had a floor, and unicast copies to a few members had almost no limit. | `GroupPacer` has no floor above 1 kB/s. It paces broadcasts, directed frames and, through `CopyQueue`, the copies of voice and positions. |
 | A queue delays its own samples. The first decrease came 0.7 s after the onset. | The sender pauses when probes are overdue, or when other nodes' group frames arrive late. |
 | Seven copies caused 21 resends, because their acknowledgements were in the same queue. | Copies are not resent on a timeout during a pause, or while the rate is saturated. |
-| Members took late broadcasts for lost ones, and asked for unicast. | A late frame counts as marked congested. |
+| Members took late broadcasts for lost ones, and asked for unicast. | A late frame counts as marked congested, for 400 ms. Without that limit, a reviewer (a model) found that a listener never asked for unicast after a one-way rise of the delay. |
 
 A controller without a floor yields to every queue. Each row is a first version that was worse than before, and its remedy.
 
@@ -44,6 +44,7 @@ Marking every frame as backlogged during a pause ended the late commands of an o
 The [delay probes](own-queue-taken-for-delay.md) of all paths add to such a queue. With them the first row is 0.84, and a mesh that is too slow for its nodes' probes can still collapse.
 
 **Cost.** When another program's TCP first fills the link, group packets stop for a few seconds. Behind a buffer of 480 ms, 0.5 to 0.6 of the unicast copies of positions arrive,
-where 0.98 did. A rise of the delay by over 55 ms costs about a second of speech. The two messages of `LoadDetector` are new.
+where 0.98 did. A rise of the delay by over 55 ms costs about a second of speech. After the jitter rises to 70 ms, some runs lose a third of the speech.
+The two messages of `LoadDetector` are new.
 
-**Tests.** `GroupOverloadTest`, and the scenarios `multicast-beside-bulk` and `multicast-foreign-queue`.
+**Tests.** `GroupOverloadTest`, and the scenarios `multicast-beside-bulk`, `multicast-one-way-rise` and `multicast-foreign-queue`.

@@ -10,6 +10,8 @@ constexpr Duration kUnicastDuration = 10s;
 // During speech at an unlimited rate, each beacon interval holds about five frames.
 constexpr int kMissedSpeechBeaconLimit = 3;
 constexpr Duration kCongestedQueueDelay = 25ms;
+// A delay that lasts longer without the sender's mark is the link's own, and unicast copies get a longer deadline.
+constexpr Duration kMaxSenderReaction = 400ms;
 
 // `send_time` is on the clock of `source`.
 Duration measure_queue_delay(const Peer& source, const ReceivedFrame& frame, TimePoint send_time) {
@@ -247,7 +249,8 @@ void GroupReceiver::handle_broadcast_frame(const ReceivedFrame& received) {
       }
     }
     // The sender learns of a queue only after the gaps that it causes.
-    frame->is_limited |= queue_delay > kCongestedQueueDelay;
+    if (queue_delay <= kCongestedQueueDelay) source.prompt_time = node_.now;
+    frame->is_limited |= queue_delay > kCongestedQueueDelay && node_.now - source.prompt_time < kMaxSenderReaction;
     if (!frame->is_directed) track_link(source, *frame, received.link.get_id());
     source.peer.get_connection()->handle_contact(received.link);
   }

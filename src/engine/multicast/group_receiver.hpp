@@ -52,7 +52,8 @@ class GroupReceiver {
     std::optional<LinkId> link;  // The peer's link whose broadcasts arrive.
     std::uint8_t beacon_sequence = 0;
     bool is_limited = false;
-    TimePoint voice_time = kDistantPast;  // Of the last broadcast frame with voice.
+    TimePoint voice_time = kDistantPast;   // Of the last broadcast frame with voice.
+    TimePoint prompt_time = kDistantPast;  // Of the last group frame that met no queue.
     TimePoint silence_timeout = kNever;
     DecayingSum losses{5s};
     TimePoint unicast_end = kDistantPast;  // Broadcasts were too lossy, and are not relied on before this time.
