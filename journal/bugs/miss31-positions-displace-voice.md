@@ -4,7 +4,7 @@
 
 **Cause.** Frames were limited only beside commands. Positions filled frames of 42 ms, so speech waited for the pacer behind one and then shared the next. The tester's guess, a standing queue in the link, was wrong. On thinner links, positions also counted as sparse and had the longer queue limit, because that test used a peak bandwidth that was still the initial guess.
 
-**Fix.** While positions of over 32 kbit/s flow beside voice, a frame of any class but commands and video takes at most 15 ms or 400 bytes. Positions are sparse only against the measured capacity.
+**Fix.** While positions of over 32 kbit/s flow, a frame of any class but commands and video takes at most 15 ms or 400 bytes. Positions are sparse only against the measured capacity.
 
 | Link, kbit/s | Voice on time before | After | Positions before | After |
 | --- | --- | --- | --- | --- |

@@ -46,7 +46,7 @@ class CongestionController {
   void protect_commands(Duration slack, TimePoint now);
   // Voice or positions may use this path, and must not wait for a long frame.
   void protect_urgent_traffic(TimePoint now) { urgent_time_ = now; }
-  // Heavy positions flow beside voice. Only then are small frames worth their headers and the split bundles of voice.
+  // Heavy positions flow. Only then are small frames worth their headers and the split bundles of voice.
   void mark_position_load(TimePoint now) { position_load_time_ = now; }
   // The peer's commands share this path's queue with the load of several nodes.
   void yield_to_commands(TimePoint now) { yield_time_ = now; }
