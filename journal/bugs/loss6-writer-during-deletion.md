@@ -15,3 +15,7 @@ would need a permission that the daemon lacks for other users' files. These were
 
 **Cost.** A file's space is freed 1 s later, and its name can be sent again only then. Test:
 `PeerOutboxTest.KeepsTheBytesOfAWriterThatResolvedTheNameBeforeTheRename`.
+
+**A design that closes it where links are allowed.** Rename the file into a private directory, link it to its staged name, and delete the first name
+and the directory. The directory's `IN_DELETE_SELF` should then come only after the last lookup has ended, while the data is still there. It was not built: the
+packaged daemon has no `CAP_FOWNER`, so it cannot link other users' files, and any reader would hold up the deletion.
