@@ -10,9 +10,8 @@ confirmed lost 1,811 of 6,985 messages to expiry, and real daemons 1,470 of 6,58
 3. A node that had been alone held 300 s of the whole medium when the others began.
 4. The simulator's clients did not wait for the first rate, as the daemon's do. Without that, 433 messages expired.
 
-**Fix.** The engine tells the store when its paths are contended, and the store then admits a sixteenth of the lifetime. It remembers lasting contention
-for 10 minutes, because a sender cannot see those that it starves. After 60 s of backlog, a sender that keeps meeting a queue well below the bandwidth
-recovers slowly. One whose messages are at risk keeps the fast recovery, and yields less.
+**Fix, in part.** The engine tells the store when its paths are contended, and the store then admits a sixteenth of the lifetime. It remembers lasting contention
+for 10 minutes, because a sender cannot see those that it starves. Causes 2 and 3 remain.
 
 **Attempts.** Simulated means of 4 to 24 seeds.
 
@@ -25,9 +24,10 @@ recovers slowly. One whose messages are at risk keeps the fast recovery, and yie
 | A queue target that is 3 ms higher for urgent senders | No gain. |
 | Urgency from the outbox's expiry timer | The timer outlives its message, so every sender became urgent after 10 minutes. |
 
-**Cost.** Beside other senders, and on some thin lone links, 429 comes at 37 s of backlog instead of 300 s. Long uploads that share a medium carry about 6% less.
+**Cost.** Beside other senders, and on some thin lone links, 429 comes at 37 s of backlog instead of 300 s.
 
-**Still open.** On a 2 Mbit/s mesh, starved senders take the queue for jitter or for foreign traffic. One sender can then believe that it is alone, admit
-300 s, and later lose its share. Twenty senders on 4 Mbit/s can also starve one for 10 minutes. The case `slow-mesh-uploads-expire` shows the first.
+**Still open.** In uploads that outlast the lifetime, a starved sender's backlog expires, as the case `long-uploads-expire` shows. A change of `ElasticPacer` was
+tried and is not merged: after 60 s of backlog, a sender whose reductions mostly come below 80% of the bandwidth waits 8 clear rounds before a fast recovery, unless
+`ChannelHandler::has_urgent_backlog` is true, which nothing else uses yet. An earlier form of it had no expiry in that case on 8 seeds, and a few on a 2 Mbit/s mesh.
 
-**Tests.** `BulkContentionTest`, `SharedRecoveryTest`, the scenario `mesh-late-uploads`, and the case `shared-uploads-expire`.
+**Tests.** `BulkContentionTest`, and the cases `shared-uploads-expire` and `late-uploads-expire`.

@@ -11,6 +11,9 @@ constexpr std::array<std::size_t, kClassCount> kMaxFlowCounts = {192, 64, 96, 25
 constexpr Duration kIdleFlowLifetime = 20s;
 constexpr Duration kPredecessorCheckInterval = 2ms;
 constexpr Duration kChannelDrainInterval = 100ms;
+// A lone sender meets less of other senders' queue than this, and sends above this share of the bandwidth.
+constexpr Duration kMaxLoneContention = 500us;
+constexpr double kMinLoneShare = 0.8;
 constexpr std::size_t kMaxFlowBytes = std::size_t{12} << 20;
 // By class: it may add a packet while all classes together hold less. So none can use up the memory of a higher one.
 constexpr std::array<std::size_t, kClassCount> kMaxHeldMebibytes = {30, 28, 26, 24, 16, 16};
@@ -31,6 +34,31 @@ OfferedPacket remove_counter(OfferedPacket packet, std::uint64_t implied_counter
   packet.is_uncompressed = reader.read_varint() != implied_counter || reader.get_remaining_size() == 0;
   if (!packet.is_uncompressed) packet.payload = reader.read_remaining_bytes();
   return packet;
+}
+
+// Returns true if most of the connection's load is on contended paths. A serial link is paced, and has no share.
+bool is_load_contended(const ConnectionState& state, TimePoint now) {
+  double balance = 0;
+  for (const auto& path : state.paths) {
+    const CongestionController& congestion = path->model.congestion;
+    const bool is_contended =
+        !path->link.get_traits().is_byte_stream &&
+        (congestion.get_contention() >= kMaxLoneContention ||
+         congestion.get_elastic_rate() < kMinLoneShare * congestion.get_estimator().get_bandwidth());
+    balance += (is_contended ? 1 : -1) * path->model.get_send_rate(now);
+  }
+  return balance > 0;
+}
+
+// Returns bytes per second. A path that has not been measured counts with the estimator's low initial value.
+double sum_live_capacity(const ConnectionState& state, TimePoint now) {
+  double rate = 0;
+  for (const auto& path : state.paths) {
+    if (path->get_state(now) == PathState::kDead) continue;
+    rate += path->link.get_traits().is_byte_stream ? path->link.get_rate()
+                                                   : path->model.congestion.get_estimator().get_bandwidth();
+  }
+  return rate;
 }
 
 }  // namespace
@@ -478,9 +506,12 @@ void OutboundFlows::report_channel_state() {
   ChannelHandler* handler = state_.node.channel_handler;
   if (handler == nullptr) return;
   const TimePoint now = state_.get_now();
-  const bool is_reachable =
-      std::ranges::any_of(state_.paths, [&](const auto& path) { return path->get_state(now) != PathState::kDead; });
-  const bool has_changed = std::exchange(is_reported_reachable_, is_reachable) != is_reachable;
+  const std::ptrdiff_t live_count =
+      std::ranges::count_if(state_.paths, [&](const auto& path) { return path->get_state(now) != PathState::kDead; });
+  const std::ptrdiff_t previous_count = std::exchange(live_path_count_, live_count);
+  const bool is_reachable = live_count > 0;
+  const bool has_lost_path = live_count < previous_count;
+  const bool has_changed = has_lost_path || (is_reachable && previous_count == 0);
   const bool is_backlogged = is_channel_readable_ && is_reachable && channel_ != nullptr;
   const std::uint64_t acknowledged_bytes = is_backlogged ? channel_->sender->get_acknowledged_bytes() : 0;
   const Duration elapsed = now - channel_period_start_;
@@ -488,7 +519,10 @@ void OutboundFlows::report_channel_state() {
   if (has_changed || has_sample) {
     const double rate =
         has_sample ? static_cast<double>(acknowledged_bytes - channel_period_bytes_) / to_seconds(elapsed) : 0;
-    handler->handle_channel_state(state_.peer, {is_reachable, rate}, now);
+    handler->handle_channel_state(state_.peer,
+                                  {is_reachable, rate, is_load_contended(state_, now),
+                                   has_lost_path ? std::optional(sum_live_capacity(state_, now)) : std::nullopt},
+                                  now);
   }
   if (has_changed || has_sample || !is_backlogged || channel_period_start_ == kNever) {
     channel_period_start_ = is_backlogged ? now : kNever;

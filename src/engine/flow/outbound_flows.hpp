@@ -139,7 +139,7 @@ class OutboundFlows final : public ItemListener {
 
   Flow* channel_ = nullptr;
   bool is_channel_readable_ = true;
-  bool is_reported_reachable_ = false;
+  std::ptrdiff_t live_path_count_ = 0;
   TimePoint channel_period_start_ = kNever;
   std::uint64_t channel_period_bytes_ = 0;
 };
