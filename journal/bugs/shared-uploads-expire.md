@@ -28,6 +28,6 @@ for 10 minutes, because a sender cannot see those that it starves. Causes 2 and 
 
 **Still open.** In uploads that outlast the lifetime, a starved sender's backlog expires, as the case `long-uploads-expire` shows. A change of `ElasticPacer` was
 tried and is not merged: after 60 s of backlog, a sender whose reductions mostly come below 80% of the bandwidth waits 8 clear rounds before a fast recovery, unless
-`ChannelHandler::has_urgent_backlog` is true, which nothing else uses yet. An earlier form of it had no expiry in that case on 8 seeds, and a few on a 2 Mbit/s mesh.
+its backlog needs over half of the time until its oldest message expires. An earlier form of it had no expiry in that case on 8 seeds, and a few on a 2 Mbit/s mesh.
 
 **Tests.** `BulkContentionTest`, and the cases `shared-uploads-expire` and `late-uploads-expire`.
