@@ -66,6 +66,7 @@ void ReferenceDelay::add_sample(Duration raw_delay, bool is_backlogged, TimePoin
     rise_start_ = kNever;
   }
   base_.add_sample(raw_delay, now);
+  above_base_time_ = raw_delay > base_.get_value(now) + kMinExcess ? std::min(above_base_time_, now) : kNever;
   const Duration previous_value = get_value(now);
   const bool is_large = frame_size > kMaxClearFrameSize;
   cumulative_bytes_ += static_cast<double>(frame_size);
@@ -123,7 +124,11 @@ void ReferenceDelay::raise_base(Duration raw_delay, TimePoint now) {
 }
 
 void ReferenceDelay::confirm_rise(Duration raw_delay, TimePoint now) {
-  if (rise_start_ == kNever || now - raw_delay - rise_start_ < kConfirmationTime + kMaxReactionTime) return;
+  const bool has_lasted =
+      (rise_start_ != kNever && now - raw_delay - rise_start_ >= kConfirmationTime + kMaxReactionTime) ||
+      has_left_base(now);
+  if (!has_lasted) return;
+  above_base_time_ = kNever;
   raise_base(raw_delay - jitter_ / 2, now);
   interval_ = {};
 }

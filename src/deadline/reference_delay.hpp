@@ -27,6 +27,8 @@ class ReferenceDelay {
   void set_jitter(Duration jitter);
   // `raw_delay` was the lowest for kConfirmationTime, and certainly includes no queue of the sender's.
   void raise_base(Duration raw_delay, TimePoint now);
+  // True if no sample has been near the base for long. Load can hide such a rise, and so can jitter that exceeds it.
+  [[nodiscard]] bool has_left_base(TimePoint now) const { return above_base_time_ < now - kMinTimeAboveBase; }
   // A clear frame that arrives now had `raw_delay` after a silence that did not lower it. That replaces a run of them.
   void confirm_rise(Duration raw_delay, TimePoint now);
 
@@ -51,6 +53,8 @@ class ReferenceDelay {
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
 
  private:
+  // Longer than the queue of a keyframe.
+  static constexpr Duration kMinTimeAboveBase = 1500ms;
   // Above the rate of acknowledgements and pings.
   static constexpr double kMinClearRate = 1000;
 
@@ -95,6 +99,7 @@ class ReferenceDelay {
   bool is_measured_externally_ = false;
   Interval interval_;
   TimePoint rise_start_ = kNever;  // When the first sample since one near the value was sent, plus the clock offset.
+  TimePoint above_base_time_ = kNever;  // Of the first sample since one near the base.
   TimePoint step_time_ = kDistantPast;
   ClearRun run_;
   double cumulative_bytes_ = 0;

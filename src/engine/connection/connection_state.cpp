@@ -7,6 +7,8 @@ constexpr Duration kSuspectDuration = 1s;
 constexpr Duration kAppliedLimitLifetime = 2s;
 constexpr Duration kReleaseCheckInterval = 5ms;
 constexpr Duration kMinBlockedDuration = 150ms;
+// Of recent discards. A silence costs about as many packets.
+constexpr double kMinImpairedCount = 4;
 // For the serialization of a probe, and the error of the estimate.
 constexpr Duration kFastDelayTolerance = 5ms;
 
@@ -202,6 +204,15 @@ DelayProbeRequest ConnectionState::choose_delay_probe(const InboundPath& inbound
     return DelayProbeRequest::kSilence;
   }
   if (verified_excess >= kMinLateExcess && needs_pause(inbound)) return DelayProbeRequest::kSilence;
+  // A small rise costs only some of the packets, so no pause reveals it.
+  const auto is_impaired = [&](const Discards& entry) {
+    return entry.recent_count.get_sum(node.now) >= kMinImpairedCount &&
+           node.now - entry.last_time < kMinBlockedDuration;
+  };
+  if (inbound.reference.has_left_base(node.now) &&
+      std::ranges::any_of(std::span(discards).first(to_index(TrafficClass::kVideo)), is_impaired)) {
+    return DelayProbeRequest::kSilence;
+  }
   DelayProbeRequest request = DelayProbeRequest::kNone;
   const std::optional<OffsetBounds> bounds = unverified_delay > 0us ? clock.get_inbound_bounds(node.now) : std::nullopt;
   const Duration reference = inbound.reference.get_value(node.now);

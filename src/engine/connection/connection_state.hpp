@@ -218,6 +218,7 @@ struct ConnectionState {
     std::uint64_t count = 0;
     TimePoint last_time = kDistantPast;
     TimePoint start_time = kNever;  // Of those since the last delivery.
+    DecayingSum recent_count{3s};
   };
 
   NodeContext& node;

@@ -57,7 +57,10 @@ void DelayProber::handle_ack(PeerPath& path, const AckRecord& ack) {
   probe.request = ack.delay_probe_request;
   if (probe.request == DelayProbeRequest::kNone) {
     probe.retry_interval = {};
-    if (std::exchange(probe.silence_duration, {}) > 0us) probe.accepted_delay = path.model.get_latest_delay();
+    if (std::exchange(probe.silence_duration, {}) > 0us) {
+      probe.accepted_delay = path.model.get_latest_delay();
+      if (path.model.reference.has_left_base(now)) path.model.reference.confirm_rise(probe.accepted_delay, now);
+    }
   }
 }
 
