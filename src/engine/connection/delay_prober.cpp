@@ -66,6 +66,12 @@ void DelayProber::handle_ack(PeerPath& path, const AckRecord& ack) {
 
 TimePoint DelayProber::get_padding_time(const PeerPath& path) const {
   const DelayProbe& probe = path.delay_probe;
+  // A queue of other nodes delays all paths of a shared medium at once, and their padding together would sustain it.
+  const OverheadBudget& budget = path.link.get_overhead_budget();
+  const bool has_commands = state_.get_now() - state_.offer_times[to_index(TrafficClass::kCommand)] < kMaxOfferAge;
+  if (budget.is_congested() ||
+      (budget.get_peer_count() > 1 && !has_commands && probe.request == DelayProbeRequest::kNone))
+    return kNever;
   // Large frames of voice or positions may have filled the link's buffer, which padding would overflow.
   if (state_.get_now() - probe.thin_time < kThinLinkMemory ||
       state_.get_now() - path.large_urgent_frame_time < kMaxOfferAge) {
