@@ -78,8 +78,10 @@ TimePoint DelayProber::get_padding_time(const PeerPath& path) const {
     return kNever;
   }
   if (probe.request == DelayProbeRequest::kPadding) return probe.start_time + probe.retry_interval;
+  // Another path also seems to fail if its acknowledgements have been returning on this one.
   const auto is_fast = [&](const auto& other) {
-    return other.get() != &path && other->is_alive() && state_.is_fast(*other, TrafficClass::kCommand);
+    return other.get() != &path && other->get_state(state_.get_now()) != PathState::kDead &&
+           state_.is_fast(*other, TrafficClass::kCommand);
   };
   if ((path.is_alive() && probe.step_time == kNever) || !path.model.reference.has_value() ||
       probe.unrequested_count == kMaxUnrequestedCount ||
