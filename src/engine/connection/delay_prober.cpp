@@ -49,8 +49,7 @@ void DelayProber::handle_ack(PeerPath& path, const AckRecord& ack) {
   // An acknowledgement of earlier frames does not know the last probe's result. On a long and lossy path, waiting for
   // that would cost more than a needless silence.
   if (ack.largest < probe.last_packet_number) {
-    const bool is_due = probe.silence_duration == 0us ||
-                        (is_lossy(path) && now - probe.start_time > probe.silence_duration + kConfirmationTime);
+    const bool is_due = is_lossy(path) && now - probe.start_time > probe.silence_duration + kConfirmationTime;
     if (ack.delay_probe_request != DelayProbeRequest::kSilence || !is_due) return;
     probe.silence_duration /= 2;
   }
