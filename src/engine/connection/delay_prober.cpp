@@ -69,8 +69,9 @@ TimePoint DelayProber::get_padding_time(const PeerPath& path) const {
   const OverheadBudget& budget = path.link.get_overhead_budget();
   const bool has_commands = state_.get_now() - state_.offer_times[to_index(TrafficClass::kCommand)] < kMaxOfferAge;
   if (budget.is_congested() ||
-      (budget.get_peer_count() > 1 && !has_commands && probe.request == DelayProbeRequest::kNone))
+      (budget.get_peer_count() > 1 && !has_commands && probe.request == DelayProbeRequest::kNone)) {
     return kNever;
+  }
   // Large frames of voice or positions may have filled the link's buffer, which padding would overflow.
   if (state_.get_now() - probe.thin_time < kThinLinkMemory ||
       state_.get_now() - path.large_urgent_frame_time < kMaxOfferAge) {
