@@ -7,7 +7,7 @@ seeds.
 **Cause.** Urgent traffic under 32 kB/s counted as making no queue, and a pause allowed that rate. On a slower link its
 queue stood through the pause, was confirmed as the link's delay, and extended the deadline.
 
-**First fix, replaced.** While a path's delay is above its reference, `DrainRateEstimator` measures what it delivers. Frames above half
+**Fix.** While a path's delay is above its reference, `DrainRateEstimator` measures what it delivers. Frames above half
 of that, but at least 5 kB/s, are marked as backlogged, and a pause keeps to it. A queue of the sender's then shrinks,
 which the receiver sees. Also, only a confirmed step lets a rise continue without a new wait, and a small frame behind a
 large one does not measure jitter.
@@ -23,17 +23,26 @@ not follow a foreign TCP queue, which cost 15% of commands, and acknowledgements
 Now the drain rate is suspended for 10 s after a confirmed step, and does not apply to acknowledgements.
 `timing-foreign-queue` tests that.
 
-**Its cost.** Behind foreign TCP, 1 of 32 seeds has a gap of 4 s in commands; before, the longest in 8 seeds was 0.5 s. The
+**Cost.** Behind foreign TCP, 1 of 32 seeds has a gap of 4 s in commands; before, the longest in 8 seeds was 0.5 s. The
 cause is not established.
 
 **Not kept.** Limiting the first jitter estimate to three times the mean excess helped a little, but
 `video-intra-refresh` then missed its floor.
 
-**It missed broadcast voice.** No path counts a node's group frames, and they do not pause, so their queue still passes for
+**Open: broadcast voice.** No path counts a node's group frames, and they do not pause, so their queue still passes for
 the link's delay: 160 of 1,486 commands were late at 150 kbit/s. Marking a path's frames until the group rate has
 reached its minimum only halved the late seeds, and was not kept.
 
+**Open.** The random test's remaining seeds have several causes: a first jitter estimate that includes a queue, a queue
+that other peers' frames share, a first round trip that was measured behind a queue, and a keyframe allowance, which that
+checker does not excuse. A real fleet once delivered 1,676 late commands on its radios during a stall of the emulator; that
+was not reproduced.
+
+**Test.** `OwnQueueTest`. `tests/cases/deadline-late-under-overload.sh` shows what remains.
+
 ## Delay probes
+
+**This attempt was reverted.** To resume it, revert the commit "Revert delay probes".
 
 An independent tester (a model) then showed late group voice behind a relay (WRONG59). A new property test with swinging
 rates, `ChangingLinkTest`, had late packets in 530 of 2,000 seeds.
@@ -41,13 +50,20 @@ rates, `ChangingLinkTest`, had late packets in 530 of 2,000 seeds.
 **The mechanism.** The reference rose unless a frame was marked, and the mark came from a guessed rate of one path. Every
 guess has a thinner link, and no path's rate covers broadcasts or other peers.
 
-**Fix.** The burden of proof is reversed. `VerifiedDelay` caps the base delay that deadlines use, and rises only by a
+**The attempt.** The burden of proof is reversed. `VerifiedDelay` caps the base delay that deadlines use, and rises only by a
 probe: a queue of the sender's drains during a silence and grows by padding, and a link's delay does neither. That needs no
-rate, so `DrainRateEstimator` is gone. Jitter extends a deadline only up to twice the rise between successive frames,
+rate, so `DrainRateEstimator` was removed. Jitter extends a deadline only up to twice the rise between successive frames,
 because a queue builds up gradually. The earlier rule still decides when a rise has lasted, and still guards against other
 nodes' queues.
 
-RESULTS
+| Seeds with a late packet | Without probes | With them, in intermediate versions |
+| --- | --- | --- |
+| `ChangingLinkTest` | 530 of 2,000 | 13 of 2,000 |
+| The rate falls under multicast voice | 129 of 400 | 0 of 1,000 |
+| The rate falls under commands and voice | 7 of 400 | 0 of 1,000 |
+| A new path starts under overload | 3 of 400 | 1 of 1,000 |
+
+The testers' cases with real daemons passed, and the longest gap behind foreign TCP in 16 seeds fell from 4.2 to 0.8 s.
 
 **Cost.** The wire has a new record and two bits in acknowledgements. A real rise is followed later: the mean longest gap
 in 400 `lone-link` draws rose from 770 to about 810 ms, and by over 1 s in the worst, because a lost probe costs a round
@@ -62,10 +78,22 @@ delivered late are now dropped, and silences cost some more: 76% were on time in
 | The jitter limit can apply to the whole reference. | Dense frames that keep their order cannot show their jitter again, and rate control changed. It limits only deliveries. |
 | Every delayed path must keep silent. | A path whose rise was already verified lost voice to the probes of five others. |
 
-**Open.** A path's first samples need no probe, so a queue that has stood since then still counts (WRONG10). Several peers'
-acknowledgements and probes can keep a link of about 100 kbit/s busy through a silence. Other nodes do not keep silent, so
-a shared medium relies on the pause alone (WRONG8). The random test also has late video from a keyframe allowance, which
-its checker does not excuse. `ChangingLinkTest` counts the transmission time of 300 bytes as delay, as the engine does.
+**Why it was reverted.** Reviewers (models) showed blackouts in plain use.
 
-**Test.** `VerifiedDelayTest`, `OwnQueueTest` and `ChangingLinkTest`. `tests/cases/deadline-late-under-overload.sh` shows
-what remains.
+| Regression | Cause | State |
+| --- | --- | --- |
+| No commands for 7 to 21 s beside foreign TCP on a 1 Mbit/s mesh | One foreign packet takes 12 ms there, so a probe's three delays rarely agree within the jitter plus 15 ms. | Not solved. An own queue only falls in a silence, so a one-sided test over several probes may do. |
+| Bulk stopped for 54 s beside voice after a rise from 10 to 85 ms | The probe requests; the mechanism is not established. The sender's reference could not rise while one stood. | Not solved |
+| A listener had no multicast voice for 15 s after two steps | Not established | Not solved |
+| The gap after a step of 470 ms doubled or tripled | Without an unrequested probe, verification costs a round trip. | Not examined again |
+| A slow shared mesh collapsed at the start | Every path sent padding sized by the whole link's load. | Solved: no padding on a congested link. `scenarios/multicast-slow-mesh-start.toml` shows it. |
+| A gap of 780 ms instead of 660 after a rise of 238 ms | A silence followed a padded probe that had already passed. | Solved |
+
+Two simulations also missed their floors with the last version. Removing `DrainRateEstimator` was a mistake: eight position
+senders on 700 kbit/s left 78% of commands on time without it, and 89% with it.
+
+The attempt did not cover a queue that has stood since a path's first sample (WRONG10), or other nodes' queues on a shared
+medium, since those nodes do not keep silent (WRONG8).
+
+**Test.** `ChangingLinkTest` is disabled, and `tests/cases/deadline-late-under-overload.sh` runs it. It counts the transmission
+time of 300 bytes as delay, as the engine does.

@@ -35,14 +35,6 @@ bool DeadlinePolicy::is_certainly_slow(const PathDelay& path) const {
          (path.is_confirmed && path.reference - bounds_.delay > deadline_ - get_repair_window());
 }
 
-// On a path that already counts as slow, only max_deadline is left to exceed.
-Duration DeadlinePolicy::get_max_reference(const PathDelay& verified, bool is_only_path) const {
-  const bool is_slow = is_only_path ? compute_class_limit({&verified, 1}).is_extended : is_certainly_slow(verified);
-  if (!is_slow) return verified.reference;
-  return std::max(verified.reference,
-                  bounds_.delay - bounds_.get_round_trip() / 2 + max_deadline_ - get_repair_window());
-}
-
 const PathDelay* DeadlinePolicy::find_reference_path(std::span<const PathDelay> live_paths) const {
   const auto quickest = std::ranges::min_element(
       live_paths, {}, [&](const PathDelay& path) { return std::pair(!sets_reference(path), path.reference); });

@@ -10,7 +10,6 @@ namespace {
 // The range of this many uniform samples is 88% of the jitter on average.
 constexpr int kMinIntervalSampleCount = 16;
 constexpr int kMaxJitterPerRange = 4;
-constexpr int kMaxJitterPerRise = 2;
 constexpr Duration kMinExcess = 4ms;
 // The first intervals may all have met one queue, so more jitter than a cellular link's has to be in every interval.
 constexpr Duration kMaxEarlyJitter = 30ms;
@@ -31,10 +30,7 @@ void ReferenceDelay::Interval::add_sample(Duration raw_delay, bool is_backlogged
   min = std::min(min, raw_delay);
   max = std::max(max, raw_delay);
   ++sample_count;
-  const std::optional<Duration> previous_delay = std::exchange(clear_delay, std::nullopt);
   if (is_backlogged) return;
-  clear_delay = raw_delay;
-  if (previous_delay) max_rise = std::max(max_rise, raw_delay - *previous_delay);
   clear_max = std::max(clear_max, raw_delay);
   ++clear_count;
 }
@@ -66,7 +62,6 @@ void ReferenceDelay::add_sample(Duration raw_delay, bool is_backlogged, TimePoin
     rise_start_ = kNever;
   }
   base_.add_sample(raw_delay, now);
-  above_base_time_ = raw_delay > base_.get_value(now) + kMinExcess ? std::min(above_base_time_, now) : kNever;
   const Duration previous_value = get_value(now);
   const bool is_large = frame_size > kMaxClearFrameSize;
   cumulative_bytes_ += static_cast<double>(frame_size);
@@ -123,16 +118,6 @@ void ReferenceDelay::raise_base(Duration raw_delay, TimePoint now) {
   if (rise > 0us) base_.reset_value(raw_delay, now);
 }
 
-void ReferenceDelay::confirm_rise(Duration raw_delay, TimePoint now) {
-  const bool has_lasted =
-      (rise_start_ != kNever && now - raw_delay - rise_start_ >= kConfirmationTime + kMaxReactionTime) ||
-      has_left_base(now);
-  if (!has_lasted) return;
-  above_base_time_ = kNever;
-  raise_base(raw_delay - jitter_ / 2, now);
-  interval_ = {};
-}
-
 void ReferenceDelay::follow_rise(Duration raw_delay, bool is_backlogged, bool is_large, TimePoint now) {
   const bool is_excessive = raw_delay > get_value(now) + kMinExcess;
   const TimePoint send_time = now - raw_delay;
@@ -171,16 +156,11 @@ void ReferenceDelay::finish_interval(TimePoint now) {
   if (2 * interval.clear_count < kMinIntervalSampleCount) return;
   std::shift_right(heights_.begin(), heights_.end(), 1);
   heights_[0] = std::max(0us, interval.clear_max - base);
-  std::shift_right(max_rises_.begin(), max_rises_.end(), 1);
-  max_rises_[0] = interval.max_rise;
   height_count_ = std::min(height_count_ + 1, heights_.size());
   Duration height = std::ranges::min(std::span(heights_).first(height_count_));
   if (height_count_ < heights_.size()) height = std::min(height, kMaxEarlyJitter);
   // Frames that keep their order bunch near the top of the jitter, so the jitter can be a few times their range.
   jitter_ = std::min(height, kMaxJitterPerRange * std::max(0us, interval.clear_max - interval.min) + kMinExcess);
-  // A queue of small frames builds up gradually, whereas jitter jumps from one frame to the next.
-  const Duration lasting_rise = std::ranges::min(std::span(max_rises_).first(height_count_));
-  verified_jitter_ = std::max(verified_jitter_, std::min(jitter_, kMaxJitterPerRise * lasting_rise));
 }
 
 }  // namespace kestrel

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <optional>
 #include <vector>
 
 #include "base/drifting_minimum.hpp"
@@ -27,10 +26,6 @@ class ReferenceDelay {
   void set_jitter(Duration jitter);
   // `raw_delay` was the lowest for kConfirmationTime, and certainly includes no queue of the sender's.
   void raise_base(Duration raw_delay, TimePoint now);
-  // True if no sample has been near the base for long. Load can hide such a rise, and so can jitter that exceeds it.
-  [[nodiscard]] bool has_left_base(TimePoint now) const { return above_base_time_ < now - kMinTimeAboveBase; }
-  // A clear frame that arrives now had `raw_delay` after a silence that did not lower it. That replaces a run of them.
-  void confirm_rise(Duration raw_delay, TimePoint now);
 
   // A radio may be far slower than its configured `rate`, in bytes per second, so only a trickle proves a longer delay.
   void set_radio_rate(double rate) { max_clear_rate_ = std::max(rate / 6, kMinClearRate); }
@@ -47,14 +42,10 @@ class ReferenceDelay {
   // Returns when a longer delay, rather than more jitter, was last confirmed.
   [[nodiscard]] TimePoint get_step_time() const { return step_time_; }
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
-  // Returns the part of the jitter that a varying queue of the sender's could explain.
-  [[nodiscard]] Duration get_unverified_jitter() const { return std::max(0us, jitter_ - verified_jitter_); }
   // False while the first samples may all have met one queue.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
 
  private:
-  // Longer than the queue of a keyframe.
-  static constexpr Duration kMinTimeAboveBase = 1500ms;
   // Above the rate of acknowledgements and pings.
   static constexpr double kMinClearRate = 1000;
 
@@ -66,8 +57,6 @@ class ReferenceDelay {
     Duration min = Duration::max();
     Duration max = Duration::min();
     Duration clear_max = Duration::min();
-    std::optional<Duration> clear_delay;  // Of the newest sample, if it is clear.
-    Duration max_rise{};                  // From a clear sample to the next.
     int sample_count = 0;
     int clear_count = 0;
   };
@@ -95,18 +84,15 @@ class ReferenceDelay {
   std::array<std::pair<TimePoint, Duration>, 3> rises_{{{kDistantPast, 0us}, {kDistantPast, 0us}, {kDistantPast, 0us}}};
   DriftingMinimum base_{kTypicalClockDrift};
   Duration jitter_{};
-  Duration verified_jitter_{};  // The highest so far. Dense frames that keep their order could not show it again.
   bool is_measured_externally_ = false;
   Interval interval_;
   TimePoint rise_start_ = kNever;  // When the first sample since one near the value was sent, plus the clock offset.
-  TimePoint above_base_time_ = kNever;  // Of the first sample since one near the base.
   TimePoint step_time_ = kDistantPast;
   ClearRun run_;
   double cumulative_bytes_ = 0;
   double max_clear_rate_ = HUGE_VAL;
   // How far the recent intervals reached above the base. A queue comes and goes, and jitter is in all of them.
   std::array<Duration, 8> heights_{};
-  std::array<Duration, 8> max_rises_{};  // Of the same intervals.
   std::size_t height_count_ = 0;
   TimePoint backlog_time_ = kDistantPast;  // Of the newest backlogged or large sample.
   TimePoint start_ = kNever;

@@ -19,6 +19,8 @@ constexpr Duration kMaxAssumedQueue = 100ms;
 // Below the interval of a radio's pings, which would otherwise take every frame of a pause.
 constexpr Duration kMaxRadioPauseInterval = 90ms;
 constexpr double kMaxIdleShare = 0.25;  // Of the capacity.
+// Several cycles of a TCP sender.
+constexpr Duration kForeignQueueMemory = 10s;
 constexpr Duration kMinRise = 10ms;
 constexpr double kMaxStarvedRate = 4000;  // In bytes per second.
 constexpr Duration kMaxFadeDuration = 200ms;
@@ -51,9 +53,11 @@ void Path::add_frame(SentFrame frame, std::optional<Duration> ack_allowance) {
   }
   sent_bytes_.add_value(frame.wire_size, frame.send_time);
   if (frame.has_lower_tier()) lower_tier_time_ = frame.send_time;
-  if ((!frame.has_lower_tier() || fixed_rate_ > 0) && !frame.is_delay_probe) {
+  if (!frame.has_lower_tier() || fixed_rate_ > 0) {
+    // No pause holds acknowledgements back, so they alone could exceed the drain rate for good.
+    const double rate = ack_allowance ? get_drain_rate(frame.send_time) : get_unqueued_rate();
     queue_end_time_ = std::clamp(queue_end_time_, frame.send_time, frame.send_time + kMaxAssumedQueue) +
-                      from_seconds(frame.wire_size / get_unqueued_rate());
+                      from_seconds(frame.wire_size / rate);
   }
   if (configured_rate_ > 0 && ack_allowance) {
     radio_pause_time_ = frame.send_time + std::min(from_seconds(2 * frame.wire_size / reference.get_max_clear_rate()),
@@ -79,8 +83,16 @@ double Path::get_unqueued_rate() const {
          std::clamp(to_seconds(delay.get_min_round_trip().value_or(0us)) / to_seconds(kShortRoundTrip), 1.0, 3.0);
 }
 
+double Path::get_drain_rate(TimePoint now) const {
+  // A rise that outlasted the drain rate is other traffic's queue. The reference must follow that as it grows again.
+  if (now - reference.get_step_time() < kForeignQueueMemory) return get_unqueued_rate();
+  return std::min(get_unqueued_rate(), drain_.get_rate(now).value_or(HUGE_VAL));
+}
+
 bool Path::is_backlogged(TimePoint now) const {
-  const Duration tolerance = get_thin_rate() ? kMaxUnqueuedDelay : from_seconds(kMaxClearFrameSize / kMaxUnqueuedRate);
+  const Duration tolerance = get_thin_rate()
+                                 ? kMaxUnqueuedDelay
+                                 : from_seconds(kMaxClearFrameSize / std::min(kMaxUnqueuedRate, get_drain_rate(now)));
   return (lower_tier_time_ > acknowledged_send_time_ && now - lower_tier_time_ < kMaxLoadQueue) ||
          queue_end_time_ > now + tolerance;
 }
@@ -104,7 +116,7 @@ bool Path::handle_ack(const AckRecord& ack, TimePoint ack_timestamp, TimePoint r
 
   const SentFrame* frame = ack.largest > log.get_largest_acknowledged() ? log.find_frame(ack.largest) : nullptr;
   const bool has_sample = frame != nullptr;
-  if (has_sample) add_delay_sample(*frame, ack, ack_timestamp - ack.delay, now);
+  if (has_sample) add_delay_sample(*frame, ack_timestamp - ack.delay, now);
   // A command that overtakes the load, as on Wi-Fi, says nothing about its queue. A frame of the load that the previous
   // acknowledgement lacked arrived after that one was sent.
   const SendLog::LoadProgress load = log.find_load_progress(ack).value_or(SendLog::LoadProgress{});
@@ -127,6 +139,10 @@ bool Path::handle_ack(const AckRecord& ack, TimePoint ack_timestamp, TimePoint r
                                                     get_transfer_time(4 * kLargeFrameBytes));
   }
   log.handle_ack(ack, *this, now);
+  // A radio's own estimator confirms its rises.
+  if (has_sample && configured_rate_ == 0) {
+    drain_.add_sample(acknowledged_send_time_ + latest_delay_, get_excess_delay(now) > kMaxUnqueuedDelay, now);
+  }
   const std::size_t previous_mtu = mtu.get_mtu();
   mtu.finish_report(now);
   // A black hole takes whole bursts of repairs, which looks like a policer.
@@ -134,15 +150,12 @@ bool Path::handle_ack(const AckRecord& ack, TimePoint ack_timestamp, TimePoint r
   return has_sample;
 }
 
-void Path::add_delay_sample(const SentFrame& frame, const AckRecord& ack, TimePoint peer_receive_time, TimePoint now) {
+void Path::add_delay_sample(const SentFrame& frame, TimePoint peer_receive_time, TimePoint now) {
   policer_.advance_time(now);
   latest_delay_ = peer_receive_time - frame.send_time;
   acknowledged_send_time_ = frame.send_time;
   latest_net_delay_ = latest_delay_ - from_seconds(air_rate_ > 0 ? frame.wire_size / air_rate_ : 0);
-  reference.add_sample(
-      latest_net_delay_,
-      frame.is_backlogged || frame.is_behind_shared_queue || ack.delay_probe_request != DelayProbeRequest::kNone, now,
-      frame.wire_size);
+  reference.add_sample(latest_net_delay_, frame.is_backlogged || frame.is_behind_shared_queue, now, frame.wire_size);
   was_backlogged_ = frame.is_backlogged;
   if (fixed_rate_ == 0) delay.raise_jitter(reference.get_lasting_jitter());
 }
@@ -208,6 +221,7 @@ void Path::handle_item_outcome(const SentItem& item, std::uint64_t packet_number
 }
 
 void Path::handle_frame_outcome(const SentFrame& frame, std::optional<bool> is_lost) {
+  if (frame.is_acknowledged) drain_.add_arrival(frame.wire_size);
   // Abandoned frames count too, because a black hole that takes most frames also fails the path.
   mtu.add_outcome(frame.wire_size, !frame.is_acknowledged);
   if (!is_lost || frame.wire_size > mtu.get_mtu()) return;

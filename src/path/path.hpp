@@ -1,6 +1,7 @@
 // Everything that the sender measures and controls on one path.
 #pragma once
 
+#include "deadline/drain_rate_estimator.hpp"
 #include "deadline/reference_delay.hpp"
 #include "path/delay_envelope.hpp"
 #include "path/delay_estimator.hpp"
@@ -95,16 +96,19 @@ class Path : private SendLog::Observer {
  private:
   void handle_item_outcome(const SentItem& item, std::uint64_t packet_number, bool has_arrived) override;
   void handle_frame_outcome(const SentFrame& frame, std::optional<bool> is_lost) override;
-  void add_delay_sample(const SentFrame& frame, const AckRecord& ack, TimePoint peer_receive_time, TimePoint now);
+  void add_delay_sample(const SentFrame& frame, TimePoint peer_receive_time, TimePoint now);
   // Gives rate control the raw delay of a frame that shows the queue which video and elastic traffic meet.
   void add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoint now);
   [[nodiscard]] Duration get_transfer_time(double byte_count) const;
   [[nodiscard]] std::optional<double> get_thin_rate() const;
   [[nodiscard]] double get_unqueued_rate() const;
+  // The same, or less while a queue of this path's own may stand.
+  [[nodiscard]] double get_drain_rate(TimePoint now) const;
   [[nodiscard]] Duration get_ack_loss_allowance() const;
 
   PolicerDetector& policer_;
   OverloadDetector overload_;
+  DrainRateEstimator drain_;
   SendListener& listener_;
   double fixed_rate_;
   double configured_rate_;

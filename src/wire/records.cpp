@@ -14,7 +14,6 @@ enum RecordType : std::uint8_t {
   kOverduePing = 0x02,
   kChallenge = 0x03,
   kResponse = 0x04,
-  kDelayProbe = 0x05,
   kFlow = 0x06,
   kDemand = 0x07,
   kGrant = 0x08,
@@ -45,9 +44,8 @@ constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 48;
 constexpr std::uint64_t kMaxTickCount = std::uint64_t{1} << 32;
 constexpr std::size_t kMaxContextSize = 64;
 constexpr int kPriorityBias = 3;
-// The requests for a pause and a delay probe share a varint of at most 2 bytes with the bitmap size.
+// The request for a pause shares a varint of at most 2 bytes with the bitmap size.
 constexpr std::uint64_t kPauseUnit = 2 * kMaxAckBitmapSize;
-constexpr std::uint64_t kDelayProbeUnit = 2 * kPauseUnit;
 // A rate is sent as kRateCodesPerOctave * log2(1 + bytes per second).
 constexpr double kRateCodesPerOctave = 256;
 constexpr std::uint64_t kMaxRateCode = 40 * 256;
@@ -112,18 +110,12 @@ GrantRecord read_grant(ByteReader& reader) {
   return record;
 }
 
-DelayProbeRecord read_delay_probe(ByteReader& reader) {
-  const std::uint64_t bits = reader.read_varint(kMaxCounter);
-  return {bits / 2, bits % 2 != 0, std::chrono::milliseconds(reader.read_varint(UINT16_MAX))};
-}
-
 AckRecord read_ack(ByteReader& reader, std::uint8_t path_id, bool has_lease) {
   AckRecord record{.path_id = path_id, .largest = reader.read_varint(kMaxCounter)};
   record.delay = kFineTick * static_cast<std::int64_t>(reader.read_varint(kMaxTickCount)) - kCoarseTick;
-  const std::uint64_t ack_bits = reader.read_varint((to_index(DelayProbeRequest::kSilence) + 1) * kDelayProbeUnit - 1);
+  const std::uint64_t ack_bits = reader.read_varint(2 * kPauseUnit - 1);
   if (ack_bits % kPauseUnit > std::min(kMaxAckBitmapSize, record.largest / 8 + 1)) reader.invalidate();
-  record.requests_pause = (ack_bits & kPauseUnit) != 0;
-  record.delay_probe_request = static_cast<DelayProbeRequest>(ack_bits / kDelayProbeUnit);
+  record.requests_pause = ack_bits >= kPauseUnit;
   record.bitmap = reader.read_bytes(ack_bits % kPauseUnit);
   if (has_lease) record.lease = Lease{read_rate(reader), read_rate(reader)};
   if (!record.is_received(record.largest)) reader.invalidate();
@@ -190,8 +182,6 @@ Record read_record(ByteReader& reader, const Record* previous) {
     case kChallenge:
     case kResponse:
       return ChallengeRecord{type == kResponse, reader.read_integer(8)};
-    case kDelayProbe:
-      return read_delay_probe(reader);
     case kFlow:
       return read_flow(reader);
     case kDemand:
@@ -295,12 +285,6 @@ void write_record(ByteWriter& writer, const UsageRecord& record) {
 
 void write_record(ByteWriter& writer, const BacklogRecord& /*record*/) { writer.write_byte(kBacklog); }
 
-void write_record(ByteWriter& writer, const DelayProbeRecord& record) {
-  writer.write_byte(kDelayProbe);
-  writer.write_varint(2 * record.id + (record.is_end ? 1 : 0));
-  writer.write_varint(std::clamp<std::int64_t>(record.tolerance / 1ms, 0, UINT16_MAX));
-}
-
 void write_record(ByteWriter& writer, const LivePathsRecord& record) {
   writer.write_byte(kLivePaths);
   writer.write_varint(record.mask);
@@ -333,8 +317,7 @@ void write_record(ByteWriter& writer, const AckRecord& record) {
   writer.write_byte((record.lease ? kLeaseAck : kAck) | record.path_id);
   writer.write_varint(record.largest);
   writer.write_varint(encode_ack_delay(record.delay));
-  writer.write_varint((record.requests_pause ? kPauseUnit : 0) +
-                      to_index(record.delay_probe_request) * kDelayProbeUnit + record.bitmap.size());
+  writer.write_varint((record.requests_pause ? kPauseUnit : 0) + record.bitmap.size());
   writer.write_bytes(record.bitmap);
   if (!record.lease) return;
   write_rate(writer, record.lease->capacity);

@@ -99,17 +99,6 @@ struct Lease {
 // default and bulk data imply it.
 struct BacklogRecord {};
 
-// Padding delays no packet on a link that has room for it. Silence does, but gives a result on any link.
-enum class DelayProbeRequest : std::uint8_t { kNone, kPadding, kSilence };
-
-// Marks the frames at the start and at the end of a delay probe. If the sender's own bytes sustain a queue, their
-// delays differ by more than `tolerance`.
-struct DelayProbeRecord {
-  std::uint64_t id = 0;  // Counts the probes of the path.
-  bool is_end = false;
-  Duration tolerance{};  // The wire rounds it down to milliseconds.
-};
-
 // Bit i is set if the sender has acknowledgements for its path i.
 struct LivePathsRecord {
   std::uint16_t mask = 0;
@@ -141,7 +130,6 @@ struct AckRecord {
   ByteView bitmap;  // Byte i covers packet numbers from 8 * (largest / 8 + 1 - size + i), low bit first.
   std::optional<Lease> lease;
   bool requests_pause = false;  // Of video and elastic traffic on the path.
-  DelayProbeRequest delay_probe_request = DelayProbeRequest::kNone;
 
   [[nodiscard]] std::uint64_t get_first_covered() const { return 8 * (largest / 8 + 1 - bitmap.size()); }
   [[nodiscard]] bool is_received(std::uint64_t number) const {
@@ -209,7 +197,7 @@ struct PeerCountRecord {
 using Record =
     std::variant<PaddingRecord, PingRecord, ChallengeRecord, FlowRecord, DemandRecord, GrantRecord, UsageRecord,
                  AckRecord, PacketRecord, ParityRecord, CompactRecord, RelayRecord, PieceRecord, BacklogRecord,
-                 LivePathsRecord, DiscardRecord, WallClockRecord, PeerCountRecord, RadioDelayRecord, DelayProbeRecord>;
+                 LivePathsRecord, DiscardRecord, WallClockRecord, PeerCountRecord, RadioDelayRecord>;
 
 // Replaces the content of `records`, whose views point into `plaintext`. Returns false if any record is malformed.
 bool parse_records(ByteView plaintext, std::vector<Record>& records);
@@ -224,7 +212,6 @@ void write_record(ByteWriter& writer, const UsageRecord& record);
 void write_record(ByteWriter& writer, const BacklogRecord& record);
 void write_record(ByteWriter& writer, const LivePathsRecord& record);
 void write_record(ByteWriter& writer, const RadioDelayRecord& record);
-void write_record(ByteWriter& writer, const DelayProbeRecord& record);
 void write_record(ByteWriter& writer, const DiscardRecord& record);
 void write_record(ByteWriter& writer, const WallClockRecord& record);
 void write_record(ByteWriter& writer, const PeerCountRecord& record);

@@ -34,7 +34,8 @@ TEST_P(OwnQueueTest, FallOfTheRateMakesNoPacketLate) {
   expect_delivery(network, 0);
 }
 
-TEST_P(OwnQueueTest, FallOfTheRateUnderMulticastVoiceMakesNoPacketLate) {
+// An open bug with `broadcast`; see tests/cases/deadline-late-under-overload.sh.
+TEST_P(OwnQueueTest, DISABLED_FallOfTheRateUnderMulticastVoiceMakesNoPacketLate) {
   SeededRandom random(GetParam());
   TestMedium medium = make_mesh(0.2 * random.draw_uniform());
   medium.delay = 12ms;

@@ -129,23 +129,13 @@ RC_GTEST_PROP(RecordsTest, AckKeepsItsLeaseAndLowestClass, (bool has_lease)) {
   const AckRecord record{.largest = 8 * kMaxAckBitmapSize,
                          .bitmap = bitmap,
                          .lease = has_lease ? std::optional(lease) : std::nullopt,
-                         .requests_pause = *rc::gen::arbitrary<bool>(),
-                         .delay_probe_request = static_cast<DelayProbeRequest>(*rc::gen::inRange(0, 3))};
+                         .requests_pause = *rc::gen::arbitrary<bool>()};
   Bytes storage;
   const AckRecord parsed = transmit_record(record, storage);
   RC_ASSERT(parsed.lease.has_value() == has_lease);
   RC_ASSERT(parsed.requests_pause == record.requests_pause);
-  RC_ASSERT(parsed.delay_probe_request == record.delay_probe_request);
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).capacity, lease.capacity));
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).elastic_rate, lease.elastic_rate));
-}
-
-RC_GTEST_PROP(RecordsTest, DelayProbeRoundTrips, (std::uint32_t probe_id, bool is_end, std::uint16_t tolerance_ms)) {
-  Bytes storage;
-  const DelayProbeRecord parsed = transmit_record(DelayProbeRecord{probe_id, is_end, 1ms * tolerance_ms}, storage);
-  RC_ASSERT(parsed.id == probe_id);
-  RC_ASSERT(parsed.is_end == is_end);
-  RC_ASSERT(parsed.tolerance == 1ms * tolerance_ms);
 }
 
 RC_GTEST_PROP(RecordsTest, DemandRoundTrips,

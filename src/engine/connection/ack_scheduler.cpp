@@ -20,8 +20,6 @@ constexpr Duration kIdleSerialAckInterval = 15ms;
 constexpr std::size_t kMaxSerialBitmapSize = 10;
 // A radio's delay is reported this often, and for this long after a rise with every acknowledgement.
 constexpr Duration kRadioDelayInterval = 1s;
-// During the silence of a delay probe, reports this far apart keep the peer from failing its path.
-constexpr Duration kMaxSilentReportInterval = 32ms;
 constexpr double kMaxIdleUtilization = 0.6;
 
 // Prompt reports spare the peer the repeats of what has arrived, and cost nothing while the radio's way back is idle.
@@ -143,12 +141,6 @@ void AckScheduler::send_due_acks() {
   std::bitset<kPathIdCount> deferred_paths;
   for (const auto& path : state_.paths) {
     if (!reply_paths_[path->id] || !path->can_send()) continue;
-    if (const TimePoint ready_time = std::min(path->get_silence_end(now), path->frame_time + kMaxSilentReportInterval);
-        ready_time > now) {
-      state_.schedule_wakeup(ready_time);
-      deferred_paths.set(path->id);
-      continue;
-    }
     if (path->link.get_traits().has_paced_acks()) {
       // A frame with data usually leaves sooner, and carries the report for less.
       const TimePoint ready_time = serial_report_time_ + get_serial_ack_interval(path->link) +
@@ -240,7 +232,6 @@ bool AckScheduler::append_acks(PeerPath& path, bool only_serial) {
       ack.requests_pause =
           state_.needs_pause(*inbound) ||
           (inbound->reverse->link.is_draining() && state_.get_now() - inbound->late_load_time < kConfirmationTime);
-      ack.delay_probe_request = state_.choose_delay_probe(*inbound);
       ack.lease = inbound->reverse->link.allocator.get_lease();
     }
     if (get_record_size(ack) > writer_.get_free_space(path)) {

@@ -33,21 +33,6 @@ bool implies_backlog(const Record& record) {
          std::holds_alternative<PaddingRecord>(record);
 }
 
-void verify_delay(InboundPath& inbound, std::span<const Record> records, Duration raw_delay, bool is_backlogged,
-                  TimePoint receive_time) {
-  bool ends_probe = false;
-  for (const Record& record : records) {
-    if (const auto* probe = std::get_if<DelayProbeRecord>(&record)) {
-      inbound.verified.add_probe_frame(probe->id, probe->is_end, probe->tolerance, raw_delay, receive_time);
-      ends_probe = probe->is_end;
-    }
-  }
-  // Padding implies a backlog, so only a silence passes.
-  if (inbound.verified.add_sample(raw_delay, receive_time) && ends_probe && !is_backlogged) {
-    inbound.reference.confirm_rise(inbound.verified.get_base(receive_time), receive_time);
-  }
-}
-
 }  // namespace
 
 Connection::Connection(NodeContext& node, Session& session, const std::string& peer_name,
@@ -142,14 +127,11 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
   }
   const Duration serialization = from_seconds(
       inbound.is_serial ? static_cast<double>(wire_size) / frame.link.get_radio_delay().get_air_rate() : 0);
-  const bool is_backlogged = std::ranges::any_of(records, implies_backlog) ||
-                             frame.link.shared_queue.is_filled_by_others(state_.peer, now) ||
-                             (inbound.reverse != nullptr && inbound.reverse->model.is_filling_queue(now));
-  inbound.reference.add_sample(frame.receive_time - header.timestamp - serialization, is_backlogged, frame.receive_time,
-                               frame.bytes.size());
-  if (!inbound.is_serial) {
-    verify_delay(inbound, records, frame.receive_time - header.timestamp, is_backlogged, frame.receive_time);
-  }
+  inbound.reference.add_sample(frame.receive_time - header.timestamp - serialization,
+                               std::ranges::any_of(records, implies_backlog) ||
+                                   frame.link.shared_queue.is_filled_by_others(state_.peer, now) ||
+                                   (inbound.reverse != nullptr && inbound.reverse->model.is_filling_queue(now)),
+                               frame.receive_time, frame.bytes.size());
   inbound.excess_delay = frame.receive_time - header.timestamp - inbound.reference.get_value(now);
   if (inbound.reverse != nullptr && state_.needs_pause(inbound)) inbound.reverse->request_pause(now);
   if (std::ranges::any_of(records, is_load)) {
@@ -192,7 +174,6 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
       [&](const GrantRecord& record) { outbound_.handle_grant(record); },
       [&](const UsageRecord& record) { allocation_reporter_.handle_record(record); },
       [&](const BacklogRecord&) {},
-      [&](const DelayProbeRecord&) {},
       [&](const LivePathsRecord&) {},
       [&](const WallClockRecord& record) { deadline_reporter_.handle_record(record, header.timestamp); },
       [&](const PeerCountRecord& record) {
@@ -269,7 +250,6 @@ void Connection::handle_ack(const AckRecord& ack, const FrameHeader& header, Tim
   }
   path->link.idle_jitter.review_path(path->model.delay);
   selector_.review_pause(*path);
-  delay_prober_.handle_ack(*path, ack);
   if (path->link.get_traits().has_fixed_rate) {
     handle_radio_ack(*path, state_.peer, state_.node.records, state_.get_now());
   }
@@ -286,7 +266,6 @@ TimePoint Connection::run_pass() {
   state_.wakeup_time = kNever;
   inbound_.run_pass();
   prober_.check_paths();
-  delay_prober_.run_pass();
   path_table_.send_challenges();
   selector_.invalidate_cache();
   outbound_.run_pass();

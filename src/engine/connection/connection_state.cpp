@@ -7,8 +7,6 @@ constexpr Duration kSuspectDuration = 1s;
 constexpr Duration kAppliedLimitLifetime = 2s;
 constexpr Duration kReleaseCheckInterval = 5ms;
 constexpr Duration kMinBlockedDuration = 150ms;
-// Of recent discards. A silence costs about as many packets.
-constexpr double kMinImpairedCount = 4;
 // For the serialization of a probe, and the error of the estimate.
 constexpr Duration kFastDelayTolerance = 5ms;
 
@@ -54,20 +52,6 @@ Duration PeerPath::get_one_way_delay() const {
   return model.delay.get_min_round_trip().value_or(model.get_feedback_delay()) / 2 + model.delay.get_jitter();
 }
 
-TimePoint PeerPath::get_silence_end(TimePoint now) const {
-  if (delay_probe.silence_end != kNever) return std::max(delay_probe.silence_end, now) + kSilenceSlack;
-  const Link::Silence& silence = link.get_silence();
-  return silence.end > now && get_delay_above_base(now) >= silence.min_delay ? silence.end : kDistantPast;
-}
-
-Duration PeerPath::get_delay_above_base(TimePoint now) const {
-  if (!model.delay.has_forward_delay()) return 0us;
-  return std::max(0us, model.get_latest_delay() -
-                           std::max(model.delay.get_forward_base(now), delay_probe.accepted_delay) -
-                           model.delay.get_jitter()) +
-         model.estimate_stall_delay(now);
-}
-
 // A path that has only ever worked in one direction is paired with the best path of the other direction, or counts
 // twice if that one is slower.
 std::optional<Duration> ConnectionState::estimate_round_trip(const PeerPath& path) const {
@@ -106,12 +90,6 @@ PathDelays ConnectionState::list_inbound_delays(const DeadlinePolicy& policy, Ti
     const bool is_crowded = inbound->reverse != nullptr && inbound->reverse->link.is_crowded();
     PathDelay delay =
         make_path_delay(inbound->reference, inbound->merge_delay, node.now, policy.get_confirmation_time());
-    const Duration verified_delay = inbound->reference.get_value(node.now) - inbound->get_unverified_delay(node.now) -
-                                    (inbound->is_serial ? 0us : inbound->reference.get_unverified_jitter());
-    if (delay.reference > verified_delay) {
-      delay.reference =
-          std::min(delay.reference, policy.get_max_reference({verified_delay, delay.is_confirmed}, paths.size() == 1));
-    }
     const auto is_exempt = [&, window = policy.get_repair_window(delay)](TimePoint delivery_time) {
       return inbound->outage.get_exemption_time(ingress_time, window, policy.get_confirmation_time(is_crowded),
                                                 delivery_time) <= time;
@@ -184,49 +162,8 @@ bool ConnectionState::needs_pause(const InboundPath& inbound) const {
     return entry.start_time <= entry.last_time - kMinBlockedDuration &&
            node.now - entry.last_time < kMinBlockedDuration;
   };
-  return (inbound.excess_delay + inbound.get_unverified_delay(node.now) >= kMinLateExcess ||
-          !inbound.reference.is_confirmed()) &&
+  return (inbound.excess_delay >= kMinLateExcess || !inbound.reference.is_confirmed()) &&
          std::ranges::any_of(std::span(discards).first(to_index(TrafficClass::kVideo)), is_blocked);
-}
-
-DelayProbeRequest ConnectionState::choose_delay_probe(const InboundPath& inbound) const {
-  const Duration unverified_delay = inbound.get_unverified_delay(node.now);
-  if (inbound.is_serial) return DelayProbeRequest::kNone;
-  const Duration verified_excess =
-      inbound.excess_delay + inbound.reference.get_base(node.now) - inbound.verified.get_base(node.now);
-  // The excess itself delays the probe, so a large one is probed before the pause is due.
-  const auto is_blocked = [&](const Discards& entry) {
-    return entry.start_time <= entry.last_time - kMinBlockedDuration / 3 &&
-           node.now - entry.last_time < kMinBlockedDuration / 3;
-  };
-  if (verified_excess >= kMinBlockedDuration &&
-      std::ranges::any_of(std::span(discards).first(to_index(TrafficClass::kVideo)), is_blocked)) {
-    return DelayProbeRequest::kSilence;
-  }
-  if (verified_excess >= kMinLateExcess && needs_pause(inbound)) return DelayProbeRequest::kSilence;
-  // A small rise costs only some of the packets, so no pause reveals it.
-  const auto is_impaired = [&](const Discards& entry) {
-    return entry.recent_count.get_sum(node.now) >= kMinImpairedCount &&
-           node.now - entry.last_time < kMinBlockedDuration;
-  };
-  if (inbound.reference.has_left_base(node.now) &&
-      std::ranges::any_of(std::span(discards).first(to_index(TrafficClass::kVideo)), is_impaired)) {
-    return DelayProbeRequest::kSilence;
-  }
-  DelayProbeRequest request = DelayProbeRequest::kNone;
-  const std::optional<OffsetBounds> bounds = unverified_delay > 0us ? clock.get_inbound_bounds(node.now) : std::nullopt;
-  const Duration reference = inbound.reference.get_value(node.now);
-  for (std::size_t index = 0; bounds && index < kRealTimeClassCount; ++index) {
-    const DeadlinePolicy policy = make_policy(static_cast<TrafficClass>(index), *bounds);
-    const auto compute_window = [&](Duration path_delay) {
-      return policy.compute_limit(std::array{PathDelay{path_delay, true}}).raw_age - reference;
-    };
-    const Duration max_reference = policy.get_max_reference({reference - unverified_delay, true}, paths.size() == 1);
-    if (max_reference >= reference || compute_window(max_reference) >= compute_window(reference) * 3 / 4) continue;
-    if (node.now - discards[index].last_time < kMinBlockedDuration) return DelayProbeRequest::kSilence;
-    request = DelayProbeRequest::kPadding;
-  }
-  return request;
 }
 
 std::optional<Duration> ConnectionState::get_guaranteed_age(TrafficClass traffic_class) const {

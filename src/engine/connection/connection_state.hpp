@@ -6,7 +6,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "deadline/deadline_policy.hpp"
-#include "deadline/verified_delay.hpp"
 #include "engine/link/link.hpp"
 #include "path/path.hpp"
 #include "path/receive_log.hpp"
@@ -35,30 +34,6 @@ class ItemListener {
   virtual void handle_item_outcome(PeerPath& path, const SentItem& item, bool has_arrived) = 0;
 };
 
-// Other frames wait this much longer than a probe's silence, so that they leave after its end.
-inline constexpr Duration kSilenceSlack = 1ms;
-
-// The state of DelayProber for one path.
-struct DelayProbe {
-  std::uint64_t id = 0;
-  std::uint64_t first_packet_number = 0;
-  std::uint64_t last_packet_number = 0;
-  TimePoint thin_time = kDistantPast;      // When a probe last changed the delay, or a queue has recurred since.
-  std::uint64_t initial_silent_bytes = 0;  // Of the link, when the silence began.
-  double assumed_rate = 0;                 // At which those bytes pass the link.
-  Duration tolerance{};
-  Duration retry_interval{};
-  Duration silence_duration{};  // Of the last one, until the peer requests no probe.
-  TimePoint start_time = kDistantPast;
-  TimePoint silence_end = kNever;  // kNever unless a silence is in progress.
-  int unrequested_count = 0;       // Since the delay was last near its reference.
-  DecayingSum recent_unrequested_count{10s};
-  Duration accepted_delay = Duration::min();  // The lowest raw delay since a silence satisfied the peer.
-  Duration excess_delay{};                    // Of the last sample.
-  TimePoint step_time = kNever;               // When the present excess began, if it did so abruptly.
-  DelayProbeRequest request = DelayProbeRequest::kNone;
-};
-
 // The direction toward the peer.
 struct PeerPath final : SendListener {
   PeerPath(std::uint8_t path_id, std::uint64_t first_packet_number, Link& local_link, ItemListener& item_listener);
@@ -70,11 +45,6 @@ struct PeerPath final : SendListener {
     requested_pause_end = now + (link.get_turn_wait() > 0us ? kConfirmationTime : kRequestedPauseDuration);
   }
   [[nodiscard]] bool is_paused(TimePoint now) const { return std::max(pause_end, requested_pause_end) > now; }
-
-  // Returns until when a delay probe, of this path or of one that may share its queue, holds this path's frames back.
-  [[nodiscard]] TimePoint get_silence_end(TimePoint now) const;
-  // Returns by how much the newest acknowledged frame, or an overdue one, exceeded the base delay and the jitter.
-  [[nodiscard]] Duration get_delay_above_base(TimePoint now) const;
 
   [[nodiscard]] bool can_send() const { return link.is_up() && endpoint.has_value(); }
   [[nodiscard]] bool is_alive() const { return can_send() && model.liveness.is_alive(); }
@@ -106,8 +76,6 @@ struct PeerPath final : SendListener {
   TrafficClass paused_class{};
   // The same for video and elastic traffic, because the peer has asked for it or its own packets are late.
   TimePoint requested_pause_end = kDistantPast;
-  DelayProbe delay_probe;
-  TimePoint frame_time = kDistantPast;  // When the last frame left.
   CompactSlots compact_slots;
   TimePoint long_header_time = kDistantPast;
   DecayingSum elastic_bytes{500ms};
@@ -119,14 +87,8 @@ struct PeerPath final : SendListener {
 inline constexpr Duration kMinCongestionDelay = 40ms;
 
 struct InboundPath {
-  // Returns the part of `reference` that no probe has verified. A radio's own estimator verifies its rises.
-  [[nodiscard]] Duration get_unverified_delay(TimePoint now) const {
-    return is_serial ? 0us : std::max(0us, reference.get_base(now) - verified.get_base(now));
-  }
-
   ReceiveLog log;
   ReferenceDelay reference;
-  VerifiedDelay verified;
   std::optional<Duration> merge_delay;
   Duration net_delay{};  // The raw delay of the last accepted frame, less its airtime.
   TimePoint delay_report_time = kDistantPast;
@@ -203,8 +165,6 @@ struct ConnectionState {
 
   // True if every packet of a class is being discarded, and a pause could end that or confirm the delay of `inbound`.
   [[nodiscard]] bool needs_pause(const InboundPath& inbound) const;
-  // Returns a request if verifying the present delay of `inbound` could end that, or give a class much more time.
-  [[nodiscard]] DelayProbeRequest choose_delay_probe(const InboundPath& inbound) const;
 
   // The highest limit of a recent delivery. Deferrable packets, streams with an allowance and packets of a past outage
   // have a higher one than their class.
@@ -218,7 +178,6 @@ struct ConnectionState {
     std::uint64_t count = 0;
     TimePoint last_time = kDistantPast;
     TimePoint start_time = kNever;  // Of those since the last delivery.
-    DecayingSum recent_count{3s};
   };
 
   NodeContext& node;

@@ -53,7 +53,7 @@ std::size_t FrameWriter::get_max_record_size(const PeerPath& path, TrafficClass 
 
 std::size_t FrameWriter::get_free_space(const PeerPath& path) const {
   const auto& frame = frames_[path.id];
-  return frame ? frame->capacity - frame->writer.get_size() - frame->tail.size() - frame->padding_size : 0;
+  return frame ? frame->capacity - frame->writer.get_size() - frame->tail.size() : 0;
 }
 
 bool FrameWriter::can_extend_serial_frame(const PeerPath& path, std::size_t size) const {
@@ -207,8 +207,6 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
   OpenFrame& frame = *frames_[path.id];
   if (destination == nullptr) piggyback_.extend_frame(path);
   frame.writer.write_bytes(frame.tail);
-  if (frame.padding_size > 0) append_control(path, PaddingRecord{frame.padding_size});
-  path.frame_time = state_.get_now();
   const CipherKind cipher = path.link.get_cipher();
   frame.writer.reserve_bytes(get_tag_size(cipher));
   const MutableByteView bytes = frame.writer.get_written_bytes();
@@ -220,9 +218,7 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
   const Endpoint& endpoint = destination != nullptr ? *destination : *path.endpoint;
   const std::size_t wire_size = bytes.size() + path.link.get_overhead(endpoint);
   frame.sent.wire_size = wire_size;
-  if (path.get_silence_end(state_.get_now()) > state_.get_now()) path.link.silent_bytes += wire_size;
   frame.sent.is_backlogged = frame.sent.has_lower_tier() || path.model.is_backlogged(state_.get_now());
-  frame.sent.is_delay_probe = frame.padding_size > 0;
   frame.sent.is_behind_shared_queue = path.link.shared_queue.is_filled_by_others(state_.peer, state_.get_now());
   if (wire_size >= kMinTrainFrameSize) {
     frame.sent.is_first_on_link = path.link.start_large_frame();

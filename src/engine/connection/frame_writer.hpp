@@ -60,7 +60,6 @@ class FrameWriter {
   }
 
   void append_ping(PeerPath& path, PingRecord record);
-  void append_padding(PeerPath& path, std::size_t size) { frames_[path.id]->padding_size = size; }
   // Sends a frame of `wire_size` bytes that the peer acknowledges. It is charged to `tier` if that is set.
   void send_padding(PeerPath& path, std::size_t wire_size, std::optional<Tier> tier);
 
@@ -81,7 +80,6 @@ class FrameWriter {
     std::optional<PacketRecord> previous_packet;
     // A compact record extends to the end of the frame, so it waits at the end of the buffer and is written last.
     ByteView tail;
-    std::size_t padding_size = 0;  // Padding does too.
   };
 
   void open_frame(PeerPath& path, std::size_t wire_size);

@@ -314,7 +314,6 @@ void PathProber::send_ping(PeerPath& path, const Needs& needs) {
   const TimePoint ping_time =
       schedule.is_ping_requested ? now : std::min({get_ping_time(path, needs), get_silence_probe_time(path)});
   if (ping_time > now) return state_.schedule_wakeup(ping_time);
-  if (path.get_silence_end(now) > now) return state_.schedule_wakeup(path.get_silence_end(now));
   if (path.link.get_traits().has_fixed_rate && !selector_.acquire_path(path, TrafficClass::kCommand)) return;
   if (!acquire_turn(path, needs)) return;
 
@@ -407,7 +406,7 @@ void PathProber::send_pings(const Needs& needs) {
 void PathProber::send_padding_probes(const Needs& needs) {
   const TimePoint now = state_.get_now();
   for (const auto& path : state_.paths) {
-    if (!path->can_send() || path->get_silence_end(now) > now) continue;
+    if (!path->can_send()) continue;
     MtuProber& mtu = path->model.mtu;
     if (path->is_alive() && mtu.get_probe_time() <= now) {
       writer_.send_padding(*path, mtu.start_probe(path->model.get_feedback_delay(), now), std::nullopt);

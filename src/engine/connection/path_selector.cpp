@@ -241,7 +241,6 @@ TimePoint PathSelector::get_ready_time(const PeerPath& path, TrafficClass traffi
   const bool is_draining =
       path.link.is_draining() && (path.model.get_excess_delay(now) >= kMinLateExcess ||
                                   now - path.model.liveness.get_progress_time() > kMinLateDuration);
-  if (const TimePoint silence_end = path.get_silence_end(now); silence_end > now) return silence_end;
   if (path.pause_end > now && traffic_class >= path.paused_class) return path.pause_end;
   if (traffic_class >= TrafficClass::kVideo) {
     if (is_draining) return path.link.pause_end;

@@ -135,7 +135,6 @@ void Link::charge_elastic_frame(std::size_t wire_size) {
 
 void Link::charge_frame(std::size_t wire_size) {
   ++statistics.sent_frame_count;
-  sent_bytes_.add_value(static_cast<double>(wire_size), node_.now);
   if (is_paced()) pacer_.add_bytes(static_cast<double>(wire_size), node_.now);
   if (is_serial()) radio_rate_.add_frame(wire_size, node_.now);
 }

@@ -72,20 +72,6 @@ class Link {
     return node_.now < pause_end && node_.now - shared_queue.get_filling_time() < kConfirmationTime;
   }
 
-  // Until `end`, a delay probe holds back broadcasts, and the paths whose delay is `min_delay` above their base.
-  struct Silence {
-    TimePoint end = kDistantPast;
-    Duration min_delay{};
-  };
-  void request_silence(TimePoint end, Duration min_delay) {
-    min_delay = std::max(min_delay, kMinLateExcess);
-    silence_ = {std::max(silence_.end, end),
-                silence_.end > node_.now ? std::min(silence_.min_delay, min_delay) : min_delay};
-  }
-  [[nodiscard]] const Silence& get_silence() const { return silence_; }
-  // Returns the recent bytes per second of all frames.
-  [[nodiscard]] double get_send_rate() const { return sent_bytes_.get_rate(node_.now); }
-
   // True if Kestrel's nodes are known to saturate the medium, and frames still arrive on it.
   [[nodiscard]] bool is_crowded() const {
     return (node_.now < lease_end_ || allocator.get_lease()) && node_.now - receive_time < kConfirmationTime;
@@ -131,7 +117,6 @@ class Link {
   // Until then, one of the link's paths is paused.
   TimePoint pause_end = kDistantPast;
   TimePoint receive_time = kDistantPast;  // Of the last authentic frame.
-  std::uint64_t silent_bytes = 0;         // What paths have sent although a silence held them back.
   IdleJitter idle_jitter;
   PortSelector ports;
   CapacityAllocator allocator;
@@ -159,8 +144,6 @@ class Link {
   PeerId lease_peer_{};
   TimePoint lease_end_ = kDistantPast;
   DecayingSum elastic_bytes_{500ms};
-  DecayingSum sent_bytes_{150ms};
-  Silence silence_;
   Timer timer_;
   std::array<std::deque<PeerId>, kClassCount> waiters_;
   std::vector<std::array<bool, kClassCount>> is_waiting_;  // Indexed by peer.

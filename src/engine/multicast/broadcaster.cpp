@@ -303,7 +303,6 @@ void Broadcaster::remove_finished_entries() {
 void Broadcaster::send_due_frames() {
   const TimePoint now = node_.now;
   remove_finished_entries();
-  if (link_.get_silence().end > now) return timer_.schedule(link_.get_silence().end);
   if (!entries_.empty()) update_rate();
   while (pacer_.get_ready_time() <= now) {
     const std::vector<Entry*> entries = select_entries();

@@ -81,9 +81,6 @@ void HopSender::serve_queue(TrafficClass link_class, Queue& queue) {
   for (; !queue.entries.empty(); queue.entries.pop_front()) {
     const Entry& entry = queue.entries.front();
     if (PeerPath* path = entry.expiry_time >= state_.get_now() ? find_path(entry) : nullptr) {
-      if (const TimePoint silence_end = path->get_silence_end(state_.get_now()); silence_end > state_.get_now()) {
-        return state_.schedule_wakeup(silence_end);
-      }
       if (path->link.get_ready_time(link_class) > state_.get_now()) {
         return path->link.add_waiter(state_.peer, link_class);
       }
