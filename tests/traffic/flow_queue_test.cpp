@@ -125,7 +125,8 @@ TEST(FlowQueueTest, ThinsNoStateBelowOneASecond) {
 }
 
 TEST(FlowQueueTest, ManyKeysAtOneASecondDoNotStarveATransfer) {
-  for (const int key_count : {140, 150, 160}) {
+  // The state fits the link by itself, but not with the transfer.
+  for (const int key_count : {130, 135, 140, 145}) {
     TestLink link(8000, 1900ms);
     link.run_steps(60s, [&](int step) {
       if (step % 1000 < 6 * key_count && step % 1000 % 6 == 0) link.offer_packet(make_state(1 + step % 1000), 55);
