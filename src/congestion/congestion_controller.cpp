@@ -118,7 +118,9 @@ double CongestionController::get_max_elastic_frame_size(TimePoint now) const {
   const double bandwidth = estimator_.get_bandwidth();
   const double rate = std::clamp(estimator_.get_capacity(), bandwidth, 2 * bandwidth);
   if (!has_commands(now)) {
-    if (now - std::min(urgent_time_, position_load_time_) > kCommandProtectionTime) return shared_size;
+    const bool has_load =
+        now - position_load_time_ <= kCommandProtectionTime || elastic_bytes_.get_rate(now) > kMaxIncidentalRate;
+    if (!has_load || now - urgent_time_ > kCommandProtectionTime) return shared_size;
     return std::clamp(rate * to_seconds(kMaxFrameDurationBesideVoice), kMinLimitedFrameSize, shared_size);
   }
   const double slack_size = rate * tuning.command_slack_share * to_seconds(command_slack_);
