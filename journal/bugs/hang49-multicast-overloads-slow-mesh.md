@@ -34,17 +34,17 @@ Wrong guesses: the path's reference delay is no guide, because it adopts the que
 traffic, and trusting that brought the collapse back. Sending a burst anyway at its timeout made a queue of 3 s. A probe directly behind a frame measures that frame.
 Marking every frame as backlogged during a pause ended the late commands of an onset, but postponed the confirmation of a longer delay by 0.4 to 0.6 s. It was not kept.
 
-| Commands on time (simulator, 12 seeds, before delay probes were added) | Before | After |
+| Commands on time (simulator, 12 seeds) | Before | After |
 | --- | --- | --- |
 | Three talkers on 500 kbit/s | 0.137 | 0.979 |
 | Eight talkers on 1.2 Mbit/s | 0.137 | 0.985 |
 | Eight vehicles' positions on 2 Mbit/s without broadcasts | 0.132 | 0.979 |
 
 **Still open.** The onset of an overload costs about half a second of commands, and several seconds if it is many times the link's rate. Commands can then be late.
-The [delay probes](own-queue-taken-for-delay.md) of all paths add to such a queue. With them the first row is 0.84, and a mesh that is too slow for its nodes' probes can still collapse.
+The case is `network-multicast-sudden-overload`. With the attempt at [delay probes](own-queue-taken-for-delay.md), which every path sent at once, the first row was 0.84.
 
 **Cost.** When another program's TCP first fills the link, group packets stop for a few seconds. Behind a buffer of 480 ms, 0.5 to 0.6 of the unicast copies of positions arrive,
-where 0.98 did. A rise of the delay by over 55 ms costs about a second of speech. After the jitter rises to 70 ms, some runs lose a third of the speech.
+where 0.95 did (`network-multicast-positions-behind-deep-queue`). A rise of the delay by over 55 ms costs about a second of speech. After the jitter rises to 70 ms, some runs lose a third of the speech.
 The two messages of `LoadDetector` are new.
 
 **Tests.** `GroupOverloadTest`, and the scenarios `multicast-beside-bulk`, `multicast-one-way-rise` and `multicast-foreign-queue`.
