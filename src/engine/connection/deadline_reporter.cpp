@@ -100,6 +100,7 @@ void DeadlineReporter::handle_record(const DiscardRecord& record) {
   std::uint64_t& count = peer_discard_counts_[to_index(record.traffic_class)];
   if (record.count <= count) return;
   const std::uint64_t new_count = record.count - std::exchange(count, record.count);
+  if (record.traffic_class == TrafficClass::kCommand) state_.command_discard_time = state_.get_now();
   state_.update_counters(record.traffic_class, [&](ClassCounters& totals) {
     totals.dropped_packets[to_index(DropReason::kDiscardedByPeer)] += new_count;
   });

@@ -27,6 +27,8 @@ constexpr double kMaxDirectLoss = 0.4;
 
 // For this long after a command and a queue that peers shared, their frames are paced together.
 constexpr Duration kSharedQueueMemory = 10s;
+// Longer than the interval between the peer's reports of discards.
+constexpr Duration kDiscardMemory = 2s;
 constexpr double kSmallFrameSize = 40;
 // A shorter duration may be one keyframe.
 constexpr Duration kMinLateDuration = 150ms;
@@ -115,7 +117,12 @@ ClassPaths PathSelector::list_real_time_paths(TrafficClass traffic_class) const 
          (traffic_class == TrafficClass::kVideo || !limit.is_extended))) {
       continue;
     }
-    const Duration reference = path->get_path_delay(now, policy.get_confirmation_time()).reference;
+    Duration reference = path->get_path_delay(now, policy.get_confirmation_time()).reference;
+    // The receiver sees only short waits for the turn of a radio that is left idle, and may set its deadline by those.
+    if (reference >= limit.raw_age && traffic_class == TrafficClass::kCommand &&
+        now - state_.command_discard_time < kDiscardMemory) {
+      reference -= path->link.get_turn_wait();
+    }
     if (reference >= limit.raw_age) continue;
     // Rate control counts a small rise of the delay, and any rise on a radio, as a queue.
     const Duration rise = std::max(
