@@ -4,7 +4,7 @@
 
 **Cause.** Frames were limited only beside commands. Positions filled frames of 42 ms, so speech waited for the pacer behind one and then shared the next. The tester's guess, a standing queue in the link, was wrong. On thinner links, positions also counted as sparse and had the longer queue limit, because that test used a peak bandwidth that was still the initial guess.
 
-**Fix.** While positions of over 32 kbit/s flow, or elastic traffic flows beside voice or positions, a frame of any class but commands and video takes at most 15 ms or 400 bytes. Positions are sparse only against the measured capacity.
+**Fix.** Beside voice or positions, a frame of positions or elastic traffic takes at most 15 ms or 400 bytes. Positions are sparse only against the measured capacity.
 
 | Link, kbit/s | Voice on time before | After | Positions before | After |
 | --- | --- | --- | --- | --- |
@@ -14,7 +14,7 @@
 
 At 100 kbit/s, 50 frames of speech take about two thirds of the link with their headers, and one frame of 400 bytes takes 36 ms.
 
-**A regression, found by** an independent tester (a model). The limit first applied beside any voice or position. After a delay rise of 40 ms on 500 kbit/s, light positions then stopped and voice lost up to a quarter. It now needs such a load. With heavy positions, that rise still costs more than before: voice 94% against 98%, and positions 64% against 85%.
+**A regression, found by** an independent tester (a model). The limit first applied to the frames of voice too. After a delay rise of 40 ms on 500 kbit/s, light positions then stopped and voice lost up to a quarter. Three attempts applied it only beside heavy positions or elastic traffic, and each failed other simulations. The cost was in the split bundles of voice, so voice is exempt. The table is from before that exemption.
 
 **Failed attempt.** Frames down to 160 bytes. At 100 kbit/s the receiver confirmed their queue as the path's delay, and delivered over 1,000 packets late.
 

@@ -109,7 +109,7 @@ double CongestionController::get_link_rate(TimePoint now) const {
   return policed_rate > 0 ? std::max(policed_rate, kMinPolicedLinkRate) : estimator_.get_peak_bandwidth();
 }
 
-double CongestionController::get_max_elastic_frame_size(TimePoint now) const {
+double CongestionController::get_max_elastic_frame_size(TrafficClass traffic_class, TimePoint now) const {
   // A command can wait behind a pair of frames from each sender.
   const double shared_size =
       is_yielding(now)
@@ -118,9 +118,8 @@ double CongestionController::get_max_elastic_frame_size(TimePoint now) const {
   const double bandwidth = estimator_.get_bandwidth();
   const double rate = std::clamp(estimator_.get_capacity(), bandwidth, 2 * bandwidth);
   if (!has_commands(now)) {
-    const bool has_load =
-        now - position_load_time_ <= kCommandProtectionTime || elastic_bytes_.get_rate(now) > kMaxIncidentalRate;
-    if (!has_load || now - urgent_time_ > kCommandProtectionTime) return shared_size;
+    // Splitting the bundles of voice would only add headers.
+    if (traffic_class == TrafficClass::kVoice || now - urgent_time_ > kCommandProtectionTime) return shared_size;
     return std::clamp(rate * to_seconds(kMaxFrameDurationBesideVoice), kMinLimitedFrameSize, shared_size);
   }
   const double slack_size = rate * tuning.command_slack_share * to_seconds(command_slack_);
@@ -261,8 +260,8 @@ void CongestionController::update_contention(const CongestionSample& sample, Dur
 // end. Other senders' queue ends the allowance before their video stops for it.
 Duration CongestionController::get_burst_wait(const CongestionSample& sample, TimePoint now) const {
   const double idle_share = std::max(0.0, 1 - to_seconds(get_contention()) / tuning.stop_contention_seconds);
-  const double byte_count =
-      idle_share * tuning.burst_allowance_frames * std::min(kLargeFrameBytes, get_max_elastic_frame_size(now));
+  const double byte_count = idle_share * tuning.burst_allowance_frames *
+                            std::min(kLargeFrameBytes, get_max_elastic_frame_size(TrafficClass::kBulk, now));
   // Jitter can hide a fall of the transmission rate, which for a lone sender is the capacity.
   const bool is_alone = idle_share > 0.95 && estimator_.get_capacity() > 0;
   const double rate = std::min(estimator_.get_transmission_rate(), is_alone ? estimator_.get_capacity() : HUGE_VAL);
@@ -282,16 +281,17 @@ Duration CongestionController::get_elastic_target(const CongestionSample& sample
 
 void CongestionController::update_elastic_rate(const CongestionSample& sample, Duration interval, TimePoint now) {
   if (sample.frame.send_time < elastic_.get_reduction_time()) return;
-  const ElasticPacer::Conditions conditions{.bandwidth = estimator_.get_bandwidth(),
-                                            .peak_bandwidth = estimator_.get_peak_bandwidth(),
-                                            .send_rate = sample.send_rate,
-                                            .round_trip = round_trip_,
-                                            .queue_limit = get_queue_limit(now),
-                                            .delay_scale = get_delay_scale(),
-                                            .contention = get_contention(),
-                                            .has_foreign_queue = has_foreign_queue(),
-                                            .is_thin = get_max_elastic_frame_size(now) <= kEfficientFrameSize,
-                                            .is_yielding = is_yielding(now)};
+  const ElasticPacer::Conditions conditions{
+      .bandwidth = estimator_.get_bandwidth(),
+      .peak_bandwidth = estimator_.get_peak_bandwidth(),
+      .send_rate = sample.send_rate,
+      .round_trip = round_trip_,
+      .queue_limit = get_queue_limit(now),
+      .delay_scale = get_delay_scale(),
+      .contention = get_contention(),
+      .has_foreign_queue = has_foreign_queue(),
+      .is_thin = get_max_elastic_frame_size(TrafficClass::kBulk, now) <= kEfficientFrameSize,
+      .is_yielding = is_yielding(now)};
   const Duration target = get_elastic_target(sample, now);
   const bool is_unbounded = !elastic_.is_starting() && elastic_.get_rate() > kMaxElasticShare * conditions.bandwidth;
   // Commands that are late beside so little elastic traffic would be late without it.

@@ -46,8 +46,6 @@ class CongestionController {
   void protect_commands(Duration slack, TimePoint now);
   // Voice or positions may use this path, and must not wait for a long frame.
   void protect_urgent_traffic(TimePoint now) { urgent_time_ = now; }
-  // Heavy positions flow. Only then are small frames worth their headers and the split bundles of voice.
-  void mark_position_load(TimePoint now) { position_load_time_ = now; }
   // The peer's commands share this path's queue with the load of several nodes.
   void yield_to_commands(TimePoint now) { yield_time_ = now; }
   // This path has only small frames, and the load of other peers fills its link's queue.
@@ -68,7 +66,7 @@ class CongestionController {
   // Returns the rate of the whole medium, as far as this sender can tell.
   [[nodiscard]] double get_link_rate(TimePoint now) const;
   // Returns the largest frame that urgent traffic can wait for.
-  [[nodiscard]] double get_max_elastic_frame_size(TimePoint now) const;
+  [[nodiscard]] double get_max_elastic_frame_size(TrafficClass traffic_class, TimePoint now) const;
   [[nodiscard]] double get_elastic_rate() const { return elastic_.get_rate(); }
   // True if elastic data waits, and may use little of what real-time traffic leaves of the path.
   [[nodiscard]] bool is_elastic_starved(TimePoint now) const {
@@ -117,7 +115,6 @@ class CongestionController {
   Duration command_slack_{};
   TimePoint command_time_ = kDistantPast;
   TimePoint urgent_time_ = kDistantPast;
-  TimePoint position_load_time_ = kDistantPast;
   TimePoint yield_time_ = kDistantPast;
   TimePoint other_load_time_ = kDistantPast;
   TimePoint sample_time_ = kDistantPast;

@@ -46,7 +46,7 @@ std::size_t FrameWriter::get_max_record_size(const PeerPath& path, TrafficClass 
   if (!has_limited_frames(traffic_class) || (is_real_time(traffic_class) && path.model.get_capacity() == 0)) {
     return get_frame_capacity(path);
   }
-  const double size = std::max(path.model.congestion.get_max_elastic_frame_size(state_.get_now()),
+  const double size = std::max(path.model.congestion.get_max_elastic_frame_size(traffic_class, state_.get_now()),
                                is_real_time(traffic_class) ? kMinUrgentFrameSize : 0);
   return static_cast<std::size_t>(std::min(static_cast<double>(get_frame_capacity(path)), size));
 }

@@ -17,8 +17,6 @@ constexpr double kMaxPrecautionaryAttemptShare = 0.4;
 constexpr std::size_t kSharedFrameBytes = 110;
 // The type, age and size of a record that follows its predecessor in the flow.
 constexpr std::size_t kFollowingRecordOverhead = 5;
-// In bytes per second. Fewer positions fill no frame that voice or an event would wait for.
-constexpr double kMinHeavyPositionRate = 4000;
 constexpr Duration kParityInterval = 6ms;
 constexpr Duration kMaxParityDelay = 20ms;
 constexpr std::size_t kParityWindowSize = 48;
@@ -44,9 +42,6 @@ void RetransmitSender::offer_packet(const OfferedPacket& offered) {
   }
   if (get_class() == TrafficClass::kDefault && packets_.empty()) {
     for (const auto& path : state_.paths) path->model.congestion.skip_slow_start();
-  }
-  if (get_class() == TrafficClass::kPosition && get_offered_rate() > kMinHeavyPositionRate) {
-    for (const auto& path : state_.paths) path->model.congestion.mark_position_load(get_now());
   }
   if (offered.supersession_key != 0) newest_cumulative_ = packets_.get_end();
   append_packet(offered).supersession_key = offered.supersession_key;
