@@ -20,3 +20,9 @@ failover delay to connect again (`StandbyTest.StaysWithTheStandbyThatAReloadRena
 **Limit.** With several shards, a renamed peer that moves to another shard does not inherit its paths.
 
 **Test.** `LearnedPathReloadTest`; the case `network-reload-forgets-learned-path`.
+
+## A link that takes another's name (HANG68)
+
+A reviewer (a model) exchanged the names of two links in one reload, and commands to an idle vehicle stopped for 12 s. Links were
+matched by name first, and by socket only if the name was new. They are now matched by socket first, whatever else has changed.
+`LearnedPathReloadTest` has the three ways to reuse a name, and a new link that takes an old name.

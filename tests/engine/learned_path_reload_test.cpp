@@ -13,6 +13,7 @@ class LearnedPathReloadTest : public testing::Test {
   void start_network(Duration idle_duration) {
     network_.emplace(2);
     network_->hosts[0].settings.peers[0].paths.pop_back();
+    network_->hosts[0].settings.links[1].socket_name = "ppp0:7470";
     network_->hosts[1].settings.links[1].is_metered = true;
     network_->get_delay = [](const FieldNetwork::Datagram&) { return 20ms; };
     network_->start_nodes();
@@ -67,6 +68,36 @@ TEST_F(LearnedPathReloadTest, RenamedLinksAreMatchedByTheirSockets) {
   reload_settings(0,
                   [](EngineSettings& settings) { settings.links[1] = {.name = "wire", .socket_name = "ppp2:7470"}; });
   EXPECT_EQ(host.engine->find_link("wire"), LinkId{2});
+}
+
+TEST_F(LearnedPathReloadTest, ALinkThatTakesThePreviousNameOfAnotherKeepsItsOwnPaths) {
+  for (const auto& [first_name, second_name] : {std::pair("b", "a"), {"b", "c"}, {"c", "a"}}) {
+    network_.emplace(2);
+    FieldNetwork::Host& host = network_->hosts[0];
+    host.settings.links = {{.name = "a", .socket_name = "ppp0:7470"}, {.name = "b", .socket_name = "ppp1:7470"}};
+    host.settings.peers[0].paths.clear();
+    network_->start_node(0);
+    reload_settings(0, [&](EngineSettings& settings) {
+      settings.links[0].name = first_name;
+      settings.links[1].name = second_name;
+      settings.links[1].is_metered = true;
+    });
+    EXPECT_EQ(host.engine->find_link(first_name), LinkId{0});
+    EXPECT_EQ(host.engine->find_link(second_name), LinkId{1});
+  }
+}
+
+TEST_F(LearnedPathReloadTest, ANewLinkMayTakeThePreviousNameOfARenamedOne) {
+  network_.emplace(2);
+  FieldNetwork::Host& host = network_->hosts[0];
+  host.settings.links = {{.name = "a", .socket_name = "ppp0:7470"}};
+  host.settings.peers[0].paths.clear();
+  network_->start_node(0);
+  reload_settings(0, [](EngineSettings& settings) {
+    settings.links = {{.name = "a", .socket_name = "ppp1:7470"}, {.name = "b", .socket_name = "ppp0:7470"}};
+  });
+  EXPECT_EQ(host.engine->find_link("a"), LinkId{1});
+  EXPECT_EQ(host.engine->find_link("b"), LinkId{0});
 }
 
 TEST_F(LearnedPathReloadTest, LearnedPathThatThePeerRemovesAtTheSameTimeIsNotRestored) {

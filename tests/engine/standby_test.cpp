@@ -79,6 +79,38 @@ TEST_F(StandbyTest, MovesEveryClassWhenThePostFailsAndDoesNotReturn) {
   for (const std::uint16_t port : kPorts) expect_only_post(2, port, 50, 45);
 }
 
+TEST_F(StandbyTest, ARenameOfThePostInUseLosesNoCommandOrVoicePacket) {
+  for (const std::uint16_t port : {FieldNetwork::kCommandPort, FieldNetwork::kVoicePort}) {
+    for (const Duration delay : {10ms, 25ms, 45ms}) {
+      SCOPED_TRACE(testing::Message() << "delay_ms=" << delay / 1ms);
+      delays_ = {delay, delay};
+      start_network();
+      network_->start_nodes();
+      expect_only_post(1, port, 100, 100);
+      FieldNetwork::Host& host = network_->hosts[0];
+      host.settings.peers[0].name = "renamed";
+      host.engine->update_settings(host.settings, host.get_now());
+      expect_only_post(2, port, 100, 100);
+      expect_only_post(1, FieldNetwork::kDefaultPort, 50, 50);
+    }
+  }
+}
+
+TEST_F(StandbyTest, StaysWithTheStandbyAfterAReloadWithANewPrivateKey) {
+  start_network();
+  network_->start_nodes();
+  delays_[0].reset();
+  expect_only_post(2, FieldNetwork::kCommandPort, 250, 200);
+  delays_[0] = 5ms;
+  network_->run_for(10s);
+  Key& private_key = network_->hosts[0].settings.private_key;
+  private_key[1] ^= 1;
+  for (const int post : {1, 2}) network_->hosts[post].settings.peers[0].public_key = derive_public_key(private_key);
+  for (FieldNetwork::Host& host : network_->hosts) host.engine->update_settings(host.settings, host.get_now());
+  network_->run_for(3s);
+  for (const std::uint16_t port : kPorts) expect_only_post(2, port, 50, 50);
+}
+
 TEST_F(StandbyTest, AFadeThatMovesCommandsMovesNoClassWithALongerFailoverDelay) {
   for (const bool is_active : {true, false}) {
     for (const Duration fade : {800ms, 1500ms, 2500ms}) {
@@ -126,7 +158,8 @@ TEST_F(StandbyTest, StaysWithTheStandbyThatAReloadRenames) {
   FieldNetwork::Host& host = network_->hosts[0];
   host.settings.peers[1].name = "renamed";
   host.engine->update_settings(host.settings, host.get_now());
-  for (const std::uint16_t port : kPorts) expect_only_post(2, port, 50, 45);
+  expect_only_post(2, FieldNetwork::kDefaultPort, 50, 50);
+  for (const std::uint16_t port : kPorts) expect_only_post(2, port, 50, 50);
 }
 
 TEST_F(StandbyTest, AnOutageOfBothPostsMovesNoIdleClassWithALongerFailoverDelay) {

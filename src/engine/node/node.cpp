@@ -41,6 +41,7 @@ TimePoint Node::get_next_timeout() const {
 }
 
 void Node::apply_settings(const EngineSettings& settings) {
+  const std::vector<StandbyChoice> standby_choices = list_standby_choices();
   if (settings.private_key != context_.settings.private_key) {
     context_.settings.peers.clear();
     apply_peers({});
@@ -51,22 +52,30 @@ void Node::apply_settings(const EngineSettings& settings) {
   context_.settings = settings;
   apply_links(settings.links);
   apply_peers(settings.peers);
+  restore_standby_choices(standby_choices);
 }
 
 void Node::apply_links(const std::vector<LinkSettings>& links) {
+  // A UDP link is identified by its socket, so that it keeps its learned paths through a rename.
+  std::map<std::string, Link*> links_by_socket;
+  for (const auto& [name, id] : links_by_name_) {
+    const std::string& socket_name = find_link(id)->get_settings().socket_name;
+    if (!socket_name.empty() && std::ranges::count(links, socket_name, &LinkSettings::socket_name) == 1) {
+      links_by_socket[socket_name] = find_link(id);
+    }
+  }
+  const auto find_previous_link = [&](const LinkSettings& settings) -> Link* {
+    if (const auto entry = links_by_socket.find(settings.socket_name); entry != links_by_socket.end()) {
+      return entry->second;
+    }
+    Link* link = find_link(settings.name);
+    return link != nullptr && links_by_socket.contains(link->get_settings().socket_name) ? nullptr : link;
+  };
   decltype(links_by_name_) links_by_name;
   for (LinkSettings settings : links) {
     // The cap of a UDP link is for the whole node.
     if (settings.type == LinkType::kUdp) settings.rate_kbit /= static_cast<double>(context_.shards.count);
-    Link* link = find_link(settings.name);
-    // A UDP link that differs from a removed one only in its name keeps that one's learned paths.
-    for (auto entry = links_by_name_.begin(); link == nullptr && entry != links_by_name_.end(); ++entry) {
-      Link* previous = find_link(entry->second);
-      LinkSettings renamed = previous->get_settings();
-      const bool is_removed = std::ranges::count(links, renamed.name, &LinkSettings::name) == 0;
-      renamed.name = settings.name;
-      if (is_removed && settings.type == LinkType::kUdp && renamed == settings) link = previous;
-    }
+    Link* link = find_previous_link(settings);
     if (link == nullptr || link->get_settings().type != settings.type) {
       const auto run_peer = [this](PeerId id) {
         if (Peer* peer = find_peer(id)) peer->run_pass();
@@ -87,20 +96,27 @@ void Node::apply_links(const std::vector<LinkSettings>& links) {
   }
 }
 
-void Node::apply_peers(const std::vector<PeerSettings>& peers) {
-  RouteTable::ActivePeers active_peers = routes_.list_active_peers();
-  std::vector<Key> active_keys;
-  for (const auto& active : active_peers) {
-    active_keys.push_back(context_.directory.get_entries().at(std::get<PeerId>(active)).public_key);
+std::vector<Node::StandbyChoice> Node::list_standby_choices() const {
+  std::vector<StandbyChoice> choices;
+  for (const RouteTable::ActivePeer& active : routes_.list_active_peers()) {
+    choices.push_back({active, context_.directory.get_entries().at(active.peer).public_key});
   }
-  context_.directory.update_peers(context_.settings);
-  // A renamed peer has a new identifier, and gets the failover delay of each class to connect again.
-  for (std::size_t index = 0; index < active_peers.size(); ++index) {
-    const std::optional<PeerId> id = context_.directory.find_peer(active_keys[index]);
-    if (id && std::exchange(std::get<PeerId>(active_peers[index]), *id) != *id) {
-      std::get<TimePoint>(active_peers[index]) = context_.now;
+  return choices;
+}
+
+void Node::restore_standby_choices(const std::vector<StandbyChoice>& choices) {
+  for (auto [active, public_key] : choices) {
+    const std::optional<PeerId> id = context_.directory.find_peer(public_key);
+    // A peer with a new identifier must connect again. Commands and voice do not wait for that if another is connected.
+    if (id && std::exchange(active.peer, *id) != *id) {
+      active.confirmation_time = active.traffic_class <= TrafficClass::kVoice ? kDistantPast : context_.now;
     }
+    routes_.restore_active_peer(active);
   }
+}
+
+void Node::apply_peers(const std::vector<PeerSettings>& peers) {
+  context_.directory.update_peers(context_.settings);
   std::map<Key, PreviousPaths> previous_paths;
   for (std::unique_ptr<Peer>& peer : peers_) {
     if (!peer || context_.directory.get_entries().contains(peer->get_id())) continue;
@@ -133,7 +149,6 @@ void Node::apply_peers(const std::vector<PeerSettings>& peers) {
     peer->update_settings(settings, std::move(paths), multipoint_links);
     if (auto entry = previous_paths.extract(settings.public_key)) peer->inherit_paths(std::move(entry.mapped()));
   }
-  routes_.restore_active_peers(active_peers);
   relays_.update_peers();
   group_members_.update_members(links_);
   group_receiver_.update_groups();

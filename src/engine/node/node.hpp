@@ -38,6 +38,12 @@ class Node final : private DeliveryHandler, private PeerObserver {
  private:
   using EndpointSet = std::set<std::pair<LinkId, Endpoint>>;
 
+  // The public key identifies the peer after a reload that has changed its identifier.
+  struct StandbyChoice {
+    RouteTable::ActivePeer active;
+    Key public_key{};
+  };
+
   std::optional<DropReason> handle_ip_packet(const Delivery& delivery) override;
   void handle_service_packet(Service service, const Delivery& delivery) override;
   void handle_relay_record(PeerId peer, std::uint8_t return_path_id, const RelayRecord& record,
@@ -49,6 +55,8 @@ class Node final : private DeliveryHandler, private PeerObserver {
   std::optional<DropReason> deliver_group_packet(const Delivery& delivery);
   void apply_links(const std::vector<LinkSettings>& links);
   void apply_peers(const std::vector<PeerSettings>& peers);
+  [[nodiscard]] std::vector<StandbyChoice> list_standby_choices() const;
+  void restore_standby_choices(const std::vector<StandbyChoice>& choices);
   void forget_remote_index(PeerId peer, std::optional<std::uint32_t> index);
   // Returns a task that calls `handle` with the other shard's node and a copy of `frame`.
   template <typename Handler>

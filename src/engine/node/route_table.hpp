@@ -31,30 +31,35 @@ class RouteTable {
     routes_[make_key(prefix)].peers.push_back(peer);
   }
 
-  // The peer in use for each class of each prefix that several serve, and its confirmation time.
-  using ActivePeers = std::vector<std::tuple<RouteKey, std::size_t, PeerId, TimePoint>>;
+  // The peer in use for one class of a prefix that several serve.
+  struct ActivePeer {
+    RouteKey key;
+    TrafficClass traffic_class{};
+    PeerId peer{};
+    TimePoint confirmation_time;
+  };
 
-  [[nodiscard]] ActivePeers list_active_peers() const {
-    ActivePeers active_peers;
+  [[nodiscard]] std::vector<ActivePeer> list_active_peers() const {
+    std::vector<ActivePeer> active_peers;
     for (const auto& [key, route] : routes_) {
       for (std::size_t index = 0; index < kClassCount && route.peers.size() > 1; ++index) {
         const Selection& selection = route.selections[index];
-        active_peers.emplace_back(key, index, route.peers[selection.active_index], selection.confirmation_time);
+        active_peers.push_back(
+            {key, static_cast<TrafficClass>(index), route.peers[selection.active_index], selection.confirmation_time});
       }
     }
     return active_peers;
   }
 
-  // Skips a peer that no longer serves its prefix.
-  void restore_active_peers(const ActivePeers& active_peers) {
-    for (const auto& [key, class_index, peer, confirmation_time] : active_peers) {
-      const auto entry = routes_.find(key);
-      if (entry == routes_.end()) continue;
-      Route& route = entry->second;
-      const auto position = std::ranges::find(route.peers, peer);
-      if (position == route.peers.end()) continue;
-      route.selections[class_index] = {static_cast<std::size_t>(position - route.peers.begin()), confirmation_time};
-    }
+  // Ignores a peer that no longer serves its prefix.
+  void restore_active_peer(const ActivePeer& active) {
+    const auto entry = routes_.find(active.key);
+    if (entry == routes_.end()) return;
+    Route& route = entry->second;
+    const auto position = std::ranges::find(route.peers, active.peer);
+    if (position == route.peers.end()) return;
+    route.selections[to_index(active.traffic_class)] = {static_cast<std::size_t>(position - route.peers.begin()),
+                                                        active.confirmation_time};
   }
 
   // Returns null if no prefix contains `address`.
