@@ -18,6 +18,7 @@ constexpr std::uint64_t kAcceptsKeysFlag = 1;
 constexpr std::uint64_t kRepeatsPacketsFlag = 2;
 constexpr std::uint64_t kIsClientFlag = 4;
 constexpr std::uint64_t kHasGroupsFlag = 8;
+constexpr std::uint64_t kNeedsOwnCopiesFlag = 16;
 constexpr std::uint64_t kHasOriginFlag = 8;
 constexpr std::uint64_t kRequestsRepeatFlag = 16;
 constexpr std::uint64_t kHasTemplateFlag = 4;
@@ -133,7 +134,8 @@ Bytes encode_subscription(const Subscription& subscription) {
     writer.write_varint(subscription.link ? to_index(*subscription.link) + 1 : 0);
     writer.write_varint((subscription.accepts_keys ? kAcceptsKeysFlag : 0) |
                         (subscription.repeats_packets ? kRepeatsPacketsFlag : 0) |
-                        (subscription.is_client ? kIsClientFlag : 0) | (subscription.has_groups ? kHasGroupsFlag : 0));
+                        (subscription.is_client ? kIsClientFlag : 0) | (subscription.has_groups ? kHasGroupsFlag : 0) |
+                        (subscription.needs_own_copies ? kNeedsOwnCopiesFlag : 0));
     write_tags(writer, subscription.clients);
     writer.write_varint(subscription.target_version);
     writer.write_varint(is_served.size());
@@ -158,6 +160,7 @@ std::optional<Subscription> decode_subscription(ByteView bytes) {
   subscription.has_groups = (flags & kHasGroupsFlag) != 0;
   subscription.repeats_packets = (flags & kRepeatsPacketsFlag) != 0;
   subscription.is_client = (flags & kIsClientFlag) != 0;
+  subscription.needs_own_copies = (flags & kNeedsOwnCopiesFlag) != 0;
   subscription.clients = read_tags(reader);
   subscription.target_version = reader.read_varint();
   const std::size_t target_count = reader.read_varint(kMaxTargetCount);

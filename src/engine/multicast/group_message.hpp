@@ -60,6 +60,7 @@ struct Subscription {
   std::vector<NodeTag> clients;  // The nodes whose gateway the member is.
   std::uint64_t target_version = 0;
   std::vector<bool> is_target_served;  // For each target of that version.
+  bool needs_own_copies = false;       // The repeats of the peer's packets arrive too late.
   bool has_groups = true;              // False if `groups` is omitted, because the peer has acknowledged it.
 };
 

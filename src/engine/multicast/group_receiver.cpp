@@ -12,6 +12,10 @@ constexpr int kMissedSpeechBeaconLimit = 3;
 constexpr Duration kCongestedQueueDelay = 25ms;
 // A delay that lasts longer without the sender's mark is the link's own, and unicast copies get a longer deadline.
 constexpr Duration kMaxSenderReaction = 400ms;
+constexpr Duration kOriginProbeInterval = 35ms;
+// For the probes that show whether a fast path has failed.
+constexpr Duration kMaxRepeatWait = 400ms;
+constexpr std::size_t kMaxWaitingCount = 64;
 
 // `send_time` is on the clock of `source`.
 Duration measure_queue_delay(const Peer& source, const ReceivedFrame& frame, TimePoint send_time) {
@@ -26,7 +30,8 @@ Duration measure_queue_delay(const Peer& source, const ReceivedFrame& frame, Tim
 GroupReceiver::Source::Source(GroupReceiver& receiver, Peer& source_peer)
     : peer(source_peer),
       merger(receiver.find_merger(source_peer.get_id())),
-      timer(receiver.node_.timers, [&] { receiver.review_source(*this); }) {}
+      timer(receiver.node_.timers, [&] { receiver.review_source(*this); }),
+      repeat_timer(receiver.node_.timers, [&] { receiver.resolve_repeats(*this); }) {}
 
 GroupReceiver::GroupReceiver(NodeContext& node, const PeerList& peers, MemberTable& members, GroupSender& sender,
                              std::function<std::optional<DropReason>(const Delivery&)> deliver)
@@ -126,6 +131,7 @@ Subscription GroupReceiver::make_subscription(const Source& source) const {
           .clients = has_groups ? std::vector<NodeTag>{} : members_.get_clients(),
           .target_version = source.target_version,
           .is_target_served = members_.list_served_targets(source.peer.get_id()),
+          .needs_own_copies = source.needs_own_copies,
           .has_groups = has_groups};
 }
 
@@ -175,6 +181,7 @@ void GroupReceiver::handle_unicast_packet(const Delivery& delivery) {
   Source* source = find_source(delivery.peer);
   if (source == nullptr) return node_.count_rejected_frame(FrameError::kMalformed);
   if (packet->origin) return add_repeated_packet(*source, *packet, delivery.link);
+  source->own_copy_time = node_.now;
   // While broadcasts arrive too, they may still bring the packets before this one.
   source->merger.add_packet(*packet, delivery, source->link || packet->requests_repeat);
   if (!std::exchange(packet->requests_repeat, false)) return;
@@ -183,18 +190,72 @@ void GroupReceiver::handle_unicast_packet(const Delivery& delivery) {
   sender_.repeat_packet(delivery.peer, *packet);
 }
 
-bool GroupReceiver::is_origin_fast(PeerId origin, const GroupPacket& packet) const {
-  const Connection* connection = peers_[to_index(origin)]->get_connection();
-  return connection != nullptr && has_fast_path(connection->get_state(), packet.traffic_class, *packet.origin);
+// The paths from the origin are idle while a repeater serves this node, so they may have failed unnoticed.
+bool GroupReceiver::probe_origin(Source& origin, const WaitingRepeat& waiting) {
+  const ConnectionState& state = origin.peer.get_connection()->get_state();
+  const auto is_fast = [&](const auto& path) {
+    return is_fast_alternative(state, *path, waiting.packet, waiting.repeat.repeater);
+  };
+  const auto has_answered = [&](const auto& path) {
+    return is_fast(path) && path->model.get_acknowledged_send_time() >= waiting.receive_time;
+  };
+  if (std::ranges::any_of(state.paths, has_answered) ||
+      (origin.needs_own_copies && node_.now - origin.own_copy_time < kConfirmationTime)) {
+    return true;
+  }
+  for (const auto& path : state.paths) {
+    if (!is_fast(path) || node_.now - path->model.liveness.get_send_time() < kOriginProbeInterval) continue;
+    origin.peer.get_connection()->request_ping(*path);
+    origin.peer.schedule_pass();
+  }
+  return false;
+}
+
+bool GroupReceiver::resolve_repeat(Source& origin, const WaitingRepeat& waiting) {
+  const Repeat& repeat = waiting.repeat;
+  const ConnectionState& state = origin.peer.get_connection()->get_state();
+  const bool is_fast = has_fast_path(state, waiting.packet, repeat.repeater);
+  const Delivery& delivery = is_fast ? repeat.strict_delivery : repeat.extended_delivery;
+  const bool may_be_extended = repeat.extended_delivery.expiry_time > waiting.receive_time;
+  if (is_fast && delivery.expiry_time <= node_.now && !origin.link &&
+      (may_be_extended || is_detour(state, repeat.round_trip))) {
+    if (probe_origin(origin, waiting)) {
+      // Only a copy on that path can meet the deadline, and the repeat leaves its sequence number open for one.
+      origin.late_repeat_time = node_.now;
+      if (!std::exchange(origin.needs_own_copies, true)) change_subscription(origin);
+      return true;
+    }
+    if (node_.now - waiting.receive_time < kMaxRepeatWait && origin.waiting_repeats.size() <= kMaxWaitingCount) {
+      return false;
+    }
+  }
+  if (node_.now - origin.late_repeat_time > kUnicastDuration && std::exchange(origin.needs_own_copies, false)) {
+    change_subscription(origin);
+  }
+  origin.merger.add_packet(waiting.packet, delivery, true);
+  return true;
+}
+
+void GroupReceiver::resolve_repeats(Source& origin) {
+  std::erase_if(origin.waiting_repeats, [&](const WaitingRepeat& waiting) { return resolve_repeat(origin, waiting); });
+  if (!origin.waiting_repeats.empty()) origin.repeat_timer.schedule(node_.now + kOriginProbeInterval / 2);
+}
+
+void GroupReceiver::merge_repeated_packet(PeerId origin, const GroupPacket& packet, const Repeat& repeat) {
+  Source* source = find_source(origin);
+  if (source == nullptr) return find_merger(origin).add_packet(packet, repeat.extended_delivery, true);
+  WaitingRepeat& waiting = source->waiting_repeats.emplace_back(packet, copy_bytes(packet.bytes), repeat, node_.now);
+  waiting.packet.bytes = waiting.bytes;
+  resolve_repeats(*source);
 }
 
 // A repeated broadcast also reaches its origin, and nodes that are not the origin's peers.
 void GroupReceiver::add_repeated_packet(const Source& repeater, const GroupPacket& packet, LinkId link) {
   const std::optional<PeerId> origin = node_.directory.find_peer(packet.origin->tag);
   if (!origin || packet.origin->ingress_time <= repeater.grant_time) return;
+  const ConnectionState& state = repeater.peer.get_connection()->get_state();
   const auto make_delivery = [&](bool is_fast) {
     Delivery delivery{.peer = *origin, .traffic_class = packet.traffic_class, .bytes = packet.bytes, .link = link};
-    const ConnectionState& state = repeater.peer.get_connection()->get_state();
     if (!set_repeated_times(delivery, *packet.origin, state, is_fast)) return std::optional<Delivery>();
     if (is_urgent_stream(packet.stream_id)) {
       const Duration max_age = node_.get_class(packet.traffic_class).max_deadline - kDeliveryMargin;
@@ -202,23 +263,20 @@ void GroupReceiver::add_repeated_packet(const Source& repeater, const GroupPacke
     }
     return std::optional(delivery);
   };
-  if (node_.shards.owns_peer(*origin)) {
-    if (const auto delivery = make_delivery(is_origin_fast(*origin, packet))) {
-      find_merger(*origin).add_packet(packet, *delivery, true);
-    }
-    return;
-  }
+  const std::optional<Delivery> extended = make_delivery(false);
+  const std::optional<Delivery> strict = make_delivery(true);
+  if (!extended || !strict) return;
+  const Repeat repeat{make_node_tag(repeater.peer.get_settings().public_key),
+                      packet.origin->round_trip + find_min_round_trip(state).value_or(0us), *extended, *strict};
+  if (node_.shards.owns_peer(*origin)) return merge_repeated_packet(*origin, packet, repeat);
   // The origin's shard removes duplicates, and only it knows which of the two deadlines applies.
   const auto merge = [origin = *origin, packet, bytes = copy_bytes(packet.bytes),
-                      deliveries =
-                          std::array{make_delivery(false), make_delivery(true)}](const ShardComponents& shard) {
+                      repeat](const ShardComponents& shard) {
     GroupReceiver& receiver = shard.group_receiver;
     if (!receiver.peers_[to_index(origin)]) return;
-    if (std::optional<Delivery> delivery = deliveries[receiver.is_origin_fast(origin, packet) ? 1 : 0]) {
-      GroupPacket copy = packet;
-      copy.bytes = bytes;
-      receiver.find_merger(origin).add_packet(copy, *delivery, true);
-    }
+    GroupPacket copy = packet;
+    copy.bytes = bytes;
+    receiver.merge_repeated_packet(origin, copy, repeat);
   };
   node_.shards.post_to_owner(*origin, {packet.traffic_class, merge});
 }

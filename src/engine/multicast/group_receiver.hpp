@@ -4,6 +4,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <list>
+
 #include "base/averages.hpp"
 #include "engine/multicast/group_sender.hpp"
 #include "engine/multicast/stream_merger.hpp"
@@ -30,6 +32,19 @@ class GroupReceiver {
   void handle_broadcast_frame(const ReceivedFrame& frame);
 
  private:
+  // What the connection to a repeater says about one of its packets.
+  struct Repeat {
+    NodeTag repeater{};
+    Duration round_trip{};       // Of both hops.
+    Delivery extended_delivery;  // Applies unless a path from the origin is fast.
+    Delivery strict_delivery;
+  };
+  struct WaitingRepeat {
+    GroupPacket packet;  // Views `bytes`.
+    Bytes bytes;
+    Repeat repeat;
+    TimePoint receive_time;
+  };
   // A peer, as a sender to this node's groups.
   struct Source {
     Source(GroupReceiver& receiver, Peer& source_peer);
@@ -57,6 +72,13 @@ class GroupReceiver {
     TimePoint silence_timeout = kNever;
     DecayingSum losses{5s};
     TimePoint unicast_end = kDistantPast;  // Broadcasts were too lossy, and are not relied on before this time.
+
+    // The repeats of this peer's packets that are late if a path from it still works.
+    std::list<WaitingRepeat> waiting_repeats;
+    Timer repeat_timer;
+    TimePoint late_repeat_time = kDistantPast;  // When such a path last answered.
+    TimePoint own_copy_time = kDistantPast;     // Of the last unicast copy from the peer itself.
+    bool needs_own_copies = false;
   };
 
   Source* find_source(PeerId peer);
@@ -70,7 +92,12 @@ class GroupReceiver {
   void handle_loss(PeerId origin);
   void track_link(Source& source, const GroupFrame& frame, LinkId local_link);
   void add_repeated_packet(const Source& repeater, const GroupPacket& packet, LinkId link);
-  [[nodiscard]] bool is_origin_fast(PeerId origin, const GroupPacket& packet) const;
+  void merge_repeated_packet(PeerId origin, const GroupPacket& packet, const Repeat& repeat);
+  // Returns true if a fast path has answered since the repeat arrived, and otherwise pings each one.
+  bool probe_origin(Source& origin, const WaitingRepeat& waiting);
+  // Merges or drops the repeat, or returns false if it has to wait for the probes.
+  bool resolve_repeat(Source& origin, const WaitingRepeat& waiting);
+  void resolve_repeats(Source& origin);
   void deliver_packet(const Delivery& delivery);
 
   NodeContext& node_;

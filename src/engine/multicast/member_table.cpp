@@ -238,7 +238,11 @@ std::vector<PeerId> MemberTable::extract_repeaters(std::vector<PeerId>& members,
     const auto is_served = [&](PeerId member) { return entry.second.contains(member); };
     const auto has_subscribed = [&](PeerId target) { return members_.contains(target); };
     if (std::ranges::none_of(members, is_served) && std::ranges::all_of(entry.second, has_subscribed)) continue;
-    if (!is_silent(*peers_[to_index(repeater)], kMaxRepeaterSilence)) std::erase_if(members, is_served);
+    if (!is_silent(*peers_[to_index(repeater)], kMaxRepeaterSilence)) {
+      std::erase_if(members, [&](PeerId member) {
+        return is_served(member) && !members_.at(member).subscription.needs_own_copies;
+      });
+    }
     std::erase(members, repeater);
     repeaters.push_back(repeater);
   }

@@ -44,7 +44,7 @@ class MemberTable {
   [[nodiscard]] std::optional<PeerId> get_gateway() const { return gateway_; }
   [[nodiscard]] const std::vector<NodeTag>& get_clients() const { return clients_; }
   // Returns the repeaters that are to get a packet for `group`, and removes them and their targets from `members`.
-  // The targets of a repeater that has stopped acknowledging stay.
+  // The targets of a repeater that has stopped acknowledging stay, and so do those that need their own copies.
   [[nodiscard]] std::vector<PeerId> extract_repeaters(std::vector<PeerId>& members, const IpAddress& group) const;
   // Call for each packet of a class that no repeater forwards. Seeks a route to each member that only a repeater knows.
   void connect_targets(TrafficClass traffic_class);

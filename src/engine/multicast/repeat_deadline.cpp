@@ -1,7 +1,12 @@
 #include "engine/multicast/repeat_deadline.hpp"
 
+#include "engine/relay/relay_link.hpp"
+
 namespace kestrel {
 namespace {
+
+// Above the error of the three round trips.
+constexpr Duration kMinDetourRoundTrip = 20ms;
 
 // Returns the paths that count for a packet that arrives now.
 PathDelays list_current_delays(const ConnectionState& state, const DeadlinePolicy& policy, OffsetBounds bounds) {
@@ -10,8 +15,18 @@ PathDelays list_current_delays(const ConnectionState& state, const DeadlinePolic
 
 }  // namespace
 
-bool has_fast_path(const ConnectionState& state, TrafficClass traffic_class, const GroupPacket::Origin& first_hop) {
-  const auto is_fast = [&](const auto& path) { return path->is_alive() && state.is_fast(*path, traffic_class); };
+// The repeater measures the first hop with each packet, and an idle route through it only every few minutes.
+bool is_fast_alternative(const ConnectionState& state, const PeerPath& path, const GroupPacket& packet,
+                         NodeTag repeater) {
+  const auto* route = dynamic_cast<const RelayLink*>(&path.link);
+  if (route != nullptr && route->get_last_relay() == repeater) return false;
+  return path.is_alive() && state.is_fast(path, packet.traffic_class);
+}
+
+bool has_fast_path(const ConnectionState& state, const GroupPacket& packet, NodeTag repeater) {
+  const TrafficClass traffic_class = packet.traffic_class;
+  const GroupPacket::Origin& first_hop = *packet.origin;
+  const auto is_fast = [&](const auto& path) { return is_fast_alternative(state, *path, packet, repeater); };
   if (std::ranges::none_of(state.paths, is_fast)) return false;
   // The minimum round trip outlasts a rise of the delay, which the inbound references follow.
   const std::optional<OffsetBounds> bounds = state.clock.get_inbound_bounds(state.get_now());
@@ -22,6 +37,18 @@ bool has_fast_path(const ConnectionState& state, TrafficClass traffic_class, con
   const PathDelays delays = state.list_inbound_delays(policy, state.get_now() - bounds->delay, state.get_now(),
                                                       first_hop.reference_delay - first_hop.round_trip);
   return policy.compute_limit(delays).deadline <= state.node.get_class(traffic_class).deadline;
+}
+
+std::optional<Duration> find_min_round_trip(const ConnectionState& state) {
+  std::optional<Duration> round_trip;
+  for (const auto& path : state.paths) {
+    if (path->is_alive() && !path->link.is_serial()) keep_minimum(round_trip, state.estimate_round_trip(*path));
+  }
+  return round_trip;
+}
+
+bool is_detour(const ConnectionState& state, Duration round_trip) {
+  return round_trip - kMinDetourRoundTrip > find_min_round_trip(state).value_or(Duration::max());
 }
 
 GroupPacket::Origin describe_first_hop(const ConnectionState& origin, const Delivery& delivery) {

@@ -6,8 +6,16 @@
 
 namespace kestrel {
 
-// At a member: `state` is its own connection to the origin of a repeated packet.
-bool has_fast_path(const ConnectionState& state, TrafficClass traffic_class, const GroupPacket::Origin& first_hop);
+// At a member: `state` is its own connection to the origin of `packet`, which `repeater` has repeated.
+// Returns true if `path` is alive and fast, and does not share the packet's first hop.
+bool is_fast_alternative(const ConnectionState& state, const PeerPath& path, const GroupPacket& packet,
+                         NodeTag repeater);
+// Returns true if there is such a path, and the delays from the origin agree.
+bool has_fast_path(const ConnectionState& state, const GroupPacket& packet, NodeTag repeater);
+// Returns true if two hops with `round_trip` take clearly longer than a path to the origin.
+bool is_detour(const ConnectionState& state, Duration round_trip);
+// Of the live IP paths.
+std::optional<Duration> find_min_round_trip(const ConnectionState& state);
 
 // At the repeater: describes the hop from `origin` for `delivery`. The caller sets the tag.
 GroupPacket::Origin describe_first_hop(const ConnectionState& origin, const Delivery& delivery);

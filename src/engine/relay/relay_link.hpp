@@ -19,6 +19,8 @@ class RelayLink final : public Link {
   void send_frame(std::optional<PeerId> peer, const Endpoint& endpoint, ByteView frame, FrameUrgency urgency) override;
 
   [[nodiscard]] const HopList& get_hops() const { return hops_; }
+  // Returns the relay that is next to the peer.
+  [[nodiscard]] NodeTag get_last_relay() const { return hops_[hops_.size() - 2].node; }
   // Returns false, and changes nothing, if the route has gained or lost a serial hop.
   bool update_properties(const RouteProperties& properties);
   // A route without traffic counts as metered, so that it is rarely probed.

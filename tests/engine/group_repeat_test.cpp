@@ -1,0 +1,77 @@
+// The deadline of group packets that a gateway repeats, beside the paths from their origin.
+#include <gtest/gtest.h>
+
+#include "field_network.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr auto kGroup = "239.2.3.1";
+constexpr std::size_t kGateway = 0;
+constexpr std::size_t kTalker = 1;
+constexpr std::size_t kListener = 2;
+
+class GroupRepeatTest : public testing::Test {
+ protected:
+  // `get_delay` receives the link, and the lower and the higher index of the two nodes.
+  void start_nodes(std::function<std::optional<Duration>(std::size_t, std::size_t, std::size_t)> get_delay,
+                   bool is_metered) {
+    network_.emplace(4);
+    for (FieldNetwork::Host& host : network_->hosts) {
+      host.settings.groups = {{*parse_address(kGroup)}};
+      for (LinkSettings& link : host.settings.links) link.is_metered = is_metered && host.index != kGateway;
+    }
+    network_->get_delay = [get_delay = std::move(get_delay)](const FieldNetwork::Datagram& datagram) {
+      const auto [low, high] = std::minmax(datagram.source, datagram.destination);
+      return datagram.is_broadcast ? std::nullopt : get_delay(datagram.link, low, high);
+    };
+    network_->start_nodes();
+    network_->run_for(10s);
+  }
+
+  void send_speech(std::size_t count) { network_->send_stream(kTalker, kGroup, FieldNetwork::kVoicePort, count); }
+
+  std::optional<FieldNetwork> network_;
+};
+
+// Link 0 is fast, and link 1 is a satellite link to the gateway.
+TEST_F(GroupRepeatTest, SpeechFollowsAFallbackThatPrecededIt) {
+  for (const bool has_direct_path : {false, true}) {
+    for (const Duration silence : {1s, 3s, 10s}) {
+      SCOPED_TRACE(fmt::format("direct path: {}, silence: {} s", has_direct_path, silence / 1s));
+      bool is_cut = false;
+      start_nodes(
+          [&](std::size_t link, std::size_t low, std::size_t high) -> std::optional<Duration> {
+            if (link == 1) return delay_if(low == kGateway && high != kListener, 300ms);
+            if (low == kTalker && high == kListener) return delay_if(has_direct_path && !is_cut, 30ms);
+            if (low != kGateway) return std::nullopt;
+            return high == kTalker ? delay_if(!is_cut, 25ms) : delay_if(high == kListener, 5ms);
+          },
+          has_direct_path);
+      send_speech(100);
+      network_->expect_arrivals(kListener, 98, 150ms);
+      network_->run_for(5s);
+      is_cut = true;
+      network_->run_for(silence);
+      send_speech(100);
+      const std::size_t gateway_count = network_->hosts[kGateway].arrivals.size();
+      EXPECT_GE(gateway_count, 70);
+      network_->expect_arrivals(kListener, gateway_count - 2, 800ms);
+    }
+  }
+}
+
+TEST_F(GroupRepeatTest, AListenerGetsItsOwnCopiesIfTheDetourIsTooLong) {
+  for (const auto& [direct_delay, hop_delay] : {std::pair(85ms, 62ms), {90ms, 70ms}, {105ms, 80ms}}) {
+    SCOPED_TRACE(fmt::format("{} ms, or twice {} ms", direct_delay / 1ms, hop_delay / 1ms));
+    start_nodes([&](std::size_t link, std::size_t low,
+                    std::size_t /*high*/) { return delay_if(link == 0, low == kGateway ? hop_delay : direct_delay); },
+                false);
+    send_speech(50);
+    send_speech(1000);
+    network_->expect_arrivals(kListener, 1000, 150ms);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
