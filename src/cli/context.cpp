@@ -4,8 +4,12 @@
 
 namespace kestrel {
 
+std::filesystem::path CommandContext::get_socket_path() const {
+  return socket_path.empty() ? kDefaultControlSocket : socket_path;
+}
+
 ApiClient& CommandContext::get_client() {
-  if (!client_) client_.emplace(socket_path.empty() ? kDefaultControlSocket : socket_path);
+  if (!client_) client_.emplace(get_socket_path());
   return *client_;
 }
 

@@ -11,7 +11,8 @@ class CommandContext {
  public:
   explicit CommandContext(const Streams& program_streams) : streams(program_streams) {}
 
-  // Connects to `socket_path`, or to the default if that is empty.
+  // `socket_path`, or the default if that is empty.
+  [[nodiscard]] std::filesystem::path get_socket_path() const;
   ApiClient& get_client();
 
   // `text` must have passed through escape_text wherever it came from a peer or a file.

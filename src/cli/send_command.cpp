@@ -5,9 +5,11 @@
 #include <thread>
 
 #include "cli/command.hpp"
+#include "cli/send_lock.hpp"
 #include "cli/send_progress.hpp"
 #include "crypto/keys.hpp"
 #include "files/api_transport.hpp"
+#include "files/publication.hpp"
 #include "files/tree_walker.hpp"
 #include "platform/clock.hpp"
 
@@ -116,9 +118,7 @@ class SendOperation {
       delivered_bytes_ += file.version.size;
     }
     if (outcome.state == FileState::kAlreadyDelivered) ++already_delivered_count_;
-    const std::string name = outcome.received_name.empty()
-                                 ? file.name
-                                 : file.name.substr(0, file.name.rfind('/') + 1) + outcome.received_name;
+    const std::string name = NameChange::parse_text(outcome.received_name).apply_to(file.name);
     if (context_.is_json) {
       Json event = {{"event", "file"}, {"path", file.path}, {"name", name}, {"size", file.version.size}};
       event["state"] = kFileStateNames[to_index(outcome.state)];
@@ -168,6 +168,7 @@ class SendOperation {
 };
 
 Result<int> send_files(CommandContext& context, const SendOptions& options) {
+  const FileDescriptor lock = acquire_send_lock(context.get_socket_path(), options.peer);
   std::jthread watchdog;
   std::promise<void> completion;  // Its destruction ends the watchdog.
   // Streams without a descriptor belong to a caller that the process must outlive.
@@ -179,7 +180,7 @@ Result<int> send_files(CommandContext& context, const SendOptions& options) {
       .request_json("GET", "/v1/peers/" + encode_url_component(options.peer))
       .and_then([&](const Json&) {
         ApiTransport transport(context.get_client(), options.peer);
-        // From here on, `kestrel wait --bulk` waits for this command. The transfer reports a lasting error.
+        // From here on, the daemon counts this command. The transfer reports a lasting error.
         std::ignore = transport.take_state();
         return SendOperation(context, options, transport).send_files();
       });

@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "cli/command.hpp"
+#include "cli/send_lock.hpp"
 
 namespace kestrel {
 namespace {
@@ -46,6 +47,25 @@ Result<std::string> find_pending_condition(const Json& status, const WaitOptions
   return stored_count == 0 ? "" : format_count(stored_count, "message") + " not delivered";
 }
 
+bool is_awaited_peer(const WaitOptions& options, const std::string& name) {
+  return options.peers.empty() || std::ranges::find(options.peers, name) != options.peers.end();
+}
+
+std::string describe_running_command(const std::string& peer) {
+  return fmt::format("`kestrel send` is still sending to {:?}", peer);
+}
+
+// Returns what is still awaited, or an empty string.
+std::string find_running_command(const CommandContext& context, const Json& status, const WaitOptions& options) {
+  for (const Json& peer : status.at("peers")) {
+    const std::string name = peer.at("name");
+    if (is_awaited_peer(options, name) && is_send_lock_held(context.get_socket_path(), name)) {
+      return describe_running_command(name);
+    }
+  }
+  return "";
+}
+
 // Returns what is still awaited, or an empty string.
 std::string find_pending_files(ApiClient& client, const WaitOptions& options, Duration timeout) {
   const Result<HttpResponse> response = client.send_request({"GET", "/v1/files"}, timeout);
@@ -60,8 +80,8 @@ std::string find_pending_files(ApiClient& client, const WaitOptions& options, Du
   }
   for (const Json& peer : files->at("peers")) {
     const std::string name = peer.at("name");
-    if (!options.peers.empty() && std::ranges::find(options.peers, name) == options.peers.end()) continue;
-    if (peer.at("command_count") != 0) return fmt::format("`kestrel send` is still sending to {:?}", name);
+    if (!is_awaited_peer(options, name)) continue;
+    if (peer.at("command_count") != 0) return describe_running_command(name);
     if (const std::uint64_t count = peer.at("outbox_count"); count > 0) {
       const Json& reason = peer.at("wait_reason");
       return fmt::format("{} in the outbox for {:?}{}", format_count(count, "file"), name,
@@ -84,6 +104,7 @@ Result<int> wait_until_ready(CommandContext& context, const WaitOptions& options
     if (pending->empty() && options.waits_for_bulk) {
       pending = find_pending_files(context.get_client(), options, get_request_timeout());
     }
+    if (pending->empty() && options.waits_for_bulk) pending = find_running_command(context, *status, options);
     if (pending->empty()) break;
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error("timed out after {} s: {}", options.timeout_seconds, *pending);

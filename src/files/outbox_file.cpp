@@ -134,12 +134,19 @@ bool stage_sent_file(const FileDescriptor& directory, const std::string& name, c
   return true;
 }
 
-bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, const SentFile& sent,
-                    const std::stop_token& stop_token) {
+bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, SentFile& sent,
+                    ReferenceTracker& tracker, const std::stop_token& stop_token) {
   const auto status = find_entry(directory, staged_name);
   if (!status) return true;
-  // A change belongs to the other link, where it stays.
-  if (sent.version && status->st_ino == sent.version->inode && status->st_nlink > 1) {
+  // A change belongs to the other link, where it stays. If that is a sent file too, it waits for these references.
+  const bool has_other_link = sent.version && status->st_ino == sent.version->inode && status->st_nlink > 1;
+  const bool was_referenced = tracker.is_referenced(*status);
+  if (S_ISREG(status->st_mode) && (has_other_link || !was_referenced)) {
+    tracker.track_entry(directory, staged_name, *status);
+  }
+  // A reference that ends after this has become a writer or made a change, which the later checks show.
+  const bool is_referenced = was_referenced || tracker.is_referenced(*status);
+  if (has_other_link) {
     remove_entry(directory, staged_name);
     return true;
   }
@@ -149,6 +156,8 @@ bool finish_removal(const FileDescriptor& directory, const std::string& staged_n
     if (!try_acquire_read_lease(file)) return false;
     if (has_sent_content(file, staged_name, sent, stop_token)) {
       if (fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) return false;
+      if (!sent.version) sent.version = get_file_version(read_file_status(file));
+      if (is_referenced) return false;
       remove_entry(directory, staged_name);
       return true;
     }

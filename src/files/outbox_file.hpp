@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "files/reference_tracker.hpp"
 #include "files/sender.hpp"
 
 namespace kestrel {
@@ -42,9 +43,10 @@ struct SentFile {
   std::optional<FileVersion> version;
 };
 
-// Deletes the staged entry if it is the sent file and has no writer, or another link. If it has changed, renames it to
-// `sent.name`, or to recovered-HASH if that name is empty or in use. Returns false if the file still exists.
-bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, const SentFile& sent,
-                    const std::stop_token& stop_token = {});
+// Deletes the staged entry if it has another link, or is the sent file and has neither a writer nor, for `tracker`, a
+// reference. If it has changed, renames it to `sent.name`, or to recovered-HASH if that name is empty or in use.
+// Returns false if the file still exists. Sets a missing `sent.version` once it has verified the contents.
+bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, SentFile& sent,
+                    ReferenceTracker& tracker, const std::stop_token& stop_token = {});
 
 }  // namespace kestrel

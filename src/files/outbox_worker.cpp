@@ -17,14 +17,16 @@ constexpr std::size_t kMaxUnknownNameCount = 100;
 constexpr std::uint32_t kWatchedEvents = IN_CREATE | IN_MOVED_TO | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE_SELF;
 
 // Returns the relative path of a regular file at or below `name`, or an empty string. An entry that cannot be read
-// counts as a file.
-std::string find_regular_file(const FileDescriptor& directory, const std::string& name) try {
+// counts as a file, and so does a directory whose path exceeds `max_path_bytes`, which bounds the recursion.
+std::string find_regular_file(const FileDescriptor& directory, const std::string& name,
+                              std::size_t max_path_bytes = kMaxNameComponentBytes + kMaxFileNameBytes) try {
   const auto status = name.starts_with('.') ? std::nullopt : find_entry(directory, name);
   if (!status || !S_ISDIR(status->st_mode)) return status && S_ISREG(status->st_mode) ? name : "";
+  if (name.size() >= max_path_bytes) return name;
   const FileDescriptor child = open_entry(directory, name, O_RDONLY | O_DIRECTORY);
   std::string path;
   visit_entries(child, [&](const std::string& child_name) {
-    path = find_regular_file(child, child_name);
+    path = find_regular_file(child, child_name, max_path_bytes - name.size() - 1);
     return path.empty();
   });
   return path.empty() ? "" : name + "/" + path;

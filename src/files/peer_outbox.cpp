@@ -44,13 +44,17 @@ TimePoint PeerOutbox::run_step() {
   }
   release_staged_files();
   unlink_staged_files();
+  if (context_.read_time() >= retained_check_time_) unlink_retained_files();
   if (is_scan_truncated_ && sender_.can_add_file(context_.max_file_count / 2)) request_scan(kDistantPast);
   const TimePoint unlink_time = released_ids_.empty() ? kNever : removals_.at(released_ids_.front()).unlink_time;
-  return std::min({scan_time_, send_time_, retry_time_, unlink_time, unsynced_ids_.empty() ? kNever : sync_time_});
+  return std::min({scan_time_, send_time_, retry_time_, unlink_time, retained_check_time_,
+                   unsynced_ids_.empty() ? kNever : sync_time_});
 }
 
 void PeerOutbox::refresh_status() {
-  if (get_status().file_count == 0) scan_files();
+  if (get_status().file_count > 0) return;
+  unlink_retained_files();
+  scan_files();
 }
 
 PeerOutboxStatus PeerOutbox::get_status() const {
@@ -97,7 +101,7 @@ void PeerOutbox::scan_directory(const FileDescriptor& directory, const std::stri
     if (context_.stop_token.stop_requested()) throw OperationStopped();
     if (entry_name.starts_with('.') && !entry_name.starts_with(kStagedFilePrefix)) return true;
     const std::string name = prefix + entry_name;
-    if (!names_.contains(name)) {
+    if (!names_.contains(name) && !retained_files_.contains(name)) {
       scan_entry(directory, entry_name, name);
     } else if (const auto failure = failures_.find(name); failure != failures_.end()) {
       failure->second.scan_number = scan_number_;
@@ -111,7 +115,12 @@ void PeerOutbox::scan_entry(const FileDescriptor& directory, const std::string& 
                             const std::string& name) try {
   const auto status = find_entry(directory, entry_name);
   if (!status) return;
-  const bool is_staged = entry_name.starts_with(kStagedFilePrefix);
+  if (entry_name == ReferenceTracker::kDirectoryName) {
+    ReferenceTracker::remove_directory(directory);
+    ++unsettled_count_;
+    return request_scan(kDistantPast);
+  }
+  const bool is_staged = entry_name.starts_with(kStagedFilePrefix) && !S_ISDIR(status->st_mode);
   if (const Result<> result = check_file_name(name); !result && !name.empty() && !is_staged) {
     throw FileError(result.error().message);
   }
@@ -199,9 +208,11 @@ void PeerOutbox::recover_removal(const FileDescriptor& directory, const std::str
                                  const std::string& name) {
   const std::optional<FileIds> ids = parse_staged_name(entry_name);
   if (!ids) {
-    if (!finish_removal(directory, entry_name, {}, context_.stop_token)) ++unsettled_count_;
-  } else if (removals_.contains(*ids) ||
-             (scan_number_ > 1 && !try_acquire_read_lease(open_outbox_file(directory, entry_name)))) {
+    SentFile sent;
+    if (!finish_removal(directory, entry_name, sent, context_.reference_tracker, context_.stop_token)) {
+      ++unsettled_count_;
+    }
+  } else if (removals_.contains(*ids)) {
     ++unsettled_count_;
     request_scan(context_.read_time() + kRetryInterval);
   } else {
@@ -285,25 +296,35 @@ void PeerOutbox::unlink_staged_files() {
   while (!released_ids_.empty() && removals_.at(released_ids_.front()).unlink_time <= context_.read_time()) {
     const FileIds ids = released_ids_.front();
     released_ids_.pop_front();
-    if (try_finish_removal(removals_.at(ids))) {
-      end_removal(ids);
-    } else {
-      removals_.at(ids).unlink_time = context_.read_time() + kRemovalDelay;
-      released_ids_.push_back(ids);
+    if (Removal& removal = removals_.at(ids); !try_finish_removal(removal.staged_name, removal.sent)) {
+      retained_files_.emplace(removal.staged_name, removal.sent);
+      retained_check_time_ = std::min(retained_check_time_, context_.read_time() + kRemovalDelay);
     }
+    end_removal(ids);
   }
 }
 
-// Returns false while a writer may still change the file, and the file could get its name back.
-bool PeerOutbox::try_finish_removal(const Removal& removal) try {
-  const FileDescriptor directory = open_parent_directory(removal.staged_name);
-  const std::string entry_name = split_last_component(removal.staged_name).second;
-  const bool is_deleted = finish_removal(directory, entry_name, removal.sent, context_.stop_token);
-  failures_.erase(removal.staged_name);
-  return is_deleted || removal.sent.name.empty() || !find_entry(directory, entry_name) ||
-         find_entry(directory, removal.sent.name);
+void PeerOutbox::unlink_retained_files() {
+  for (auto entry = retained_files_.begin(); entry != retained_files_.end();) {
+    if (try_finish_removal(entry->first, entry->second)) {
+      entry = retained_files_.erase(entry);
+      request_scan(context_.read_time() + kRescanDelay);
+    } else {
+      ++entry;
+    }
+  }
+  retained_check_time_ = retained_files_.empty() ? kNever : context_.read_time() + kRemovalDelay;
+}
+
+// Returns false while a writer may still change the staged file.
+bool PeerOutbox::try_finish_removal(const std::string& staged_name, SentFile& sent) try {
+  const FileDescriptor directory = open_parent_directory(staged_name);
+  const std::string entry_name = split_last_component(staged_name).second;
+  const bool is_deleted = finish_removal(directory, entry_name, sent, context_.reference_tracker, context_.stop_token);
+  failures_.erase(staged_name);
+  return is_deleted || !find_entry(directory, entry_name);
 } catch (const FileError& error) {
-  skip_until_retry(removal.staged_name, error);
+  skip_until_retry(staged_name, error);
   return true;
 }
 

@@ -23,11 +23,13 @@ struct OutboxContext {
   std::stop_token stop_token;
   std::size_t max_file_count = FileSender::kMaxFileCount;  // For each peer.
   WallTime start_time = read_wall_time();
+  mutable ReferenceTracker reference_tracker;  // One for all peers, whose files may be links of each other.
 };
 
 class PeerOutbox {
  public:
-  // How long a staged file is kept for a writer whose `open` had resolved the name before the rename.
+  // How long a staged file is kept for a writer whose `open` had resolved the name before the rename. It is kept longer
+  // while the ReferenceTracker shows that there may be one.
   static constexpr Duration kRemovalDelay = 1s;
   static constexpr Duration kRetryInterval = 60s;
 
@@ -74,7 +76,8 @@ class PeerOutbox {
   void start_removal(const FileIds& ids, Removal removal);
   void release_staged_files();
   void unlink_staged_files();
-  [[nodiscard]] bool try_finish_removal(const Removal& removal);
+  void unlink_retained_files();
+  [[nodiscard]] bool try_finish_removal(const std::string& staged_name, SentFile& sent);
   void end_removal(const FileIds& ids);
 
   Failure& record_failure(const std::string& name, const std::string& reason);
@@ -95,6 +98,9 @@ class PeerOutbox {
   std::string sync_error_;
   std::deque<FileIds> released_ids_;
   std::size_t recovered_count_ = 0;  // Of the removals whose original name is unknown.
+  // By staged name, the released files that another process still uses. They are not counted, and their names are free.
+  std::map<std::string, SentFile> retained_files_;
+  TimePoint retained_check_time_ = kNever;
 
   std::pair<dev_t, ino_t> directory_identity_;
   bool has_initial_files_ = false;  // The peer's directory is older than this run, and has not yet been seen empty.

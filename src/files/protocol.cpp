@@ -15,7 +15,8 @@ constexpr std::size_t kTrailerBytes = 2;
 enum class Compression : std::uint8_t { kNone, kZstd };
 
 constexpr std::size_t kMaxBodyBytes = kMaxPayloadBytes - kTrailerBytes;
-constexpr std::size_t kMaxTextBytes = kMaxNameComponentBytes;
+// A NameChange has 16 digits, a slash and a component.
+constexpr std::size_t kMaxTextBytes = 17 + kMaxNameComponentBytes;
 
 void append_bytes(Bytes& output, ByteView bytes) { output.insert(output.end(), bytes.begin(), bytes.end()); }
 

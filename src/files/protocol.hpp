@@ -78,7 +78,7 @@ struct RecordResult {
   std::uint64_t offset = 0;
   FileHash hash{};
   // kDeferred and kRefused: the reason.
-  // kComplete and kDuplicate: the last component of the name, if the receiver has changed it.
+  // kComplete and kDuplicate: the text of a NameChange.
   std::string text;
 
   bool operator==(const RecordResult&) const = default;

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 
+#include <charconv>
 #include <cstdio>
 
+#include "base/strings.hpp"
 #include "crypto/keys.hpp"
 
 namespace kestrel {
@@ -32,6 +34,11 @@ bool is_same_file(const VerifiedFile& file, const FileDescriptor& directory, con
   return false;
 }
 
+// It depends only on `name`, so that the files of one directory stay together.
+std::string make_alternative_directory_name(std::string_view name) {
+  return make_alternative_name(name, compute_hash(to_bytes(name)), false);
+}
+
 }  // namespace
 
 bool try_publish_file(const VerifiedFile& file, const FileDescriptor& directory, const std::string& name,
@@ -50,6 +57,49 @@ std::string make_alternative_name(std::string_view name, const FileHash& hash, b
   std::string tag = format_hexadecimal(ByteView(hash).first(kShortHashBytes));
   if (is_random) tag += fmt::format("-{:08x}", static_cast<std::uint32_t>(SystemRandom().draw_integer()));
   return insert_tag(name, tag);
+}
+
+NameChange NameChange::parse_text(std::string_view text) {
+  auto [mask_text, last_component] = split_last_component(text);
+  NameChange change{.last_component = std::move(last_component)};
+  std::from_chars(mask_text.data(), mask_text.data() + mask_text.size(), change.directory_mask, 16);
+  return change;
+}
+
+std::string NameChange::format_text() const {
+  return directory_mask == 0 ? last_component : fmt::format("{:x}/{}", directory_mask, last_component);
+}
+
+std::string NameChange::apply_to(std::string_view name) const {
+  std::string result;
+  for (std::uint64_t mask = directory_mask;; mask >>= 1) {
+    const std::size_t separator = name.find('/');
+    std::string_view component = name.substr(0, separator);
+    if (separator == std::string_view::npos && !last_component.empty()) component = last_component;
+    result += (mask & 1) != 0 ? make_alternative_directory_name(component) : component;
+    if (separator == std::string_view::npos) return result;
+    result += '/';
+    name.remove_prefix(separator + 1);
+  }
+}
+
+std::uint64_t find_directory_mask(const FileDescriptor& root, const std::string& peer, const std::string& path) {
+  std::uint64_t mask = 0;
+  try {
+    FileDescriptor directory = open_entry(root, peer, O_RDONLY | O_DIRECTORY);
+    std::uint64_t bit = 1;
+    for (std::string name : std::filesystem::path(path)) {
+      if (const auto status = find_entry(directory, name); status && S_ISREG(status->st_mode)) {
+        mask |= bit;
+        name = make_alternative_directory_name(name);
+      }
+      directory = open_entry(directory, name, O_RDONLY | O_DIRECTORY);
+      bit <<= 1;
+    }
+  } catch (const FileError&) {
+    return mask;  // The rest does not exist yet, or the publication reports the error.
+  }
+  return mask;
 }
 
 void check_destination(const FileDescriptor& root, std::string path) {

@@ -160,8 +160,9 @@ class FileReceiver::Batch {
     }
     if (record.type == RecordType::kDirectory) {
       space_->consume_space(0, count_components(record.name));
-      open_destination(std::string(record.name));
-      return {RecordStatus::kComplete};
+      const NameChange change{get_directory_mask(std::string(record.name))};
+      open_destination(change.apply_to(record.name));
+      return {.status = RecordStatus::kComplete, .text = change.format_text()};
     }
     // A further record could change a file between its verification and its publication.
     if (completed_ids_.contains(record.id)) throw FileError("the file is being published", EAGAIN);
@@ -188,7 +189,10 @@ class FileReceiver::Batch {
         return {RecordStatus::kUseVersionId};
       }
       // A file that could not be published must not cross the links.
-      if (record.name != checked_path_) check_destination(inbox_.root, peer_ + "/" + std::string(record.name));
+      if (record.name != checked_path_) {
+        const NameChange change{get_directory_mask(std::string(record.name))};
+        check_destination(inbox_.root, peer_ + "/" + change.apply_to(record.name));
+      }
       checked_path_ = record.name;
     }
     std::uint64_t partial_size = partial ? std::min<std::uint64_t>(partial->st_size, get_valid_size(record.id)) : 0;
@@ -281,6 +285,12 @@ class FileReceiver::Batch {
     throw;
   }
 
+  std::uint64_t get_directory_mask(const std::string& path) {
+    if (path != mask_path_) directory_mask_ = find_directory_mask(inbox_.root, peer_, path);
+    mask_path_ = path;
+    return directory_mask_;
+  }
+
   const FileDescriptor& open_destination(const std::string& path) {
     if (path != destination_path_ || !destination_.is_open()) {
       destination_ = open_directory_beneath(inbox_.root, peer_ + "/" + path, &sync_batch_);
@@ -300,24 +310,30 @@ class FileReceiver::Batch {
     while (!indexes.empty()) {
       std::erase_if(indexes, [&](std::size_t index) { return try_publish_record(records[index], results[index]); });
       std::vector<LedgerEntry> entries;
+      entries.reserve(indexes.size());
       for (const std::size_t index : indexes) {
-        RecordResult& result = results[index];
-        result.text =
-            make_alternative_name(split_last_component(records[index].name).second, result.hash, !result.text.empty());
-        entries.push_back({records[index].id, result.hash, result.text, records[index].is_moved});
+        entries.push_back({records[index].id, results[index].hash, results[index].text, records[index].is_moved});
       }
       inbox_.ledger.record_progress(storage_name_, entries);
     }
   }
 
-  // Returns false if the name, which is `result.text` unless that is empty, is taken.
+  // `result.text` is the NameChange to try. If the name is taken, sets the next one and returns false.
   bool try_publish_record(const FileRecord& record, RecordResult& result) try {
-    const auto [path, name] = split_last_component(record.name);
+    const auto [sent_path, sent_name] = split_last_component(record.name);
+    NameChange change = NameChange::parse_text(result.text);
+    if (const std::uint64_t mask = get_directory_mask(sent_path); mask != change.directory_mask) {
+      result.text = NameChange{mask}.format_text();
+      return false;
+    }
+    const auto [path, name] = split_last_component(change.apply_to(record.name));
     const FileDescriptor& directory = open_destination(path);
     sync_batch_.add_file(directory);
     sync_batch_.add_file(partial_directory_);
     if (!try_publish_file({partial_directory_, format_hexadecimal(record.id), result.hash, record.is_moved}, directory,
-                          result.text.empty() ? name : result.text, stop_token_)) {
+                          name, stop_token_)) {
+      change.last_component = make_alternative_name(sent_name, result.hash, !change.last_component.empty());
+      result.text = change.format_text();
       return false;
     }
     new_partial_ids_.erase(record.id);
@@ -352,6 +368,8 @@ class FileReceiver::Batch {
   std::optional<SpaceBudget> space_;
   mode_t file_mode_;
   std::optional<std::string_view> checked_path_;
+  std::string mask_path_;
+  std::uint64_t directory_mask_ = 0;  // Of mask_path_.
   std::string destination_path_;
   FileDescriptor destination_;
   std::set<FileId> completed_ids_;

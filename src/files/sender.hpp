@@ -26,7 +26,7 @@ struct FileOutcome {
   FileState state{};
   FileIds ids;
   FileContentState content;   // If delivered: the source's after the confirmation, which is the receiver's.
-  std::string received_name;  // Empty unless the receiver has chosen another last component.
+  std::string received_name;  // The text of a NameChange.
   std::string error;
 
   [[nodiscard]] bool is_delivered() const { return state <= FileState::kAlreadyDelivered; }

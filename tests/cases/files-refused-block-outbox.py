@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Promise: every file below OUTBOX/PEER/ is sent; a failed file is only logged and tried again.
 
-Fault: one outbox directory has 4,200 files that the peer refuses, because its inbox has a file with that directory's
+Fault: one outbox directory has 4,200 files that the peer refuses, because its inbox has a link with that directory's
 name. Failed files count toward the 4,096 files in progress, and each retry takes the same ones, so the scan never
 reaches a new, valid file. With --control the directory has 3,000 files.
 """
@@ -20,8 +20,8 @@ TIMEOUT_S = 80  # Longer than the retry interval of 60 s.
 def test_new_files_behind_refused_files():
     with start_star(disk_mib=1024) as (fleet, sender, receiver):
         outbox, inbox = get_outbox(sender, receiver), get_inbox(receiver, sender)
-        write_file(outbox / "photos", b"an earlier file\n")
-        wait_until(lambda: (inbox / "photos").exists() and not (outbox / "photos").exists(), 10, "the first file")
+        inbox.mkdir(parents=True)
+        (inbox / "photos").symlink_to("missing")
         (outbox / ".photos").mkdir()
         for index in range(REFUSED_COUNT):
             (outbox / ".photos" / f"{index}.jpg").write_bytes(os.urandom(100))

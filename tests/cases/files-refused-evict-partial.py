@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Promise: a transfer of any size continues by itself, and refused files do not stop the others.
 
-Fault: the outbox also has 300 small files that the peer refuses, because its inbox has a file with their
+Fault: the outbox also has 300 small files that the peer refuses, because its inbox has a link with their
 directory's name. The receiver keeps each refused file as an unfinished one, so every retry (each minute) exceeds
 the limit of 64 and deletes the unfinished large file. A file that takes more than a minute never arrives. With
 --control 50 files are refused.
@@ -21,8 +21,8 @@ TIMEOUT_S = int(os.environ.get("TIMEOUT_S", 105))
 def test_large_file_beside_refused_files():
     with start_star(rate_kbit=RATE_KBIT) as (fleet, sender, receiver):
         outbox, inbox = get_outbox(sender, receiver), get_inbox(receiver, sender)
-        write_file(outbox / "photos", b"an earlier file\n")
-        wait_until(lambda: (inbox / "photos").exists() and not (outbox / "photos").exists(), 10, "the first file")
+        inbox.mkdir(parents=True)
+        (inbox / "photos").symlink_to("missing")
         for index in range(REFUSED_COUNT):
             write_file(outbox / ".photos" / f"{index}.jpg", os.urandom(2000))
         time.sleep(1)

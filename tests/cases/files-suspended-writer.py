@@ -2,8 +2,9 @@
 """Promise: an outbox file that changes during its deletion is sent again.
 
 Fault: a writer's `open` has resolved the file's name, and is suspended before it takes write access until the
-daemon has deleted the file. A test cannot stop a process there, so this one holds the name with O_PATH, which no
-lease reveals either, and reopens it. With --control the writer continues as soon as the name is gone.
+daemon has deleted the file, or for 20 s. A test cannot stop a process there, so this one holds the name with
+O_PATH, which no lease reveals either, and reopens it. With --control the writer continues as soon as the name is
+gone.
 """
 
 import os
@@ -17,7 +18,9 @@ def test_suspended_open():
         outbox = get_outbox(sender, receiver)
         path = write_file(outbox / "events.log", b"first\n")
         descriptor = os.open(path, os.O_PATH)
-        wait_until(lambda: not path.exists() if IS_CONTROL else not list_files(outbox), 20, "the deletion")
+        wait_until(lambda: not path.exists(), 20, "the rename")
+        if not IS_CONTROL:
+            wait_until(lambda: not list_files(outbox), 20)
         with open(f"/proc/self/fd/{descriptor}", "ab") as log_file:
             log_file.write(b"second\n")
         os.close(descriptor)

@@ -1,4 +1,9 @@
 // `kestrel wait --bulk` and the status with a real FileService, whose peers never connect.
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
 #include "../api/server_fixture.hpp"
 #include "files/api_transport.hpp"
 #include "files/service.hpp"
@@ -18,6 +23,10 @@ class WaitFilesTest : public ServerFixture {
     channel_.set_peers({{PeerId{1}, "drone-1"}, {PeerId{2}, "drone-2"}});
     files_.emplace(channel_, *bulk, FileSettings{directory.get_path("inbox"), outbox_, {"drone-1", "drone-2"}},
                    [](std::string_view) {});
+    start_file_server();
+  }
+
+  void start_file_server() {
     const ApiSettings settings{.control_socket = socket_path,
                                .add_routes = std::bind_front(&FileService::add_routes, &*files_),
                                .list_problems = std::bind_front(&FileService::list_problems, &*files_)};
@@ -66,6 +75,36 @@ TEST_F(WaitFilesTest, WaitsForARunningCommand) {
     EXPECT_EQ(run_wait("0.01").exit_status, kExitFailure);
   }
   EXPECT_EQ(run_wait("60").exit_status, 0);
+}
+
+// A suspended command, like one that hashes a large file, does not connect to the new daemon.
+TEST_F(WaitFilesTest, WaitsForACommandThatHasNotConnectedSinceARestart) {
+  const std::string path = directory.write_file("log", "text");
+  std::vector<std::string> arguments = {KESTREL_PROGRAM, "--socket", socket_path, "send", "--to", "drone-1", path};
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+  pid_t process = 0;
+  ASSERT_EQ(posix_spawn(&process, KESTREL_PROGRAM, nullptr, nullptr, pointers.data(), environ), 0);
+  EXPECT_TRUE(wait_until([&] { return !channel_.count_commands().empty(); }));
+  kill(process, SIGSTOP);
+  waitpid(process, nullptr, WUNTRACED);
+  server.reset();
+  start_file_server();
+  EXPECT_EQ(run_wait("60", "drone-2").exit_status, 0);
+  EXPECT_TRUE(channel_.count_commands().empty());
+  EXPECT_EQ(run_wait("0.01").exit_status, kExitFailure);
+  kill(process, SIGKILL);
+  waitpid(process, nullptr, 0);
+  EXPECT_EQ(run_wait("60").exit_status, 0);
+}
+
+TEST_F(WaitFilesTest, StopsTheSearchForAnUnaddressedFileAtTheLongestName) {
+  std::string path = "old-name";
+  while (path.size() < 2 * kMaxFileNameBytes) path += "/directory";
+  std::filesystem::create_directories(outbox_ / path);
+  directory.write_file("first/" + path + "/log", "text");
+  const std::string reported_path = get_json("/v1/files").at("unaddressed_file");
+  EXPECT_TRUE(path.starts_with(reported_path));
 }
 
 // As with a mount, no event of a watched directory reports that the path leads elsewhere.

@@ -40,8 +40,10 @@ struct stat make_status(mode_t mode, uid_t user, gid_t group) {
 
 bool remove_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version) {
   const std::string staged_name = format_staged_name({}, {});
+  SentFile sent{name, version};
+  ReferenceTracker tracker;
   return stage_sent_file(directory, name, version, staged_name) &&
-         finish_removal(directory, staged_name, {name, version});
+         finish_removal(directory, staged_name, sent, tracker);
 }
 
 TEST(OutboxFileTest, SendsOnlyWhatEveryWriterCanRead) {
@@ -138,7 +140,9 @@ TEST_F(SentFileTest, StaysForAWriterThatOpensItDuringTheDeletion) {
 TEST_F(SentFileTest, RecoversAStagedEntryThatIsAnotherFile) {
   const std::string staged_name = std::string(kStagedFilePrefix) + "0123456789abcdef";
   fs::rename(outbox_.get_path() / "file", outbox_.get_path() / staged_name);
-  EXPECT_FALSE(finish_removal(directory_, staged_name, {}));
+  SentFile sent;
+  ReferenceTracker tracker;
+  EXPECT_FALSE(finish_removal(directory_, staged_name, sent, tracker));
   const FileContents contents = read_tree(outbox_.get_path());
   ASSERT_EQ(contents.size(), 1U);
   EXPECT_TRUE(contents.begin()->first.starts_with("recovered-"));

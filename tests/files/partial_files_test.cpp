@@ -103,8 +103,9 @@ TEST_F(PartialFileTest, KeepsAModificationTimeBefore1970) {
   EXPECT_EQ(get_file_version(read_file_status(open_path(files_ / "a", O_RDONLY))).modification_time_ns, -1'500'000'000);
 }
 
-TEST_F(PartialFileTest, RefusesAQueryForADirectoryThatIsAFile) {
-  write_test_file(files_ / "photos", "");
+TEST_F(PartialFileTest, RefusesAQueryForADirectoryThatIsASymbolicLink) {
+  fs::create_directories(files_);
+  fs::create_symlink("missing", files_ / "photos");
   EXPECT_EQ(apply_record({.id = {1}, .name = "photos/day", .size = 5}).status, RecordStatus::kRefused);
   EXPECT_EQ(apply_record({.id = {1}, .name = "..", .size = 5}).status, RecordStatus::kRefused);
   EXPECT_EQ(apply_record({.id = {1}, .name = "logs/day", .size = 5}).status, RecordStatus::kPartial);
@@ -112,7 +113,8 @@ TEST_F(PartialFileTest, RefusesAQueryForADirectoryThatIsAFile) {
 }
 
 TEST_F(PartialFileTest, KeepsAnUnfinishedFileAmongAnyNumberOfRefusedOnes) {
-  write_test_file(files_ / "photos", "");
+  fs::create_directories(files_);
+  fs::create_symlink("missing", files_ / "photos");
   apply_record(make_data_record(1, "a", "hello", 0, 2));
   std::vector records(FileReceiver::kMaxPartialsPerPeer + 10, make_data_record(0, "photos/a", "x"));
   for (std::size_t index = 0; index < records.size(); ++index) {

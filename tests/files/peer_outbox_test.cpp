@@ -103,11 +103,12 @@ TEST_F(PeerOutboxTest, DeletesALinkWhoseOriginalIsWrittenAfterTheConfirmation) {
 // An O_PATH descriptor has resolved the name and has no write access yet, like an `open` that is preempted.
 TEST_F(PeerOutboxTest, KeepsTheBytesOfAWriterThatResolvedTheNameBeforeTheRename) {
   write_test_file(source / "log", "first");
-  const FileDescriptor resolved = open_path(source / "log", O_PATH);
+  FileDescriptor resolved = open_path(source / "log", O_PATH);
   ASSERT_TRUE(run_until([&] { return !fs::exists(source / "log"); }));
   const TimePoint rename_time = now;
   while (now + step_duration < rename_time + PeerOutbox::kRemovalDelay) run_step();
   std::ofstream writer(fmt::format("/proc/self/fd/{}", resolved.get_number()), std::ios::app);
+  resolved = {};
   EXPECT_FALSE(drain_outbox(10s));
   writer << " second";
   writer.close();
@@ -172,20 +173,22 @@ TEST_F(PeerOutboxTest, SendsTheReplacementOfAFileThatWaitsForSpace) {
 TEST_F(PeerOutboxTest, SendsFilesBehindRefusedAndDeferredOnes) {
   const SmallDisk disk(inbox, 400'000);
   context.max_file_count = 8;
-  write_test_file(received / "refused", "");
+  fs::create_directories(received);
+  fs::create_symlink("missing", received / "refused");
   for (int index = 0; index < 40; ++index) {
     write_test_file(source / fmt::format("refused/{}", index), "x");
     write_test_file(source / fmt::format("deferred-{}", index), std::string(400'000, 'x'));
     write_test_file(source / fmt::format("valid-{}", index), "x");
   }
-  ASSERT_TRUE(run_until([&] { return outbox->get_status().problem_count == 80 && read_tree(received).size() == 41; }));
+  ASSERT_TRUE(run_until([&] { return outbox->get_status().problem_count == 80 && read_tree(received).size() == 40; }));
   fs::remove(received / "refused");
   step_duration = 1s;
   EXPECT_TRUE(run_until([&] { return fs::is_empty(source / "refused"); }, 3 * PeerOutbox::kRetryInterval));
 }
 
 TEST_F(PeerOutboxTest, LogsEachFailureOnce) {
-  write_test_file(received / "refused", "");
+  fs::create_directories(received);
+  fs::create_symlink("missing", received / "refused");
   fs::permissions(source, fs::perms::all);
   for (const std::string name : {"a", "b"}) {
     fs::create_symlink("missing", source / ("link-" + name));

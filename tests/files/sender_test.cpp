@@ -210,7 +210,8 @@ TEST_F(SenderTest, WaitsWhileTheInboxIsUnusable) {
 TEST_F(SenderTest, ReportsARefusalAndContinues) {
   add_source_file("blocked/a", "hello");
   add_source_file("b", "hello");
-  write_test_file(inbox / "drone/source/blocked", "");
+  fs::create_directories(inbox / "drone/source");
+  fs::create_symlink("missing", inbox / "drone/source/blocked");
   start_sender();
   finish_transfer();
   EXPECT_EQ(outcomes.at("source/blocked/a").state, FileState::kFailed);

@@ -1,0 +1,64 @@
+#include "files/reference_tracker.hpp"
+
+#include <fcntl.h>
+#include <sys/inotify.h>
+
+#include <algorithm>
+#include <cstdio>
+
+namespace kestrel {
+namespace {
+
+int move_entry(const FileDescriptor& source, const FileDescriptor& target, const std::string& name) {
+  return renameat2(source.get_number(), name.c_str(), target.get_number(), name.c_str(), RENAME_NOREPLACE);
+}
+
+}  // namespace
+
+void ReferenceTracker::track_entry(const FileDescriptor& directory, const std::string& name,
+                                   const struct stat& status) {
+  if (!inotify_.is_open()) inotify_ = FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  if (!inotify_.is_open() || mkdirat(directory.get_number(), kDirectoryName, 0700) < 0) return;
+  int watch = -1;
+  if (const FileDescriptor child = open_entry(directory, kDirectoryName, O_RDONLY | O_DIRECTORY);
+      move_entry(directory, child, name) == 0 &&
+      linkat(child.get_number(), name.c_str(), directory.get_number(), name.c_str(), 0) == 0) {
+    const std::string path = fmt::format("/proc/self/fd/{}", child.get_number());
+    watch = inotify_add_watch(inotify_.get_number(), path.c_str(), IN_DELETE_SELF);
+  }
+  if (watch >= 0) files_by_watch_[watch] = {status.st_dev, status.st_ino};
+  remove_directory(directory);
+  read_events();
+}
+
+bool ReferenceTracker::is_referenced(const struct stat& status) {
+  read_events();
+  return std::ranges::any_of(
+      files_by_watch_, [&](const auto& entry) { return entry.second == std::pair(status.st_dev, status.st_ino); });
+}
+
+void ReferenceTracker::remove_directory(const FileDescriptor& directory) {
+  const FileDescriptor child = open_entry(directory, kDirectoryName, O_RDONLY | O_DIRECTORY);
+  visit_entries(child, [&](const std::string& name) {
+    const auto status = find_entry(child, name);
+    const auto link_status = find_entry(directory, name);
+    if (status && link_status && status->st_ino == link_status->st_ino) {
+      remove_entry(child, name);
+    } else {
+      check_file_operation(move_entry(child, directory, name), "restore a sent file");
+    }
+    return true;
+  });
+  check_file_operation(unlinkat(directory.get_number(), kDirectoryName, AT_REMOVEDIR), "delete a directory");
+}
+
+void ReferenceTracker::read_events() {
+  // The events of a watch without a name have no variable part.
+  for (inotify_event event{}; !files_by_watch_.empty() && read(inotify_.get_number(), &event, sizeof event) > 0;) {
+    // The end of any reference may have been dropped, and its file would never be deleted.
+    if ((event.mask & IN_Q_OVERFLOW) != 0) files_by_watch_.clear();
+    files_by_watch_.erase(event.wd);
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,112 @@
+// An O_PATH descriptor has resolved a name and has no write access, like an `open` that is suspended.
+#include <gmock/gmock.h>
+
+#include "outbox_fixture.hpp"
+
+namespace kestrel {
+namespace {
+
+using testing::Contains;
+using testing::Pair;
+
+class LateWriterTest : public testing::Test, public OutboxFixture {
+ protected:
+  static void append_text(FileDescriptor resolved, std::string_view text) {
+    std::ofstream(fmt::format("/proc/self/fd/{}", resolved.get_number()), std::ios::app) << text;
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time;) run_step();
+  }
+};
+
+TEST_F(LateWriterTest, BytesArriveAfterASuspensionOfAnyLength) {
+  for (const Duration suspension : {0s, 1s, 2s, 10s, 200s}) {
+    write_test_file(source / "log", "first");
+    FileDescriptor resolved = open_path(source / "log", O_PATH);
+    ASSERT_TRUE(run_until([&] { return !fs::exists(source / "log"); }));
+    run_for(suspension);
+    EXPECT_EQ(consume_files(), (FileContents{{"log", "first"}}));
+    append_text(std::move(resolved), " second");
+    outbox->refresh_status();
+    EXPECT_EQ(outbox->get_status().file_count, 1U);
+    ASSERT_TRUE(drain_outbox());
+    EXPECT_EQ(consume_files(), (FileContents{{"log", "first second"}})) << to_seconds(suspension);
+    EXPECT_TRUE(fs::is_empty(source));
+  }
+}
+
+TEST_F(LateWriterTest, BytesOfEachOfSeveralWritersArrive) {
+  write_test_file(source / "log", "0");
+  std::array resolved = {open_path(source / "log", O_PATH), open_path(source / "log", O_PATH)};
+  for (FileDescriptor& descriptor : resolved) {
+    run_for(10s);
+    consume_files();
+    append_text(std::move(descriptor), "1");
+  }
+  ASSERT_TRUE(drain_outbox());
+  EXPECT_EQ(consume_files(), (FileContents{{"log", "011"}}));
+}
+
+TEST_F(LateWriterTest, BytesArriveThroughEitherOfTwoLinks) {
+  for (const char* name : {"a", "b"}) {
+    write_test_file(source / "a", "first");
+    fs::create_hard_link(source / "a", source / "b");
+    FileDescriptor resolved = open_path(source / name, O_PATH);
+    run_for(10s);
+    append_text(std::move(resolved), " second");
+    ASSERT_TRUE(drain_outbox());
+    EXPECT_THAT(consume_files(), Contains(Pair(testing::_, "first second"))) << name;
+  }
+}
+
+TEST_F(LateWriterTest, ReaderDelaysNeitherTheWaitNorTheNextFileOfThatName) {
+  for (const bool is_restarted : {false, true}) {
+    write_test_file(source / "log", "first");
+    FileDescriptor reader = open_path(source / "log", O_RDONLY);
+    ASSERT_TRUE(run_until([&] { return !fs::exists(source / "log"); }));
+    if (is_restarted) restart_sender();
+    run_for(3s);
+    EXPECT_EQ(consume_files(), (FileContents{{"log", "first"}}));
+    outbox->refresh_status();
+    EXPECT_EQ(outbox->get_status().file_count, 0U);
+    write_test_file(source / "log", "next");
+    run_for(3s);
+    EXPECT_EQ(consume_files(), (FileContents{{"log", "next"}}));
+    reader = {};
+    ASSERT_TRUE(drain_outbox(3s));
+    EXPECT_EQ(consume_files(), FileContents{});
+  }
+}
+
+TEST_F(LateWriterTest, RestartCompletesAnInterruptedReplacementOfTheEntry) {
+  const fs::path child = source / ReferenceTracker::kDirectoryName;
+  for (int step_count = 0; step_count < 4; ++step_count) {
+    write_test_file(source / "log", "first");
+    ASSERT_TRUE(run_until([&] { return !fs::exists(source / "log"); }));
+    const std::string name = read_tree(source).begin()->first;
+    fs::create_directory(child);
+    if (step_count > 0) fs::rename(source / name, child / name);
+    if (step_count > 1) fs::create_hard_link(child / name, source / name);
+    if (step_count > 2) fs::remove(child / name);
+    restart_sender();
+    ASSERT_TRUE(run_until([&] { return fs::is_empty(source); })) << step_count;
+    EXPECT_EQ(consume_files(), (FileContents{{"log", "first"}}));
+  }
+}
+
+TEST_F(LateWriterTest, FileThatCannotBeLinkedIsStillDeleted) {
+  write_test_file(source / "log", "first");
+  fs::permissions(source, fs::perms::all);
+  const FileDescriptor parent = open_path(source, O_RDONLY);
+  const struct stat status = find_entry(parent, "log").value();
+  constexpr uid_t kOtherUser = 61001;
+  if (seteuid(kOtherUser) < 0) GTEST_SKIP() << "needs root";
+  EXPECT_NO_THROW(context.reference_tracker.track_entry(parent, "log", status));
+  ASSERT_EQ(seteuid(0), 0);
+  EXPECT_EQ(read_tree(source), (FileContents{{"log", "first"}}));
+  EXPECT_TRUE(run_until([&] { return fs::is_empty(source); }));
+}
+
+}  // namespace
+}  // namespace kestrel
