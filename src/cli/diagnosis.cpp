@@ -236,13 +236,21 @@ Findings diagnose_routes(const Config& config) {
   std::vector<std::string> shared_prefixes;
   std::vector<std::string> diverted_prefixes;
   std::vector<std::string> unrouted_endpoints;
+  std::vector<std::string> self_addressed_peers;
+  std::vector<std::string> unaddressed_peers;
+  const auto is_own_address = [&](const IpPrefix& prefix) {
+    return prefix.length == prefix.address.get_bytes().size() * 8 && is_tunnel_address(prefix.address);
+  };
   for (const PeerSettings& peer : config.engine.peers) {
+    if (std::ranges::all_of(peer.allowed_ips, is_own_address)) {
+      (peer.allowed_ips.empty() ? unaddressed_peers : self_addressed_peers).push_back(peer.name);
+    }
     for (const IpPrefix& prefix : peer.allowed_ips) {
       IpAddress host = prefix.address;
       const std::size_t size = host.get_bytes().size();
       if (prefix.length == 0) continue;  // No one address represents a default route.
       if (prefix.length < size * 8) host.bytes[size - 1] |= 1;
-      if (is_tunnel_address(find_route_source(host))) continue;
+      if (!is_own_address(prefix) && is_tunnel_address(find_route_source(host))) continue;
       (is_served_locally(prefix) ? shared_prefixes : diverted_prefixes).push_back(format_prefix(prefix));
     }
     for (const PathSettings& path : peer.paths) {
@@ -262,6 +270,11 @@ Findings diagnose_routes(const Config& config) {
          fmt::format("not routed to {}: {}", config.node.interface, format_names(diverted_prefixes)),
          "find the conflicting route with `ip route get ADDRESS`, and remove it or renumber the overlay"});
   }
+  if (!self_addressed_peers.empty()) {
+    findings.push_back({"routes", "failing",
+                        "allowed_ips has only this node's own address for " + format_names(self_addressed_peers),
+                        "list the peer's address there"});
+  }
   if (!unrouted_endpoints.empty()) {
     findings.push_back({"routes", "warning", "no route outside the tunnel to " + format_names(unrouted_endpoints),
                         "add a route, or set the link's interface and gateway"});
@@ -269,7 +282,11 @@ Findings diagnose_routes(const Config& config) {
   if (findings.empty()) {
     findings.push_back({"routes", "ok", "every peer's allowed_ips are routed to " + config.node.interface});
   }
-  if (!shared_prefixes.empty()) {
+  if (!unaddressed_peers.empty()) {
+    findings.push_back(
+        {"routes", "ok", "no IP packet reaches a peer with no allowed_ips: " + format_names(unaddressed_peers)});
+  }
+  if (!shared_prefixes.empty() && self_addressed_peers.empty()) {
     findings.push_back({"routes", "ok",
                         "this node also serves " + format_names(shared_prefixes) +
                             ", as one of a standby pair, so that traffic stays local"});

@@ -1,7 +1,5 @@
 #include "cli/revoked_keys.hpp"
 
-#include <map>
-
 #include "base/strings.hpp"
 #include "config/config.hpp"
 #include "config/text_file.hpp"
@@ -13,29 +11,43 @@ namespace {
 
 namespace filesystem = std::filesystem;
 
-std::set<std::string> list_peer_names(TomlDocument& document) {
-  std::set<std::string> names;
-  for (const TomlValue& peer : TomlTable(document.get_root()).find_value("peer").list_items()) {
-    names.insert(TomlTable(peer).find_value("name").get_string().value_or(""));
+// A node's directory may have been renamed, or its key replaced, since the last run. Either identifies it.
+struct NodeDirectory {
+  std::string name;
+  std::optional<Key> key;
+  std::set<std::string> peer_names;
+  std::set<Key> peer_keys;
+
+  [[nodiscard]] bool lists_peer(const NodeDirectory& other) const {
+    return peer_names.contains(other.name) || (other.key && peer_keys.contains(*other.key));
   }
-  return names;
+};
+
+std::vector<NodeDirectory> read_node_directories(const filesystem::path& output_directory) {
+  std::vector<NodeDirectory> nodes;
+  for (const std::string& name : list_node_directories(output_directory)) {
+    auto document = TomlDocument::load(output_directory / name / filesystem::path(kDefaultConfigPath).filename());
+    if (!document) continue;
+    NodeDirectory& node = nodes.emplace_back(NodeDirectory{.name = name});
+    if (const auto key = read_key_file(output_directory / name / kPublicKeyFileName)) node.key = *key;
+    for (const TomlValue& value : TomlTable(document->get_root()).find_value("peer").list_items()) {
+      const TomlTable peer(value);
+      node.peer_names.insert(peer.find_value("name").get_string().value_or(""));
+      if (const auto key = decode_key(peer.find_value("public_key").get_string().value_or(""))) {
+        node.peer_keys.insert(*key);
+      }
+    }
+  }
+  return nodes;
 }
 
 // Each run lists a pair on both sides, so a node that one of its peers omits was not in the last run.
 std::set<Key> find_unlisted_keys(const filesystem::path& output_directory) {
-  std::map<std::string, std::set<std::string>> peers_by_node;
-  for (const std::string& name : list_node_directories(output_directory)) {
-    auto document = TomlDocument::load(output_directory / name / filesystem::path(kDefaultConfigPath).filename());
-    if (document) peers_by_node[name] = list_peer_names(*document);
-  }
+  const std::vector<NodeDirectory> nodes = read_node_directories(output_directory);
   std::set<Key> keys;
-  for (const auto& node : peers_by_node) {
-    const bool is_omitted = std::ranges::any_of(node.second, [&](const std::string& peer) {
-      const auto entry = peers_by_node.find(peer);
-      return entry != peers_by_node.end() && !entry->second.contains(node.first);
-    });
-    const auto key = read_key_file(output_directory / node.first / kPublicKeyFileName);
-    if (key && is_omitted) keys.insert(*key);
+  for (const NodeDirectory& node : nodes) {
+    const auto omits_node = [&](const NodeDirectory& peer) { return node.lists_peer(peer) && !peer.lists_peer(node); };
+    if (node.key && std::ranges::any_of(nodes, omits_node)) keys.insert(*node.key);
   }
   return keys;
 }

@@ -142,7 +142,9 @@ void read_bulk(const TomlValue& value, Config& config) {
     config.bulk.lifetime = from_seconds(*seconds);
   }
   const TomlValue inbox = table.find_value("inbox_directory");
-  config.inbox_directory = inbox.get_path().value_or(config.node.state_directory / "inbox");
+  const std::optional<std::filesystem::path> inbox_path = inbox.get_path();
+  config.is_inbox_explicit = inbox_path.has_value();
+  config.inbox_directory = inbox_path.value_or(config.node.state_directory / "inbox");
   check_file_directory(inbox, config.inbox_directory, config.node);
 
   const TomlValue outbox = table.find_value("outbox_directory");

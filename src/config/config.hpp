@@ -76,6 +76,7 @@ struct Config {
   // can send. Set it where a logger only writes files; see journal/http-server.md.
   std::filesystem::path outbox_directory;
   std::filesystem::path inbox_directory;  // Receives files. Never empty.
+  bool is_inbox_explicit = false;         // Otherwise it follows state_directory.
 };
 
 // Reads the file and the private key that it names. An error has one line for each problem, in the form

@@ -80,6 +80,19 @@ std::string_view find_key_on_line(std::string_view text, std::uint32_t line) {
   return next != std::string_view::npos && text[next] == '=' ? text.substr(0, key_size) : std::string_view();
 }
 
+// Editors and web pages also leave spaces that are not ASCII.
+bool has_outer_whitespace(std::string_view text) {
+  constexpr std::array kSpaces = {" ", "\t", "\r", "\n", "\u00a0", "\u200b", "\u202f", "\u3000", "\ufeff"};
+  return std::ranges::any_of(kSpaces,
+                             [&](const char* space) { return text.starts_with(space) || text.ends_with(space); });
+}
+
+// Follows the symbolic links that exist now. A path that cannot be resolved is empty.
+std::filesystem::path resolve_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  return std::filesystem::weakly_canonical(path, error) / "";
+}
+
 }  // namespace
 
 std::string suggest_alternative(std::string_view text, std::span<const std::string_view> candidates) {
@@ -199,7 +212,18 @@ std::optional<std::filesystem::path> TomlValue::get_path() const {
     report_error("{:?} is not a path (\"~\" is not expanded); write an absolute path", *text);
     return std::nullopt;
   }
-  return (std::filesystem::absolute(document_->get_path()).parent_path() / *text).lexically_normal();
+  if (has_outer_whitespace(*text)) {
+    report_error(R"({:?} starts or ends with whitespace; remove it, or add "./" before or "/" after it)", *text);
+    return std::nullopt;
+  }
+  const std::filesystem::path path = std::filesystem::absolute(document_->get_path()).parent_path() / *text;
+  const std::filesystem::path normal_path = path.lexically_normal();
+  if (const auto target = resolve_directory(path); target != resolve_directory(normal_path)) {
+    report_error(R"({:?} has ".." after a symbolic link, so it may mean {:?} or {:?}; write the one in use)", *text,
+                 normal_path.string(), target.string());
+    return std::nullopt;
+  }
+  return normal_path;
 }
 
 std::vector<TomlValue> TomlValue::list_items() const {

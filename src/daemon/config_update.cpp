@@ -27,9 +27,7 @@ std::vector<std::string_view> keep_restart_keys(const Config& current, Config& n
   const auto keep_key = [&](std::string_view name, auto member) {
     if (std::exchange(next.node.*member, current.node.*member) != current.node.*member) names.push_back(name);
   };
-  if (next.inbox_directory == next.node.state_directory / "inbox") {
-    next.inbox_directory = current.node.state_directory / "inbox";
-  }
+  if (!next.is_inbox_explicit) next.inbox_directory = current.node.state_directory / "inbox";
   keep_key("node.interface", &NodeConfig::interface);
   keep_key("node.state_directory", &NodeConfig::state_directory);
   keep_key("node.control_socket", &NodeConfig::control_socket);

@@ -172,6 +172,18 @@ TEST_F(DaemonCommandTest, DoctorAcceptsStandbyAddressAndLan) {
   EXPECT_THAT(findings.back().message, HasSubstr("also serves 127.0.0.1/32"));
 }
 
+TEST_F(DaemonCommandTest, DoctorNamesAPeerThatNoPacketCanReach) {
+  Config config = load_config(write_config("")).value();
+  config.node.addresses = {*parse_prefix("127.0.0.1/8")};  // The loopback interface plays the tunnel.
+  config.engine.peers = {{.name = "post", .allowed_ips = {*parse_prefix("127.0.0.1/32")}}};
+  EXPECT_EQ(diagnose_routes(config).at(0).state, "failing");
+  EXPECT_THAT(diagnose_routes(config).at(0).message, HasSubstr("post"));
+  config.engine.peers[0].allowed_ips.push_back(*parse_prefix("127.0.0.2/32"));
+  EXPECT_EQ(diagnose_routes(config).at(0).state, "ok");
+  config.engine.peers[0].allowed_ips.clear();
+  EXPECT_THAT(diagnose_routes(config).back().message, HasSubstr("no allowed_ips: post"));
+}
+
 TEST_F(DaemonCommandTest, DoctorFindsDisabledForwardingAndIgnoredRoutes) {
   const Config config = load_config(write_config("groups = \"239.2.3.1\"\nlan = \"eth0\"")).value();
   const auto get_state = [&](const std::string& check, const std::string& sysctl, const std::string& value) {

@@ -66,6 +66,20 @@ TEST_F(FleetCommandTest, RevokedKeyIsReplacedUnderAnotherName) {
   EXPECT_EQ(generate_fleet({"post", "spare"})["new_keys"], Json({"spare"}));
 }
 
+TEST_F(FleetCommandTest, RenamedNodesKeepTheirKeysWithoutARevocationFile) {
+  for (const std::string old_name : {"post", "drone"}) {
+    std::filesystem::remove_all(directory.get_path("nodes"));
+    generate_fleet({"post", "drone", "stolen"});
+    generate_fleet({"post", "drone"});
+    std::filesystem::remove(directory.get_path("nodes/revoked.keys"));
+    const Key key = read_public_key(old_name);
+    std::filesystem::rename(directory.get_path("nodes/" + old_name), directory.get_path("nodes/renamed"));
+    const std::string other_name = old_name == "post" ? "drone" : "post";
+    EXPECT_EQ(generate_fleet({other_name, "renamed", "stolen"})["new_keys"], Json({"stolen"}));
+    EXPECT_EQ(read_public_key("renamed"), key);
+  }
+}
+
 TEST_F(FleetCommandTest, NewNameWithARemovedNodesAddressNeedsADirectory) {
   generate_fleet({"post", "drone"});
   const Key key = read_public_key("drone");

@@ -17,6 +17,13 @@ TEST(KeepRestartKeys, RestoresAndNamesOnlyKeysThatNeedARestart) {
   EXPECT_EQ(next.inbox_directory, current.inbox_directory);
 }
 
+TEST(KeepRestartKeys, KeepsAnExplicitInboxInsideTheNewStateDirectory) {
+  const Config current{.inbox_directory = "/srv/inbox", .is_inbox_explicit = true};
+  Config next{.node = {.state_directory = "/srv"}, .inbox_directory = "/srv/inbox", .is_inbox_explicit = true};
+  EXPECT_THAT(keep_restart_keys(current, next), testing::ElementsAre("node.state_directory"));
+  EXPECT_EQ(next.inbox_directory, "/srv/inbox");
+}
+
 TEST_F(ResolveConfigTest, GivesEachLinkAnAddressOfItsOwnFamily) {
   run_command(
       "set -e; ip link add four type veth peer name six; ip link set four up; ip link set six up;"
