@@ -238,6 +238,7 @@ Findings diagnose_routes(const Config& config) {
   std::vector<std::string> unrouted_endpoints;
   std::vector<std::string> self_addressed_peers;
   std::vector<std::string> unaddressed_peers;
+  std::vector<std::string> other_family_prefixes;
   const auto is_own_address = [&](const IpPrefix& prefix) {
     return prefix.length == prefix.address.get_bytes().size() * 8 && is_tunnel_address(prefix.address);
   };
@@ -249,6 +250,11 @@ Findings diagnose_routes(const Config& config) {
       IpAddress host = prefix.address;
       const std::size_t size = host.get_bytes().size();
       if (prefix.length == 0) continue;  // No one address represents a default route.
+      const auto has_same_family = [&](const IpPrefix& address) { return address.address.is_ipv6 == host.is_ipv6; };
+      if (std::ranges::none_of(config.node.addresses, has_same_family)) {
+        other_family_prefixes.push_back(format_prefix(prefix));
+        continue;
+      }
       if (prefix.length < size * 8) host.bytes[size - 1] |= 1;
       if (!is_own_address(prefix) && is_tunnel_address(find_route_source(host))) continue;
       (is_served_locally(prefix) ? shared_prefixes : diverted_prefixes).push_back(format_prefix(prefix));
@@ -274,6 +280,11 @@ Findings diagnose_routes(const Config& config) {
     findings.push_back({"routes", "failing",
                         "allowed_ips has only this node's own address for " + format_names(self_addressed_peers),
                         "list the peer's address there"});
+  }
+  if (!other_family_prefixes.empty()) {
+    findings.push_back({"routes", "warning",
+                        "this node has no overlay address of the family of " + format_names(other_family_prefixes),
+                        "add one to node.address if this node's programs must reach those prefixes"});
   }
   if (!unrouted_endpoints.empty()) {
     findings.push_back({"routes", "warning", "no route outside the tunnel to " + format_names(unrouted_endpoints),

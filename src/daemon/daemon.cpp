@@ -48,7 +48,7 @@ class Daemon {
   Result<> start_bulk_service();
   void handle_signal();
   Result<> reload_config();
-  void publish_daemon_status(bool is_reload_refused);
+  void publish_daemon_status();
   void update_dns_hosts();
   void handle_dns_addresses(const std::string& host, const std::vector<IpAddress>& addresses);
   void schedule_network_update();
@@ -64,7 +64,8 @@ class Daemon {
   FileDescriptor signals_;
   int tun_index_;
   OverlayFilter overlay_filter_;
-  std::string tunnel_error_;  // As last logged.
+  std::string tunnel_error_;
+  bool is_reload_refused_ = false;
   DataPlane data_plane_;
   LinkManager link_manager_;
   LanManager lan_manager_{loop_, std::bind_front(&DataPlane::set_lan_device, &data_plane_)};
@@ -130,7 +131,7 @@ Result<> Daemon::start() {
   if (Result<> result = start_bulk_service(); !result) return result;
   published_config_ = std::make_shared<const Config>(resolve_config(config_, dns_addresses_));
   data_plane_.start(*published_config_, *bulk_, file_channel_);
-  publish_daemon_status(/*is_reload_refused=*/false);
+  publish_daemon_status();
   fleet_.start();
   link_manager_.update_config(config_);
   link_manager_.refresh_links();
@@ -190,7 +191,8 @@ void Daemon::handle_signal() {
   }
   sd_notify(0, "RELOADING=1");
   const Result<> result = reload_config();
-  publish_daemon_status(/*is_reload_refused=*/!result);
+  is_reload_refused_ = !result;
+  publish_daemon_status();
   if (result) {
     spdlog::info("reloaded {}", config_path_.native());
   } else {
@@ -222,9 +224,16 @@ Result<> Daemon::reload_config() {
 }
 
 // The error of a reload can quote the file, so only the log has it.
-void Daemon::publish_daemon_status(bool is_reload_refused) {
+void Daemon::publish_daemon_status() {
   DaemonStatus status{config_.digest};
-  if (is_reload_refused) {
+  if (!tunnel_error_.empty()) {
+    status.problems.push_back(
+        {.topic = Topic::kDaemon,
+         .severity = Severity::kFailing,
+         .message = fmt::format("{}: {}", config_.node.interface, tunnel_error_),
+         .remedy = "enable what the kernel lacks, such as IPv6 or nftables, or remove that prefix; then reload"});
+  }
+  if (is_reload_refused_) {
     status.problems.push_back(
         {.topic = Topic::kDaemon,
          .severity = Severity::kFailing,
@@ -282,7 +291,9 @@ void Daemon::update_tunnel(std::span<const IpPrefix> obsolete_addresses) {
   const Result<> result =
       configure_tunnel(tun_index_, config_, obsolete_addresses).and_then([&] { return filter_result; });
   const std::string error = result ? "" : result.error().message;
-  if (std::exchange(tunnel_error_, error) != error && !result) spdlog::error("{}: {}", config_.node.interface, error);
+  if (std::exchange(tunnel_error_, error) == error) return;
+  if (!result) spdlog::error("{}: {}", config_.node.interface, error);
+  publish_daemon_status();
 }
 
 // The engine reads a peer's channel only once it has a path, so it cannot see what waits for one.

@@ -76,8 +76,13 @@ Result<std::unique_ptr<TunDevice>> open_tunnel(const Config& config, const std::
   }
   return RouteSocket()
       .set_interface_alias(index, get_interface_alias(config_path))
-      .and_then([&] { return configure_tunnel(index, config, list_addresses(config.node.interface)); })
-      .and_then([&] { return remove_unused_tunnels(config_path); })
+      .and_then([&] {
+        // As in a reload, an address or route that the kernel refuses does not stop the others.
+        if (const Result<> result = configure_tunnel(index, config, list_addresses(config.node.interface)); !result) {
+          spdlog::error("{}: {}", config.node.interface, result.error().message);
+        }
+        return remove_unused_tunnels(config_path);
+      })
       .map([&] { return std::move(*tun); });
 }
 

@@ -180,6 +180,8 @@ TEST_F(DaemonCommandTest, DoctorNamesAPeerThatNoPacketCanReach) {
   EXPECT_THAT(diagnose_routes(config).at(0).message, HasSubstr("post"));
   config.engine.peers[0].allowed_ips.push_back(*parse_prefix("127.0.0.2/32"));
   EXPECT_EQ(diagnose_routes(config).at(0).state, "ok");
+  config.engine.peers[0].allowed_ips.push_back(*parse_prefix("fd99::1/128"));
+  EXPECT_THAT(diagnose_routes(config).at(0).message, HasSubstr("no overlay address of the family of fd99::1/128"));
   config.engine.peers[0].allowed_ips.clear();
   EXPECT_THAT(diagnose_routes(config).back().message, HasSubstr("no allowed_ips: post"));
 }

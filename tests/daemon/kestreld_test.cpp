@@ -126,6 +126,21 @@ ports = "14550"
   int log_count_ = 0;
 };
 
+TEST_F(KestreldTest, StartsAndAlertsIfTheKernelRefusesARoute) {
+  run_command("echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6");
+  const DaemonProcess daemon(write_config(1, "", "192.168.0.2:7470", "'fd99::2/128'"), get_log_path());
+  ASSERT_TRUE(daemon.wait_for_log("is ready"));
+  EXPECT_THAT(run_command("ip route get 10.99.0.2"), HasSubstr("kestrel0"));
+  const auto has_alert = [&] {
+    const std::string command = fmt::format("curl -s --unix-socket '{}/1.sock' http://localhost/v1/status", directory_);
+    return run_command(command).find("cannot add the route to fd99::2/128") != std::string::npos;
+  };
+  EXPECT_TRUE(wait_until(has_alert));
+  run_command("echo 0 > /proc/sys/net/ipv6/conf/kestrel0/disable_ipv6");
+  daemon.send_signal(SIGHUP);
+  EXPECT_TRUE(wait_until([&] { return !has_alert(); }));
+}
+
 class KestreldPairTest : public KestreldTest {
  protected:
   static constexpr std::string_view kBoundLink = "interface = \"mesh0\"";
