@@ -217,7 +217,7 @@ std::optional<std::filesystem::path> TomlValue::get_path() const {
     return std::nullopt;
   }
   const std::filesystem::path path = std::filesystem::absolute(document_->get_path()).parent_path() / *text;
-  const std::filesystem::path normal_path = path.lexically_normal();
+  std::filesystem::path normal_path = path.lexically_normal();
   if (const auto target = resolve_directory(path); target != resolve_directory(normal_path)) {
     report_error(R"({:?} has ".." after a symbolic link, so it may mean {:?} or {:?}; write the one in use)", *text,
                  normal_path.string(), target.string());

@@ -27,6 +27,10 @@ def run_scenario():
     require((link / "../state/bulk/store.db").exists(), "the kernel resolves ../state to the store")
 
     engine.config_path = link / "kestrel.toml"
+    if not engine.start_daemon(must_start=False):
+        require(not IS_CONTROL, "the daemon starts")
+        return [] if "symbolic link" in engine.read_log() else ["the start failed without naming the cause"]
+    engine.stop_daemon()
     start_hosts(post, engine)
     wait_status = engine.run_cli("wait", "--bulk", "--timeout", "10").returncode
     received_ids = [message[0] for message in post.drain_inbox("engine-7", "logs")]
