@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "api/snapshot.hpp"
 
@@ -68,12 +69,20 @@ void add_command_alert(const Snapshot& snapshot, Alerts& alerts) {
   for (const PeerStatus* peer : peers) subjects.add_peer(peer->name);
 }
 
-void add_bulk_alerts(const BulkStatus& bulk, Alerts& alerts) {
+void add_bulk_alerts(const Snapshot& snapshot, Alerts& alerts) {
+  const BulkStatus& bulk = snapshot.bulk;
   if (!bulk.is_available && !bulk.last_error.empty()) {
     alerts[{Severity::kFailing, Topic::kBulk, "bulk is unavailable: " + bulk.last_error,
             "repair the disk of state_directory or free space on it; live traffic is not affected"}];
   }
+  std::set<std::string_view> configured_names;
+  for (const PeerStatus& peer : snapshot.engine.peers) configured_names.insert(peer.name);
   for (const BulkPeerStatus& peer : bulk.peers) {
+    if (peer.usage.stored.count > 0 && !configured_names.contains(peer.name)) {
+      alerts[{Severity::kWarning, Topic::kBulk, "messages wait for a peer that is not configured",
+              "configure it again, or purge them; after a restore, start with the peer names that the backup had"}]
+          .peers.push_back(peer.name);
+    }
     if (peer.is_inbox_closed) {
       alerts[{Severity::kWarning, Topic::kBulk,
               "the inbox is closed until the peer confirms that this disk is not an old copy",
@@ -94,7 +103,7 @@ void add_bulk_alerts(const BulkStatus& bulk, Alerts& alerts) {
 Json encode_alerts(const Snapshot& snapshot) {
   const EngineStatus& engine = snapshot.engine;
   Alerts alerts;
-  add_bulk_alerts(snapshot.bulk, alerts);
+  add_bulk_alerts(snapshot, alerts);
   add_command_alert(snapshot, alerts);
   for (const PeerStatus& peer : engine.peers) add_peer_alerts(snapshot, peer, alerts);
   for (const Problem& problem : snapshot.fleet->problems) {

@@ -19,6 +19,8 @@ using ErrorCode = boost::system::error_code;
 
 constexpr std::size_t kMaxHeaderSize = 8192;
 constexpr std::size_t kBufferSize = 65536;
+// A Unix socket counts each write as unread until all of it has been read, so this is the smallest visible progress.
+constexpr std::size_t kMaxWriteSize = 4096;
 constexpr Duration kDrainTimeout = 2s;
 
 // Beast reports no body for another coding, and decodes none that precedes chunked.
@@ -286,14 +288,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // A pending asynchronous write would keep the body in memory.
   void write_response() {
-    std::array<std::uint8_t, kBufferSize> buffer;
+    std::array<std::uint8_t, kMaxWriteSize> buffer;
     ErrorCode error;
     while (!output_.header.empty() || output_.body_offset < output_.body_size) {
       const std::optional<ByteView> body =
           output_.body_size > 0 ? output_.response->read_body(output_.body_offset, buffer) : ByteView();
       if (!body) return close_connection();
-      const std::size_t size = socket_.write_some(
-          std::array{asio::buffer(std::string_view(output_.header)), asio::buffer(body->data(), body->size())}, error);
+      const std::size_t size =
+          socket_.write_some(std::array{asio::buffer(std::string_view(output_.header)),
+                                        asio::buffer(body->data(), std::min(body->size(), kMaxWriteSize))},
+                             error);
       if (error == asio::error::would_block) return wait_for_reader();
       if (!check_success(error)) return;
       output_.body_offset += size - std::min(size, output_.header.size());

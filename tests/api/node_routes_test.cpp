@@ -33,6 +33,20 @@ TEST_F(NodeRoutesTest, StatusDescribesPeersPathsAndPromises) {
   EXPECT_EQ(status["alerts"], Json::array());
 }
 
+TEST_F(NodeRoutesTest, AnAlertNamesAPeerThatHasMessagesAndIsNotConfigured) {
+  ASSERT_EQ(send_request("POST", "/v1/outbox/drone-1/orders").status, 201);
+  node.modify_status([](EngineStatus& engine) { engine = {.peers = {make_healthy_peer("drone-2")}}; });
+  const auto get_alert_peers = [&] {
+    for (const Json status = get_json("/v1/status"); const Json& alert : status["alerts"]) {
+      if (alert["message"] == "messages wait for a peer that is not configured") return alert["peers"];
+    }
+    return Json();
+  };
+  EXPECT_TRUE(wait_until([&] { return get_alert_peers() == Json({"drone-1"}); }));
+  node.modify_status([](EngineStatus& engine) { engine = {.peers = {make_healthy_peer("drone-1")}}; });
+  EXPECT_EQ(get_alert_peers(), Json());
+}
+
 TEST_F(NodeRoutesTest, LinkWithSeveralPathsIsAliveWhileOneIs) {
   for (const std::size_t live_index : {0, 1}) {
     node.modify_status([&](EngineStatus& engine) {

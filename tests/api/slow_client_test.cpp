@@ -111,6 +111,21 @@ TEST_F(SlowClientTest, StopsWithBodiesInProgress) {
   EXPECT_EQ(count_temporary_files(), 0);
 }
 
+TEST_F(SlowClientTest, ADownloadOfLessThanOneSocketBufferInEachTimeoutContinues) {
+  start_server(2s);
+  std::list<RawConnection> downloads = start_uploads(1);
+  RawConnection& download = downloads.front();
+  download.send_text(make_body(0).substr(kBodySize - 1));
+  download.read_header();
+  std::string body;
+  for (int index = 0; index < 60; ++index) {
+    std::this_thread::sleep_for(50ms);
+    body += download.read_bytes(700);
+  }
+  body += download.read_bytes(kBodySize - body.size());
+  EXPECT_TRUE(body == make_body(0)) << "body size " << body.size();
+}
+
 TEST_F(SlowClientTest, TransfersThatProgressOutlastTheStallTimeout) {
   start_server(2s);
   RawConnection upload(socket_path_);

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
+#include <fstream>
+
 #include "api/json.hpp"
 #include "config/config.hpp"
 #include "config/fleet.hpp"
@@ -78,6 +81,19 @@ TEST_F(FleetCommandTest, RenamedNodesKeepTheirKeysWithoutARevocationFile) {
     EXPECT_EQ(generate_fleet({other_name, "renamed", "stolen"})["new_keys"], Json({"stolen"}));
     EXPECT_EQ(read_public_key("renamed"), key);
   }
+}
+
+TEST_F(FleetCommandTest, AcceptsItsOwnFilesWithCrlfLineEndings) {
+  generate_fleet({"post", "drone", "truck"});
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.get_path("nodes"))) {
+    if (!entry.is_regular_file()) continue;
+    const std::string text = boost::replace_all_copy(read_text_file(entry.path()).value(), "\n", "\r\n");
+    std::ofstream(entry.path()) << text;
+  }
+  EXPECT_EQ(generate_fleet({"post", "drone", "truck"})["changed"], Json::array());
+  const Json result = generate_fleet({"post", "drone"});
+  EXPECT_EQ(result["new_keys"], Json::array());
+  EXPECT_EQ(result["revoked"], Json({"truck"}));
 }
 
 TEST_F(FleetCommandTest, NewNameWithARemovedNodesAddressNeedsADirectory) {

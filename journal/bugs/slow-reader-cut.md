@@ -1,0 +1,9 @@
+# A reader of 3 kB/s or less was cut off
+
+**Found by** an independent tester (a model). A client that copied a 400 kB message to a serial port got 219 kB of it.
+
+**Cause.** The server saw progress in `TIOCOUTQ`, which falls only when a whole socket buffer of about 36 kB has been read.
+
+**Fix.** A response is written 4 KiB at a time, so 410 bytes/s are visible. A slower reader is still taken for a stalled one, and the manual states that limit.
+
+**Cost.** A 4 MiB message takes about 1,000 writes. **Test.** `SlowClientTest.ADownloadOfLessThanOneSocketBufferInEachTimeoutContinues`.
