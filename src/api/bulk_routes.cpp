@@ -150,9 +150,8 @@ HttpResponse make_bulk_error_response(const BulkError& error) {
   return response;
 }
 
-BulkRoutes::BulkRoutes(BulkService* bulk, std::shared_ptr<TaskQueue> task_queue)
-    : bulk_(bulk), pool_(std::move(task_queue)) {
-  if (bulk) inbox_reader_.emplace(*bulk, pool_);
+BulkRoutes::BulkRoutes(BulkService* bulk, std::shared_ptr<TaskQueue> task_queue) : bulk_(bulk), pool_(task_queue) {
+  if (bulk) inbox_reader_.emplace(*bulk, pool_, std::move(task_queue));
 }
 
 void BulkRoutes::add_routes(Router& router) {

@@ -15,7 +15,8 @@ HttpResponse make_bulk_error_response(const BulkError& error);
 // Serves long polls without a thread for each: a poll reads once, and again when its stream receives a message.
 class InboxReader {
  public:
-  InboxReader(BulkService& bulk, WorkerPool& pool) : bulk_(bulk), pool_(pool) {}
+  InboxReader(BulkService& bulk, WorkerPool& pool, std::shared_ptr<TaskQueue> task_queue)
+      : bulk_(bulk), pool_(pool), task_queue_(std::move(task_queue)) {}
 
   void start_poll(const std::shared_ptr<HttpExchange>& exchange, const StreamAddress& address, Duration timeout,
                   InboxAccess access);
@@ -26,9 +27,13 @@ class InboxReader {
 
   void start_read(const std::shared_ptr<Poll>& poll);
   void finish_read(const std::shared_ptr<Poll>& poll, BulkResult<std::optional<InboxMessage>> result);
+  void schedule_budget_check();
+  void close_unstored_responses();
 
   BulkService& bulk_;
   WorkerPool& pool_;
+  std::shared_ptr<TaskQueue> task_queue_;
+  bool is_budget_check_scheduled_ = false;
   std::multimap<StreamAddress, std::shared_ptr<Poll>> polls_;
   MemoryBudget budget_{2 * kMaxMessageBytes};
   // A message's size is unknown until it is read, so each read reserves a decaying maximum of the recent sizes.

@@ -46,6 +46,7 @@ class Exchange final : public HttpExchange {
   void send_shared_response(std::shared_ptr<OutgoingResponse> response) override;
   void send_stream_text(std::string_view content_type, std::string text, Task on_sent) override;
   void set_timeout(Duration delay, Task task) override;
+  void close_connection() override;
   void add_cleanup(Task task) override { cleanups_.push_back(std::move(task)); }
 
  private:
@@ -106,6 +107,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool is_head_request() const { return is_head_request_; }
   void end_stream() { close_after(0s); }
 
+  void close_connection() {
+    if (!socket_.is_open()) return;
+    ErrorCode error;
+    std::ignore = socket_.close(error);
+    finish_exchange();
+    state_.reset();
+    context_.on_connection_closed();
+  }
+
   void set_timeout(Duration delay, Task task) {
     timer_.expires_after(delay);
     // A wait that has already expired cannot be cancelled, so each one checks that it is still the latest.
@@ -153,15 +163,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool check_success(ErrorCode error) {
     if (error) close_connection();
     return socket_.is_open();
-  }
-
-  void close_connection() {
-    if (!socket_.is_open()) return;
-    ErrorCode error;
-    std::ignore = socket_.close(error);
-    finish_exchange();
-    state_.reset();
-    context_.on_connection_closed();
   }
 
   void finish_exchange() {
@@ -378,6 +379,8 @@ void Exchange::send_stream_text(std::string_view content_type, std::string text,
   }
   connection_.send_text(std::move(text), std::move(on_sent));
 }
+
+void Exchange::close_connection() { connection_.close_connection(); }
 
 void Exchange::set_timeout(Duration delay, Task task) {
   if (!is_answered_) connection_.set_timeout(delay, std::move(task));

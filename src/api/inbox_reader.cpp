@@ -6,6 +6,9 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t kMinReservedSize = kMaxMessageBytes / 16;
+constexpr Duration kBudgetCheckInterval = 1s;
+// A response that still has its reservation at this many checks could not be moved to a file.
+constexpr int kMaxBudgetCheckCount = 3;
 
 // A client must be able to tell an inbox that withholds its messages from an empty one.
 HttpResponse make_empty_response(const BulkService& bulk, const std::string& peer) {
@@ -34,6 +37,7 @@ struct InboxReader::Poll {
   bool is_waiting = false;   // The stream was empty, and no read is in progress.
   bool is_notified = false;  // A message arrived during the read, which may have missed it.
   bool is_timed_out = false;
+  std::optional<int> budget_check_count;  // Since its message was read.
 };
 
 void InboxReader::start_poll(const std::shared_ptr<HttpExchange>& exchange, const StreamAddress& address,
@@ -67,6 +71,29 @@ void InboxReader::start_read(const std::shared_ptr<Poll>& poll) {
   poll->reservation = budget_.reserve_bytes(expected_size_, [this, weak_exchange = poll->exchange, read_inbox] {
     if (const auto exchange = weak_exchange.lock()) pool_.submit_job(*exchange, read_inbox);
   });
+  schedule_budget_check();
+}
+
+void InboxReader::schedule_budget_check() {
+  if (!budget_.has_waiting_reservation() || std::exchange(is_budget_check_scheduled_, true)) return;
+  task_queue_->post_delayed_task(kBudgetCheckInterval, [this] {
+    is_budget_check_scheduled_ = false;
+    if (budget_.has_waiting_reservation()) close_unstored_responses();
+    schedule_budget_check();
+  });
+}
+
+// On a full disk, a slow client's response keeps its reservation. That client can read the message again.
+void InboxReader::close_unstored_responses() {
+  std::vector<std::weak_ptr<HttpExchange>> exchanges;  // The end of each removes it from `polls_`.
+  for (const auto& [address, poll] : polls_) {
+    if (poll->budget_check_count && ++*poll->budget_check_count >= kMaxBudgetCheckCount) {
+      exchanges.push_back(poll->exchange);
+    }
+  }
+  for (const std::weak_ptr<HttpExchange>& weak : exchanges) {
+    if (const auto exchange = weak.lock()) exchange->close_connection();
+  }
 }
 
 void InboxReader::finish_read(const std::shared_ptr<Poll>& poll, BulkResult<std::optional<InboxMessage>> result) {
@@ -78,7 +105,10 @@ void InboxReader::finish_read(const std::shared_ptr<Poll>& poll, BulkResult<std:
   const bool has_message = result && *result;
   const std::size_t size = has_message ? (*result)->payload.size() : 0;
   expected_size_ = std::min(kMaxMessageBytes, std::max({size, expected_size_ / 8 * 7, kMinReservedSize}));
-  if (has_message) return send_response(poll->exchange, make_message_response(std::move(**result)));
+  if (has_message) {
+    poll->budget_check_count = 0;
+    return send_response(poll->exchange, make_message_response(std::move(**result)));
+  }
   poll->reservation.reset();
   if (!result) return send_response(poll->exchange, make_bulk_error_response(result.error()));
   if (poll->is_timed_out) return send_response(poll->exchange, make_empty_response(bulk_, poll->address.peer));

@@ -17,6 +17,7 @@ class MemoryBudget {
   explicit MemoryBudget(std::size_t capacity) : available_size_(capacity) {}
 
   [[nodiscard]] std::size_t get_available_size() const { return available_size_; }
+  [[nodiscard]] bool has_waiting_reservation() const { return !queue_.empty(); }
 
   // Calls `on_granted` as soon as `size` bytes are available, possibly before returning and possibly from the
   // destructor of another reservation. `size` must not exceed the capacity.

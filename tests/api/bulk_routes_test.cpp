@@ -120,6 +120,31 @@ TEST_F(BulkRoutesTest, InboxRepeatsMessageUntilAcknowledged) {
   EXPECT_EQ(send_request("GET", "/v1/inbox/drone-1/logs?timeout_ms=10").status, 204);
 }
 
+TEST_F(BulkRoutesTest, SlowReadersDelayNoOtherReadWhileNoTemporaryFileCanBeWritten) {
+  server.reset();
+  const ApiSettings settings{.control_socket = socket_path, .temporary_directory = directory.get_path("missing")};
+  server = ApiServer::start(settings, node, node, bulk.get()).value();
+  node.server = server.get();
+  connect_peer();
+  post_from_peer("logs", std::string(kMaxMessageBytes, 'a'));
+  post_from_peer("orders", "urgent");
+  std::list<RawConnection> readers;
+  for (int index = 0; index < 4; ++index) {
+    readers.emplace_back(socket_path).send_text("GET /v1/inbox/drone-1/logs?timeout_ms=50000 HTTP/1.1\r\n\r\n");
+    EXPECT_THAT(readers.back().read_header(), StartsWith("HTTP/1.1 200"));
+  }
+  RawConnection request(socket_path);
+  request.send_text("GET /v1/inbox/drone-1/orders?timeout_ms=50000 HTTP/1.1\r\n\r\n");
+  // The readers progress, and have most of the message left at the end.
+  for (int index = 0; index < 300 && !request.wait_for_input(100); ++index) {
+    for (RawConnection& reader : readers) reader.read_bytes(4096);
+  }
+  ASSERT_TRUE(request.wait_for_input(0));
+  EXPECT_THAT(request.read_header(), StartsWith("HTTP/1.1 200"));
+  EXPECT_EQ(request.read_bytes(6), "urgent");
+  EXPECT_EQ(send_request("GET", "/v1/inbox/drone-1/logs").body.size(), kMaxMessageBytes);
+}
+
 TEST_F(BulkRoutesTest, HundredsOfLongPollsShareThreadsAndEndWithTheirClients) {
   connect_peer();
   post_message("logs", "text");
