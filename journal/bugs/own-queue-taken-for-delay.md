@@ -42,7 +42,7 @@ was not reproduced.
 
 ## Delay probes
 
-**This attempt was reverted.** To resume it, revert the commit "Revert delay probes".
+**This attempt was reverted.** The [next section](#evidence-before-probes) replaces it.
 
 An independent tester (a model) then showed late group voice behind a relay (WRONG59). A new property test with swinging
 rates, `ChangingLinkTest`, had late packets in 530 of 2,000 seeds.
@@ -97,3 +97,26 @@ medium, since those nodes do not keep silent (WRONG8).
 
 **Test.** `ChangingLinkTest` is disabled, and `tests/cases/deadline-late-under-overload.sh` runs it. It counts the transmission
 time of 300 bytes as delay, as the engine does.
+
+## Evidence before probes
+
+**The fix.** `VerifiedDelay` again caps the delay that deadlines use, but only where a queue could make a packet late, and a
+probe is the last resort. A step or a plateau verifies a rise by itself, so most real rises are followed as quickly as before. The
+probe is a silence without padding, and its test is one-sided. Two signs of other traffic suspend the cap for 10 s.
+`DrainRateEstimator` and the sender's reference are unchanged.
+
+| Wrong guess | What happened |
+| --- | --- |
+| A probe can wait until the reference has risen. | The gap behind foreign TCP grew from 0.6 to 1.0 s. It now starts while a blocked class waits for that. |
+| Every gradual rise needs a probe. | 18 of 200 `lone-link` draws exceeded their gap, against 4. Plateaus remove most of those probes. |
+| One probe that passes shows foreign traffic. | It also passes after a real step, and a later fall of the rate then made packets late. |
+| A probe can judge a slow mesh behind foreign TCP. | The request and the answer each wait for a second there. Stalls show such a medium sooner. |
+| Marks need no drain rate any more. | More seeds were late, and no gap was shorter. |
+
+**Cost.** The wire has a new record and a bit. The mean longest gap in commands rose from 729 to 742 ms in 200 `lone-link` draws, from 610 to
+690 ms behind foreign TCP on LTE, and from 1.7 to 2.6 s behind it on a mesh of 1 Mbit/s (24 seeds each).
+
+**Open.** 20 of 1,000 seeds of `ChangingLinkTest` fail, against 257. Frames for other peers can look like a stall, and a full
+buffer like a plateau.
+
+**Test.** `VerifiedDelayTest`, `ChangingLinkShareTest`, and the simulations `timing-large-step` and `timing-rise-beside-bulk`.

@@ -35,6 +35,15 @@ bool DeadlinePolicy::is_certainly_slow(const PathDelay& path) const {
          (path.is_confirmed && path.reference - bounds_.delay > deadline_ - get_repair_window());
 }
 
+Duration DeadlinePolicy::get_max_reference(Duration verified_delay) const {
+  // Each direction is taken to have at least a third of the lowest round trip.
+  const Duration third = bounds_.get_round_trip() / 3;
+  const bool is_slow = verified_delay - bounds_.delay + third > deadline_ - get_repair_window();
+  // On a slow path, only max_deadline is left to exceed.
+  return std::max(verified_delay,
+                  bounds_.delay - 2 * third + (is_slow ? max_deadline_ : deadline_) - get_repair_window());
+}
+
 const PathDelay* DeadlinePolicy::find_reference_path(std::span<const PathDelay> live_paths) const {
   const auto quickest = std::ranges::min_element(
       live_paths, {}, [&](const PathDelay& path) { return std::pair(!sets_reference(path), path.reference); });

@@ -47,6 +47,8 @@ class DeadlinePolicy {
   }
   // True if `path` is not fast whatever the clock offset is.
   [[nodiscard]] bool is_certainly_slow(const PathDelay& path) const;
+  // Returns the highest reference that makes no packet late on a path that certainly has only `verified_delay`.
+  [[nodiscard]] Duration get_max_reference(Duration verified_delay) const;
 
   // `live_paths` are those that work in the packet's direction. `allowance` is its stream's KeyframeAllowance.
   [[nodiscard]] AgeLimit compute_limit(std::span<const PathDelay> live_paths, Duration allowance = {}) const;

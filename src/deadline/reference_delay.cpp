@@ -10,7 +10,7 @@ namespace {
 // The range of this many uniform samples is 88% of the jitter on average.
 constexpr int kMinIntervalSampleCount = 16;
 constexpr int kMaxJitterPerRange = 4;
-constexpr Duration kMinExcess = 4ms;
+constexpr int kMaxJitterPerRise = 2;
 // The first intervals may all have met one queue, so more jitter than a cellular link's has to be in every interval.
 constexpr Duration kMaxEarlyJitter = 30ms;
 constexpr int kMinClearSampleCount = 3;
@@ -25,12 +25,22 @@ constexpr Duration kMinRunSpacing = 4ms;
 
 }  // namespace
 
-void ReferenceDelay::Interval::add_sample(Duration raw_delay, bool is_backlogged, TimePoint now) {
+void ReferenceDelay::Interval::add_sample(Duration raw_delay, bool is_backlogged, std::size_t frame_size,
+                                          TimePoint now) {
   start = std::min(start, now);
   min = std::min(min, raw_delay);
   max = std::max(max, raw_delay);
   ++sample_count;
+  const std::optional<Duration> previous_delay = std::exchange(clear_delay, std::nullopt);
+  const TimePoint previous_time = std::exchange(sample_time, now);
   if (is_backlogged) return;
+  clear_delay = raw_delay;
+  if (previous_delay) {
+    // A thin link explains as much of the rise as it takes to transmit the frame after the previous one.
+    const Duration rise = raw_delay - *previous_delay;
+    const Duration send_gap = now - previous_time - rise;
+    max_rise = std::max(max_rise, rise - std::max(0us, get_max_transmission_time(frame_size) - send_gap));
+  }
   clear_max = std::max(clear_max, raw_delay);
   ++clear_count;
 }
@@ -46,10 +56,10 @@ void ReferenceDelay::ClearRun::add_sample(Duration raw_delay, TimePoint send_tim
 }
 
 // A sender without a backlog uses at most half of the link, so its queue would shrink by half of the run's duration.
-bool ReferenceDelay::ClearRun::is_conclusive(Duration jitter, double max_rate) const {
+bool ReferenceDelay::ClearRun::is_conclusive(Duration min_duration, Duration jitter, double max_rate) const {
   if (samples.size() < kMinClearSampleCount) return false;
   const Duration duration = samples.back().send_time - samples.front().send_time;
-  return duration >= kMinRunDuration &&
+  return duration >= min_duration &&
          samples.back().cumulative_bytes - samples.front().cumulative_bytes < max_rate * to_seconds(duration) &&
          samples.front().raw_delay - samples.back().raw_delay < kMaxRunFall + jitter / 2;
 }
@@ -67,7 +77,7 @@ void ReferenceDelay::add_sample(Duration raw_delay, bool is_backlogged, TimePoin
   cumulative_bytes_ += static_cast<double>(frame_size);
   if (is_backlogged || is_large) backlog_time_ = now;
   // A backlogged frame that arrived during this one's wait was still in the queue.
-  add_jitter_sample(raw_delay, now - backlog_time_ <= std::max(0us, raw_delay - previous_value), now);
+  add_jitter_sample(raw_delay, now - backlog_time_ <= std::max(0us, raw_delay - previous_value), frame_size, now);
   if (!is_measured_externally_) follow_rise(raw_delay, is_backlogged, is_large, now);
   if (get_value(now) > previous_value) record_rise(previous_value, now);
 }
@@ -82,12 +92,12 @@ void ReferenceDelay::record_rise(Duration previous_value, TimePoint now) {
   rises_[0] = {now, previous_value};
 }
 
-void ReferenceDelay::add_jitter_sample(Duration raw_delay, bool is_backlogged, TimePoint now) {
+void ReferenceDelay::add_jitter_sample(Duration raw_delay, bool is_backlogged, std::size_t frame_size, TimePoint now) {
   // The first interval alone sets the jitter. On an idle path it lasts until traffic starts, and must omit that queue.
   const bool is_outlier = height_count_ == 0 && 2 * interval_.clear_count >= kMinIntervalSampleCount &&
                           raw_delay > interval_.clear_max + (interval_.clear_max - interval_.min) + kMinExcess;
   if (is_outlier && now - interval_.start >= kConfirmationTime) finish_interval(now);
-  interval_.add_sample(raw_delay, is_backlogged, now);
+  interval_.add_sample(raw_delay, is_backlogged, frame_size, now);
   start_ = std::min(start_, now);
   clear_count_ = std::min(clear_count_ + (is_backlogged ? 0 : 1), kMinClearSampleCount);
   is_confirmed_ = now - start_ >= kConfirmationTime && clear_count_ == kMinClearSampleCount;
@@ -103,6 +113,8 @@ Duration ReferenceDelay::get_value(TimePoint now, Duration confirmation_time) co
   }
   return value;
 }
+
+bool ReferenceDelay::has_clear_run() const { return run_.is_conclusive(kMinRunDuration / 2, jitter_, max_clear_rate_); }
 
 void ReferenceDelay::set_jitter(Duration jitter) {
   jitter_ = jitter;
@@ -135,7 +147,7 @@ void ReferenceDelay::follow_rise(Duration raw_delay, bool is_backlogged, bool is
   // Other nodes learn of a queue only after their frames have passed it.
   const Duration reaction_time = std::min((raw_delay - get_value(now)) * 2 / 3, kMaxReactionTime);
   if (!is_excessive || send_time - rise_start_ < kConfirmationTime + reaction_time ||
-      !run_.is_conclusive(jitter_, max_clear_rate_)) {
+      !run_.is_conclusive(kMinRunDuration, jitter_, max_clear_rate_)) {
     return;
   }
   // The newest samples, because the lowest one would trail a growing queue of other traffic for as long as it grows.
@@ -156,11 +168,16 @@ void ReferenceDelay::finish_interval(TimePoint now) {
   if (2 * interval.clear_count < kMinIntervalSampleCount) return;
   std::shift_right(heights_.begin(), heights_.end(), 1);
   heights_[0] = std::max(0us, interval.clear_max - base);
+  std::shift_right(max_rises_.begin(), max_rises_.end(), 1);
+  max_rises_[0] = interval.max_rise;
   height_count_ = std::min(height_count_ + 1, heights_.size());
   Duration height = std::ranges::min(std::span(heights_).first(height_count_));
   if (height_count_ < heights_.size()) height = std::min(height, kMaxEarlyJitter);
   // Frames that keep their order bunch near the top of the jitter, so the jitter can be a few times their range.
   jitter_ = std::min(height, kMaxJitterPerRange * std::max(0us, interval.clear_max - interval.min) + kMinExcess);
+  // A queue of small frames builds up gradually, whereas jitter jumps from one frame to the next.
+  const Duration lasting_rise = std::ranges::min(std::span(max_rises_).first(height_count_));
+  verified_jitter_ = std::max(verified_jitter_, std::min(jitter_, kMaxJitterPerRise * lasting_rise));
 }
 
 }  // namespace kestrel

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <optional>
 #include <vector>
 
 #include "base/drifting_minimum.hpp"
@@ -17,6 +18,14 @@ namespace kestrel {
 inline constexpr Duration kConfirmationTime = 320ms;
 // A larger datagram cannot raise the reference, because its own transmission can take several milliseconds.
 inline constexpr std::size_t kMaxClearFrameSize = 300;
+// A sample that exceeds the reference by less is near it.
+inline constexpr Duration kMinExcess = 4ms;
+// Of a UDP link, in bytes per second. On a slower one, the sender's own queue can pass for the link's delay.
+inline constexpr double kMinLinkRate = 8000;
+
+inline Duration get_max_transmission_time(std::size_t frame_size) {
+  return from_seconds(static_cast<double>(frame_size) / kMinLinkRate);
+}
 
 class ReferenceDelay {
  public:
@@ -42,6 +51,10 @@ class ReferenceDelay {
   // Returns when a longer delay, rather than more jitter, was last confirmed.
   [[nodiscard]] TimePoint get_step_time() const { return step_time_; }
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
+  // Returns the part of the jitter that a varying queue of the sender's could not explain.
+  [[nodiscard]] Duration get_verified_jitter() const { return std::min(jitter_, verified_jitter_); }
+  // True if the newest samples of a rise are clear and do not fall, so that the value will probably follow it.
+  [[nodiscard]] bool has_clear_run() const;
   // False while the first samples may all have met one queue.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
 
@@ -51,12 +64,15 @@ class ReferenceDelay {
 
   // Consecutive samples. A clear one is not backlogged.
   struct Interval {
-    void add_sample(Duration raw_delay, bool is_backlogged, TimePoint now);
+    void add_sample(Duration raw_delay, bool is_backlogged, std::size_t frame_size, TimePoint now);
 
     TimePoint start = kNever;
     Duration min = Duration::max();
     Duration max = Duration::min();
     Duration clear_max = Duration::min();
+    std::optional<Duration> clear_delay;  // Of the newest sample, if it is clear.
+    TimePoint sample_time{};
+    Duration max_rise{};  // From a clear sample to the next.
     int sample_count = 0;
     int clear_count = 0;
   };
@@ -64,7 +80,7 @@ class ReferenceDelay {
   // The newest samples of a rise since a backlogged one. A queue of the sender's own shrinks meanwhile.
   struct ClearRun {
     void add_sample(Duration raw_delay, TimePoint send_time, double cumulative_bytes);
-    [[nodiscard]] bool is_conclusive(Duration jitter, double max_rate) const;
+    [[nodiscard]] bool is_conclusive(Duration min_duration, Duration jitter, double max_rate) const;
 
     struct Sample {
       TimePoint send_time;
@@ -75,7 +91,7 @@ class ReferenceDelay {
     std::int64_t backlog_count = 0;  // Of consecutive backlogged samples.
   };
 
-  void add_jitter_sample(Duration raw_delay, bool is_backlogged, TimePoint now);
+  void add_jitter_sample(Duration raw_delay, bool is_backlogged, std::size_t frame_size, TimePoint now);
   void follow_rise(Duration raw_delay, bool is_backlogged, bool is_large, TimePoint now);
   void record_rise(Duration previous_value, TimePoint now);
   void finish_interval(TimePoint now);
@@ -84,6 +100,7 @@ class ReferenceDelay {
   std::array<std::pair<TimePoint, Duration>, 3> rises_{{{kDistantPast, 0us}, {kDistantPast, 0us}, {kDistantPast, 0us}}};
   DriftingMinimum base_{kTypicalClockDrift};
   Duration jitter_{};
+  Duration verified_jitter_{};  // The highest so far. Dense frames that keep their order could not show it again.
   bool is_measured_externally_ = false;
   Interval interval_;
   TimePoint rise_start_ = kNever;  // When the first sample since one near the value was sent, plus the clock offset.
@@ -93,6 +110,7 @@ class ReferenceDelay {
   double max_clear_rate_ = HUGE_VAL;
   // How far the recent intervals reached above the base. A queue comes and goes, and jitter is in all of them.
   std::array<Duration, 8> heights_{};
+  std::array<Duration, 8> max_rises_{};  // Of the same intervals.
   std::size_t height_count_ = 0;
   TimePoint backlog_time_ = kDistantPast;  // Of the newest backlogged or large sample.
   TimePoint start_ = kNever;

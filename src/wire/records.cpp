@@ -14,6 +14,7 @@ enum RecordType : std::uint8_t {
   kOverduePing = 0x02,
   kChallenge = 0x03,
   kResponse = 0x04,
+  kDelayProbe = 0x05,
   kFlow = 0x06,
   kDemand = 0x07,
   kGrant = 0x08,
@@ -44,8 +45,9 @@ constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 48;
 constexpr std::uint64_t kMaxTickCount = std::uint64_t{1} << 32;
 constexpr std::size_t kMaxContextSize = 64;
 constexpr int kPriorityBias = 3;
-// The request for a pause shares a varint of at most 2 bytes with the bitmap size.
+// The requests for a pause and a delay probe share a varint of at most 2 bytes with the bitmap size.
 constexpr std::uint64_t kPauseUnit = 2 * kMaxAckBitmapSize;
+constexpr std::uint64_t kDelayProbeUnit = 2 * kPauseUnit;
 // A rate is sent as kRateCodesPerOctave * log2(1 + bytes per second).
 constexpr double kRateCodesPerOctave = 256;
 constexpr std::uint64_t kMaxRateCode = 40 * 256;
@@ -113,9 +115,10 @@ GrantRecord read_grant(ByteReader& reader) {
 AckRecord read_ack(ByteReader& reader, std::uint8_t path_id, bool has_lease) {
   AckRecord record{.path_id = path_id, .largest = reader.read_varint(kMaxCounter)};
   record.delay = kFineTick * static_cast<std::int64_t>(reader.read_varint(kMaxTickCount)) - kCoarseTick;
-  const std::uint64_t ack_bits = reader.read_varint(2 * kPauseUnit - 1);
+  const std::uint64_t ack_bits = reader.read_varint(2 * kDelayProbeUnit - 1);
   if (ack_bits % kPauseUnit > std::min(kMaxAckBitmapSize, record.largest / 8 + 1)) reader.invalidate();
-  record.requests_pause = ack_bits >= kPauseUnit;
+  record.requests_pause = (ack_bits & kPauseUnit) != 0;
+  record.requests_delay_probe = (ack_bits & kDelayProbeUnit) != 0;
   record.bitmap = reader.read_bytes(ack_bits % kPauseUnit);
   if (has_lease) record.lease = Lease{read_rate(reader), read_rate(reader)};
   if (!record.is_received(record.largest)) reader.invalidate();
@@ -182,6 +185,8 @@ Record read_record(ByteReader& reader, const Record* previous) {
     case kChallenge:
     case kResponse:
       return ChallengeRecord{type == kResponse, reader.read_integer(8)};
+    case kDelayProbe:
+      return DelayProbeRecord{};
     case kFlow:
       return read_flow(reader);
     case kDemand:
@@ -285,6 +290,8 @@ void write_record(ByteWriter& writer, const UsageRecord& record) {
 
 void write_record(ByteWriter& writer, const BacklogRecord& /*record*/) { writer.write_byte(kBacklog); }
 
+void write_record(ByteWriter& writer, const DelayProbeRecord& /*record*/) { writer.write_byte(kDelayProbe); }
+
 void write_record(ByteWriter& writer, const LivePathsRecord& record) {
   writer.write_byte(kLivePaths);
   writer.write_varint(record.mask);
@@ -317,7 +324,8 @@ void write_record(ByteWriter& writer, const AckRecord& record) {
   writer.write_byte((record.lease ? kLeaseAck : kAck) | record.path_id);
   writer.write_varint(record.largest);
   writer.write_varint(encode_ack_delay(record.delay));
-  writer.write_varint((record.requests_pause ? kPauseUnit : 0) + record.bitmap.size());
+  writer.write_varint((record.requests_pause ? kPauseUnit : 0) + (record.requests_delay_probe ? kDelayProbeUnit : 0) +
+                      record.bitmap.size());
   writer.write_bytes(record.bitmap);
   if (!record.lease) return;
   write_rate(writer, record.lease->capacity);

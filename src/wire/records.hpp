@@ -99,6 +99,9 @@ struct Lease {
 // default and bulk data imply it.
 struct BacklogRecord {};
 
+// Marks each frame of a delay probe, during which the sender holds back its data.
+struct DelayProbeRecord {};
+
 // Bit i is set if the sender has acknowledgements for its path i.
 struct LivePathsRecord {
   std::uint16_t mask = 0;
@@ -130,6 +133,7 @@ struct AckRecord {
   ByteView bitmap;  // Byte i covers packet numbers from 8 * (largest / 8 + 1 - size + i), low bit first.
   std::optional<Lease> lease;
   bool requests_pause = false;  // Of video and elastic traffic on the path.
+  bool requests_delay_probe = false;
 
   [[nodiscard]] std::uint64_t get_first_covered() const { return 8 * (largest / 8 + 1 - bitmap.size()); }
   [[nodiscard]] bool is_received(std::uint64_t number) const {
@@ -197,7 +201,7 @@ struct PeerCountRecord {
 using Record =
     std::variant<PaddingRecord, PingRecord, ChallengeRecord, FlowRecord, DemandRecord, GrantRecord, UsageRecord,
                  AckRecord, PacketRecord, ParityRecord, CompactRecord, RelayRecord, PieceRecord, BacklogRecord,
-                 LivePathsRecord, DiscardRecord, WallClockRecord, PeerCountRecord, RadioDelayRecord>;
+                 LivePathsRecord, DiscardRecord, WallClockRecord, PeerCountRecord, RadioDelayRecord, DelayProbeRecord>;
 
 // Replaces the content of `records`, whose views point into `plaintext`. Returns false if any record is malformed.
 bool parse_records(ByteView plaintext, std::vector<Record>& records);
@@ -210,6 +214,7 @@ void write_record(ByteWriter& writer, const DemandRecord& record);
 void write_record(ByteWriter& writer, const GrantRecord& record);
 void write_record(ByteWriter& writer, const UsageRecord& record);
 void write_record(ByteWriter& writer, const BacklogRecord& record);
+void write_record(ByteWriter& writer, const DelayProbeRecord& record);
 void write_record(ByteWriter& writer, const LivePathsRecord& record);
 void write_record(ByteWriter& writer, const RadioDelayRecord& record);
 void write_record(ByteWriter& writer, const DiscardRecord& record);

@@ -15,6 +15,14 @@ class ChangingLinkRun {
       : random_(seed), network_(draw_chance(0.25) ? 3 : 2, draw_media(), seed), initial_media_(network_.media) {}
 
   void run_checks() {
+    run_changes();
+    check_recovery();
+    EXPECT_THAT(network_.checker.get_violations(), testing::IsEmpty()) << log_;
+  }
+
+  [[nodiscard]] bool has_violation() const { return !network_.checker.get_violations().empty(); }
+
+  void run_changes() {
     network_.judged_frame_size = kMaxClearFrameSize;
     const bool has_group = draw_chance(0.3);
     if (has_group) network_.enable_multicast(0);
@@ -32,8 +40,6 @@ class ChangingLinkRun {
       change_link();
     }
     network_.run_for(3s);
-    check_recovery();
-    EXPECT_THAT(network_.checker.get_violations(), testing::IsEmpty()) << log_;
   }
 
  private:
@@ -120,6 +126,17 @@ class ChangingLinkRun {
   std::vector<TestMedium> initial_media_;
   std::uint16_t port_ = 2000;
 };
+
+// Without VerifiedDelay, a quarter of the networks have a late packet.
+TEST(ChangingLinkShareTest, FewNetworksHaveALatePacket) {
+  int late_count = 0;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    ChangingLinkRun run(seed);
+    run.run_changes();
+    late_count += run.has_violation() ? 1 : 0;
+  }
+  EXPECT_LE(late_count, 9);
+}
 
 class ChangingLinkTest : public testing::TestWithParam<std::uint64_t> {};
 

@@ -141,6 +141,11 @@ void AckScheduler::send_due_acks() {
   std::bitset<kPathIdCount> deferred_paths;
   for (const auto& path : state_.paths) {
     if (!reply_paths_[path->id] || !path->can_send()) continue;
+    if (const TimePoint ready_time = path->get_control_ready_time(now); ready_time > now) {
+      state_.schedule_wakeup(ready_time);
+      deferred_paths.set(path->id);
+      continue;
+    }
     if (path->link.get_traits().has_paced_acks()) {
       // A frame with data usually leaves sooner, and carries the report for less.
       const TimePoint ready_time = serial_report_time_ + get_serial_ack_interval(path->link) +
@@ -232,6 +237,7 @@ bool AckScheduler::append_acks(PeerPath& path, bool only_serial) {
       ack.requests_pause =
           state_.needs_pause(*inbound) ||
           (inbound->reverse->link.is_draining() && state_.get_now() - inbound->late_load_time < kConfirmationTime);
+      ack.requests_delay_probe = state_.needs_delay_probe(*inbound);
       ack.lease = inbound->reverse->link.allocator.get_lease();
     }
     if (get_record_size(ack) > writer_.get_free_space(path)) {

@@ -28,6 +28,14 @@ bool is_load(const Record& record) {
   return std::holds_alternative<PieceRecord>(record);
 }
 
+bool is_data(const Record& record) {
+  return std::holds_alternative<PacketRecord>(record) || std::holds_alternative<ParityRecord>(record) ||
+         std::holds_alternative<PieceRecord>(record) || std::holds_alternative<RelayRecord>(record) ||
+         std::holds_alternative<PaddingRecord>(record);
+}
+
+bool is_probe(const Record& record) { return std::holds_alternative<DelayProbeRecord>(record); }
+
 bool implies_backlog(const Record& record) {
   return is_load(record) || std::holds_alternative<BacklogRecord>(record) ||
          std::holds_alternative<PaddingRecord>(record);
@@ -127,11 +135,19 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
   }
   const Duration serialization = from_seconds(
       inbound.is_serial ? static_cast<double>(wire_size) / frame.link.get_radio_delay().get_air_rate() : 0);
+  inbound.verified.add_frame({.packet_number = header.packet_number,
+                              .raw_delay = frame.receive_time - header.timestamp,
+                              .size = frame.bytes.size(),
+                              .is_backlogged = std::ranges::any_of(records, implies_backlog),
+                              .has_data = std::ranges::any_of(records, is_data),
+                              .is_probe = std::ranges::any_of(records, is_probe)},
+                             inbound.reference, frame.receive_time);
   inbound.reference.add_sample(frame.receive_time - header.timestamp - serialization,
                                std::ranges::any_of(records, implies_backlog) ||
                                    frame.link.shared_queue.is_filled_by_others(state_.peer, now) ||
                                    (inbound.reverse != nullptr && inbound.reverse->model.is_filling_queue(now)),
                                frame.receive_time, frame.bytes.size());
+  inbound.verified.review_rise(inbound.reference, frame.receive_time);
   inbound.excess_delay = frame.receive_time - header.timestamp - inbound.reference.get_value(now);
   if (inbound.reverse != nullptr && state_.needs_pause(inbound)) inbound.reverse->request_pause(now);
   if (std::ranges::any_of(records, is_load)) {
@@ -174,6 +190,7 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
       [&](const GrantRecord& record) { outbound_.handle_grant(record); },
       [&](const UsageRecord& record) { allocation_reporter_.handle_record(record); },
       [&](const BacklogRecord&) {},
+      [&](const DelayProbeRecord&) {},
       [&](const LivePathsRecord&) {},
       [&](const WallClockRecord& record) { deadline_reporter_.handle_record(record, header.timestamp); },
       [&](const PeerCountRecord& record) {
@@ -250,6 +267,7 @@ void Connection::handle_ack(const AckRecord& ack, const FrameHeader& header, Tim
   }
   path->link.idle_jitter.review_path(path->model.delay);
   selector_.review_pause(*path);
+  path->review_delay_probe(ack.requests_delay_probe, state_.get_now());
   if (path->link.get_traits().has_fixed_rate) {
     handle_radio_ack(*path, state_.peer, state_.node.records, state_.get_now());
   }

@@ -7,6 +7,9 @@ constexpr Duration kSuspectDuration = 1s;
 constexpr Duration kAppliedLimitLifetime = 2s;
 constexpr Duration kReleaseCheckInterval = 5ms;
 constexpr Duration kMinBlockedDuration = 150ms;
+// Spans the interval of a heartbeat.
+constexpr Duration kDiscardMemory = 1500ms;
+constexpr Duration kMinProbeGain = 4ms;
 // For the serialization of a probe, and the error of the estimate.
 constexpr Duration kFastDelayTolerance = 5ms;
 
@@ -52,6 +55,34 @@ Duration PeerPath::get_one_way_delay() const {
   return model.delay.get_min_round_trip().value_or(model.get_feedback_delay()) / 2 + model.delay.get_jitter();
 }
 
+void PeerPath::review_delay_probe(bool is_requested, TimePoint now) {
+  const TimePoint send_time = model.get_acknowledged_send_time();
+  const TimePoint previous_end = delay_probe.get_end_time();
+  delay_probe.handle_ack(is_requested, send_time, model.reference.get_jitter(), model.loss.get_loss(), now);
+  if (!is_delayed(now)) {
+    undelayed_send_time = send_time;
+    link.undelayed_send_time = std::max(link.undelayed_send_time, send_time);
+  }
+  // A queue that all paths of the link share would have delayed each of their frames since it began.
+  const bool may_share_queue =
+      link.undelayed_send_time <= std::max(undelayed_send_time + kConfirmationTime / 4, send_time - kConfirmationTime);
+  if (delay_probe.get_end_time() > previous_end && may_share_queue) {
+    link.probe_end = std::max(link.probe_end, delay_probe.get_end_time());
+  } else if (link.probe_end == previous_end) {
+    link.probe_end = std::min(link.probe_end, delay_probe.get_end_time());
+  }
+}
+
+TimePoint PeerPath::get_hold_end(TimePoint now) const {
+  return std::max(delay_probe.get_end_time(), link.probe_end > now && is_delayed(now) ? link.probe_end : kDistantPast);
+}
+
+bool PeerPath::is_delayed(TimePoint now) const {
+  return model.delay.has_forward_delay() &&
+         model.get_latest_delay() + model.estimate_stall_delay(now) >=
+             model.delay.get_forward_base(now) + model.delay.get_jitter() + kMinLateExcess;
+}
+
 // A path that has only ever worked in one direction is paired with the best path of the other direction, or counts
 // twice if that one is slower.
 std::optional<Duration> ConnectionState::estimate_round_trip(const PeerPath& path) const {
@@ -90,6 +121,10 @@ PathDelays ConnectionState::list_inbound_delays(const DeadlinePolicy& policy, Ti
     const bool is_crowded = inbound->reverse != nullptr && inbound->reverse->link.is_crowded();
     PathDelay delay =
         make_path_delay(inbound->reference, inbound->merge_delay, node.now, policy.get_confirmation_time());
+    // A radio's own estimator verifies its rises.
+    if (!inbound->is_serial) {
+      delay.reference = std::min(delay.reference, policy.get_max_reference(inbound->get_verified_delay(node.now)));
+    }
     const auto is_exempt = [&, window = policy.get_repair_window(delay)](TimePoint delivery_time) {
       return inbound->outage.get_exemption_time(ingress_time, window, policy.get_confirmation_time(is_crowded),
                                                 delivery_time) <= time;
@@ -164,6 +199,38 @@ bool ConnectionState::needs_pause(const InboundPath& inbound) const {
   };
   return (inbound.excess_delay >= kMinLateExcess || !inbound.reference.is_confirmed()) &&
          std::ranges::any_of(std::span(discards).first(to_index(TrafficClass::kVideo)), is_blocked);
+}
+
+bool ConnectionState::needs_delay_probe(const InboundPath& inbound) const {
+  const ReferenceDelay& reference = inbound.reference;
+  const std::optional<Duration> doubted_delay = inbound.verified.get_doubted_delay();
+  const Duration base = reference.get_base(node.now);
+  const Duration rising_base = doubted_delay ? *doubted_delay - reference.get_jitter() : base;
+  if (inbound.is_serial || std::max(base, rising_base) - inbound.verified.get_base(node.now) < kMinProbeGain) {
+    return false;
+  }
+  const std::optional<OffsetBounds> bounds = clock.get_inbound_bounds(node.now);
+  for (std::size_t index = 0; bounds && index < kRealTimeClassCount; ++index) {
+    const auto traffic_class = static_cast<TrafficClass>(index);
+    const Discards& entry = discards[index];
+    const bool has_discards = node.now - entry.last_time < kDiscardMemory;
+    // A probe costs commands too. The other classes may be repeated to a group, and be discarded only there.
+    const bool is_delivered = node.now - applied_limits[index].time < 2 * kAppliedLimitLifetime;
+    if (!has_discards && (traffic_class == TrafficClass::kCommand || !is_delivered)) continue;
+    // While a class is blocked, a probe need not wait for the reference.
+    const bool is_blocked = has_discards && entry.start_time <= entry.last_time - kMinBlockedDuration / 3;
+    const DeadlinePolicy policy = make_policy(traffic_class, *bounds);
+    const Duration max_reference = policy.get_max_reference(inbound.get_verified_delay(node.now));
+    const Duration gain =
+        (is_blocked ? std::max(base, rising_base) : base) + reference.get_verified_jitter() - max_reference;
+    if (gain < (has_discards ? kMinProbeGain : policy.get_repair_window() / 2)) continue;
+    const Duration delay = std::min(max_reference, reference.get_value(node.now, policy.get_confirmation_time()));
+    const auto is_quicker = [&](const PathDelay& other) {
+      return other.reference < delay && (!other.is_serial || traffic_class == TrafficClass::kCommand);
+    };
+    if (std::ranges::none_of(list_inbound_delays(policy, node.now - bounds->delay, node.now), is_quicker)) return true;
+  }
+  return false;
 }
 
 std::optional<Duration> ConnectionState::get_guaranteed_age(TrafficClass traffic_class) const {

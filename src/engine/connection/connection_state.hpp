@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "deadline/deadline_policy.hpp"
+#include "engine/connection/delay_probe.hpp"
 #include "engine/link/link.hpp"
 #include "path/path.hpp"
 #include "path/receive_log.hpp"
@@ -45,6 +46,16 @@ struct PeerPath final : SendListener {
     requested_pause_end = now + (link.get_turn_wait() > 0us ? kConfirmationTime : kRequestedPauseDuration);
   }
   [[nodiscard]] bool is_paused(TimePoint now) const { return std::max(pause_end, requested_pause_end) > now; }
+  // Call after each delay sample. `is_requested` says that its acknowledgement asked for a delay probe.
+  void review_delay_probe(bool is_requested, TimePoint now);
+  // Returns until when a delay probe, of this path or of one that may share its queue, holds this path's data back.
+  [[nodiscard]] TimePoint get_hold_end(TimePoint now) const;
+  // The same for a ping or an acknowledgement.
+  [[nodiscard]] TimePoint get_control_ready_time(TimePoint now) const {
+    return std::min(get_hold_end(now), frame_time + kProbeFrameInterval);
+  }
+  // True if the newest acknowledged frame, or an overdue one, took longer than the base delay and the jitter.
+  [[nodiscard]] bool is_delayed(TimePoint now) const;
 
   [[nodiscard]] bool can_send() const { return link.is_up() && endpoint.has_value(); }
   [[nodiscard]] bool is_alive() const { return can_send() && model.liveness.is_alive(); }
@@ -76,6 +87,9 @@ struct PeerPath final : SendListener {
   TrafficClass paused_class{};
   // The same for video and elastic traffic, because the peer has asked for it or its own packets are late.
   TimePoint requested_pause_end = kDistantPast;
+  DelayProbe delay_probe;
+  TimePoint undelayed_send_time = kDistantPast;  // Of the newest acknowledged frame that met no queue.
+  TimePoint frame_time = kDistantPast;           // When the last frame left.
   CompactSlots compact_slots;
   TimePoint long_header_time = kDistantPast;
   DecayingSum elastic_bytes{500ms};
@@ -87,8 +101,14 @@ struct PeerPath final : SendListener {
 inline constexpr Duration kMinCongestionDelay = 40ms;
 
 struct InboundPath {
+  // Returns the raw delay plus jitter that certainly includes no queue of the sender's.
+  [[nodiscard]] Duration get_verified_delay(TimePoint now) const {
+    return verified.get_base(now) + reference.get_verified_jitter();
+  }
+
   ReceiveLog log;
   ReferenceDelay reference;
+  VerifiedDelay verified;  // Unused on a serial path.
   std::optional<Duration> merge_delay;
   Duration net_delay{};  // The raw delay of the last accepted frame, less its airtime.
   TimePoint delay_report_time = kDistantPast;
@@ -165,6 +185,8 @@ struct ConnectionState {
 
   // True if every packet of a class is being discarded, and a pause could end that or confirm the delay of `inbound`.
   [[nodiscard]] bool needs_pause(const InboundPath& inbound) const;
+  // True if verifying the reference of `inbound` would give a class time that it lacks.
+  [[nodiscard]] bool needs_delay_probe(const InboundPath& inbound) const;
 
   // The highest limit of a recent delivery. Deferrable packets, streams with an allowance and packets of a past outage
   // have a higher one than their class.

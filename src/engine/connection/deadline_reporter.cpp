@@ -25,6 +25,9 @@ void DeadlineReporter::extend_frame(PeerPath& path) {
       !writer_.implies_backlog(path) && writer_.get_free_space(path) > 0) {
     writer_.append_control(path, BacklogRecord{});
   }
+  if (path.delay_probe.get_end_time() > state_.get_now() && writer_.get_free_space(path) > 0) {
+    writer_.append_control(path, DelayProbeRecord{});
+  }
   append_live_paths(path);
   append_discards(path);
   append_wall_clock(path);

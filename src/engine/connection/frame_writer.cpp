@@ -218,6 +218,7 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
   const Endpoint& endpoint = destination != nullptr ? *destination : *path.endpoint;
   const std::size_t wire_size = bytes.size() + path.link.get_overhead(endpoint);
   frame.sent.wire_size = wire_size;
+  path.frame_time = state_.get_now();
   frame.sent.is_backlogged = frame.sent.has_lower_tier() || path.model.is_backlogged(state_.get_now());
   frame.sent.is_behind_shared_queue = path.link.shared_queue.is_filled_by_others(state_.peer, state_.get_now());
   if (wire_size >= kMinTrainFrameSize) {

@@ -311,11 +311,14 @@ bool PathProber::acquire_turn(PeerPath& path, const Needs& needs) {
 void PathProber::send_ping(PeerPath& path, const Needs& needs) {
   const TimePoint now = state_.get_now();
   Schedule& schedule = schedules_[path.id];
-  const TimePoint ping_time =
-      schedule.is_ping_requested ? now : std::min({get_ping_time(path, needs), get_silence_probe_time(path)});
+  const bool is_probing = path.delay_probe.get_end_time() > now;
+  const TimePoint due_time = schedule.is_ping_requested || is_probing
+                                 ? now
+                                 : std::min(get_ping_time(path, needs), get_silence_probe_time(path));
+  const TimePoint ping_time = std::max(due_time, path.get_control_ready_time(now));
   if (ping_time > now) return state_.schedule_wakeup(ping_time);
   if (path.link.get_traits().has_fixed_rate && !selector_.acquire_path(path, TrafficClass::kCommand)) return;
-  if (!acquire_turn(path, needs)) return;
+  if (!is_probing && !acquire_turn(path, needs)) return;
 
   // One missing acknowledgement is ordinary loss. After a second, the peer's way back may have failed.
   const Liveness& liveness = path.model.liveness;
@@ -329,7 +332,8 @@ void PathProber::send_ping(PeerPath& path, const Needs& needs) {
   schedule.is_ping_requested = false;
   --schedule.ping_balance;
   schedule.phase = state_.node.jitter.draw_uniform();
-  state_.schedule_wakeup(std::min(get_ping_time(path, needs), get_silence_probe_time(path)));
+  state_.schedule_wakeup(is_probing ? path.get_control_ready_time(now)
+                                    : std::min(get_ping_time(path, needs), get_silence_probe_time(path)));
 }
 
 // Measures a path that video may need but is not filling, so that a failover starts at the right rate.
@@ -407,6 +411,10 @@ void PathProber::send_padding_probes(const Needs& needs) {
   const TimePoint now = state_.get_now();
   for (const auto& path : state_.paths) {
     if (!path->can_send()) continue;
+    if (const TimePoint hold_end = path->get_hold_end(now); hold_end > now) {
+      state_.schedule_wakeup(std::min(hold_end, now + kProbeFrameInterval));
+      continue;
+    }
     MtuProber& mtu = path->model.mtu;
     if (path->is_alive() && mtu.get_probe_time() <= now) {
       writer_.send_padding(*path, mtu.start_probe(path->model.get_feedback_delay(), now), std::nullopt);

@@ -248,6 +248,7 @@ TimePoint PathSelector::get_ready_time(const PeerPath& path, TrafficClass traffi
   const bool is_draining =
       path.link.is_draining() && (path.model.get_excess_delay(now) >= kMinLateExcess ||
                                   now - path.model.liveness.get_progress_time() > kMinLateDuration);
+  if (const TimePoint hold_end = path.get_hold_end(now); hold_end > now) return hold_end;
   if (path.pause_end > now && traffic_class >= path.paused_class) return path.pause_end;
   if (traffic_class >= TrafficClass::kVideo) {
     if (is_draining) return path.link.pause_end;

@@ -116,6 +116,10 @@ class Link {
   SharedQueueDetector shared_queue;
   // Until then, one of the link's paths is paused.
   TimePoint pause_end = kDistantPast;
+  // Until then, a delay probe holds back broadcasts and all delayed paths.
+  TimePoint probe_end = kDistantPast;
+  // When the newest frame left that met no queue on its path.
+  TimePoint undelayed_send_time = kDistantPast;
   TimePoint receive_time = kDistantPast;  // Of the last authentic frame.
   IdleJitter idle_jitter;
   PortSelector ports;

@@ -354,9 +354,9 @@ void BundleSender::probe_failed_path(PeerPath& path) {
   if (!is_waiting(packets_.get_end() - 1)) return;
   const auto get_probe_time = [&] {
     // A backlog would keep the receiver from confirming a longer delay, which looks like a failure at first.
-    return std::max(path.model.get_queue_end_time(),
-                    progress.send_time +
-                        std::max(interval, from_seconds(static_cast<double>(progress.probe_size) / kMaxProbeRate)));
+    return std::max({path.model.get_queue_end_time(), path.get_hold_end(get_now()),
+                     progress.send_time +
+                         std::max(interval, from_seconds(static_cast<double>(progress.probe_size) / kMaxProbeRate))});
   };
   if (get_probe_time() > get_now()) return state_.schedule_wakeup(get_probe_time());
   if (path.link.get_ready_time(get_class()) > get_now()) return path.link.add_waiter(state_.peer, get_class());

@@ -1,0 +1,133 @@
+#include "deadline/verified_delay.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel {
+namespace {
+
+// A smaller rise may be one frame of a queue that grows slowly.
+constexpr Duration kMinStep = 20ms;
+// What precedes a jump this many times as high is an outlier of the jitter.
+constexpr int kMinJumpRatio = 4;
+// With these, a load that is 3% above the link's rate leaves the range of a plateau that has no jitter.
+constexpr Duration kMinPlateauDuration = 150ms;
+constexpr int kPlateauDurationPerJitter = 6;
+constexpr int kMinPlateauClearCount = 3;
+// The frames of a probe take at most 60% of a link.
+constexpr double kMinDrainSlope = 0.4;
+// For the transmission of a frame, and for jitter that has not been measured.
+constexpr Duration kProbeMargin = 30ms;
+// Exceeds the transmission of a full frame for another peer at kMinLinkRate.
+constexpr Duration kMinStallDuration = 200ms;
+constexpr std::size_t kPeakSizeFrameCount = 16;
+// Several cycles of another program's TCP, which empties its queue now and then and builds it again.
+constexpr Duration kForeignQueueMemory = 10s;
+
+}  // namespace
+
+bool VerifiedDelay::Rise::is_step(Duration base, Duration jitter) const {
+  const Duration step = base - previous_base;
+  const Duration tolerance = kMinExcess + std::min(step / 8, kMinStep);
+  return step >= kMinStep + jitter && range.min >= base - jitter / 2 - tolerance &&
+         range.max <= base + jitter * 3 / 2 + tolerance;
+}
+
+void VerifiedDelay::add_frame(const Frame& frame, const ReferenceDelay& reference, TimePoint now) {
+  base_.add_sample(frame.raw_delay, now);
+  track_rise(frame, reference, now);
+  track_plateau(frame, reference.get_verified_jitter(), now);
+  track_stalls(frame, now);
+  track_probe(frame, reference.get_jitter(), now);
+  previous_frame_ = frame;
+  previous_time_ = now;
+}
+
+void VerifiedDelay::raise_base(Duration raw_delay, TimePoint now) {
+  if (raw_delay > base_.get_value(now)) base_.reset_value(raw_delay, now);
+}
+
+void VerifiedDelay::track_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now) {
+  const Duration delay = frame.raw_delay;
+  if (!reference.has_value() || delay <= reference.get_value(now) + kMinExcess) return rise_.reset();
+  if (!rise_ || delay - rise_->previous_base > kMinJumpRatio * (previous_frame_.raw_delay - rise_->previous_base)) {
+    rise_ = {{now, delay, delay}, reference.get_base(now)};
+  }
+  rise_->range.min = std::min(rise_->range.min, delay);
+  if (!frame.is_backlogged) rise_->range.max = std::max(rise_->range.max, delay);
+}
+
+void VerifiedDelay::track_plateau(const Frame& frame, Duration jitter, TimePoint now) {
+  const Duration delay = frame.raw_delay;
+  plateau_ = {std::min(plateau_.start, now), std::min(plateau_.min, delay), std::max(plateau_.max, delay)};
+  if (plateau_.max - plateau_.min > jitter + kMinExcess) {
+    plateau_ = {now, delay, delay};
+    plateau_clear_count_ = 0;
+  }
+  // Heavy load can keep a buffer full, which is level too.
+  if (frame.is_backlogged || frame.size > kMaxClearFrameSize) return;
+  plateau_clear_count_ = std::min(plateau_clear_count_ + 1, kMinPlateauClearCount);
+  if (rise_ && plateau_clear_count_ == kMinPlateauClearCount &&
+      now - plateau_.start >= kMinPlateauDuration + kPlateauDurationPerJitter * jitter) {
+    raise_base(plateau_.min, now);
+  }
+}
+
+// One sign may be a fade or a step, after which the delay stays as it is.
+void VerifiedDelay::add_foreign_sign(TimePoint now) {
+  if (now - std::exchange(foreign_sign_time_, now) < kForeignQueueMemory) foreign_queue_time_ = now;
+}
+
+void VerifiedDelay::track_stalls(const Frame& frame, TimePoint now) {
+  peak_frame_size_ = std::max(frame.size, peak_frame_size_ - peak_frame_size_ / kPeakSizeFrameCount);
+  if (previous_time_ == kNever || frame.packet_number <= previous_frame_.packet_number) return;
+  const std::size_t lost_bytes = (frame.packet_number - previous_frame_.packet_number - 1) * peak_frame_size_;
+  const Duration stall =
+      frame.raw_delay - previous_frame_.raw_delay - get_max_transmission_time(frame.size + lost_bytes);
+  const Duration min_stall = kMinStallDuration / (now - foreign_queue_time_ < kForeignQueueMemory ? 2 : 1);
+  // A sparse path's frames may have any number of other peers' frames between them.
+  if (stall >= min_stall && stall >= (now - previous_time_) * 2 / 3) add_foreign_sign(now);
+}
+
+// The test is one-sided, because other traffic's queue may grow by any amount meanwhile.
+void VerifiedDelay::track_probe(const Frame& frame, Duration jitter, TimePoint now) {
+  const Duration delay = frame.raw_delay;
+  const TimePoint send_time = now - delay;
+  if (probe_ && send_time <= probe_->send_time) return;
+  if (!frame.is_probe) {
+    if (frame.has_data) probe_.reset();
+    return;
+  }
+  if (!probe_) probe_ = {send_time, delay, delay};
+  const Duration max_queued_delay = probe_->raw_delay - scale_duration(send_time - probe_->send_time, kMinDrainSlope);
+  if (delay < max_queued_delay) probe_ = {send_time, delay, probe_->first_delay};
+  const Duration margin = jitter + kProbeMargin;
+  if (delay <= max_queued_delay + margin) return;
+  const Duration verified_delay = std::clamp(probe_->raw_delay, delay - jitter, delay);
+  // What remains after a queue has drained may be a longer delay, which gives no reason to expect a further rise.
+  const bool has_drained = delay < probe_->first_delay - jitter - kMinStep && delay < probe_->raw_delay + margin;
+  const bool has_risen =
+      !has_drained && verified_delay > std::min(base_.get_value(now), probe_->first_delay) + jitter + kMinStep;
+  if (has_risen) add_foreign_sign(now);
+  raise_base(verified_delay, now);
+  probe_ = {send_time, delay, has_risen ? delay : probe_->first_delay};
+}
+
+void VerifiedDelay::review_rise(const ReferenceDelay& reference, TimePoint now) {
+  const Duration base = reference.get_base(now);
+  const Duration jitter = reference.get_jitter();
+  const bool has_foreign_queue = now - foreign_queue_time_ < kForeignQueueMemory;
+  if (has_foreign_queue) raise_base(base, now);
+  if (!rise_) return;
+  if (reference.get_step_time() < rise_->range.start) {
+    const bool needs_probe = reference.has_clear_run() && !rise_->is_step(rise_->range.min, jitter);
+    rise_->is_doubted = !has_foreign_queue && (rise_->is_doubted || needs_probe);
+    return;
+  }
+  if (now - rise_->range.start >= kConfirmationTime / 2 && rise_->is_step(base, jitter)) {
+    raise_base(std::min(base, base_.get_value(now) + base - rise_->previous_base), now);
+  }
+  rise_.reset();
+}
+
+}  // namespace kestrel

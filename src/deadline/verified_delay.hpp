@@ -1,0 +1,88 @@
+// The highest base delay of an inbound path that is shown to include no queue of the sender's.
+//
+// ReferenceDelay relies on the sender's marks, which rest on a guess of the link's rate. This evidence needs no guess:
+// - A queue grows frame by frame, and then varies with the load. So a step or a plateau of the delay is none.
+// - A queue of the sender's shrinks during a delay probe, in which the sender holds back its data.
+// - Such a queue keeps the link busy, so frames keep arriving. Behind other traffic, they can stall.
+// See journal/bugs/own-queue-taken-for-delay.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "deadline/reference_delay.hpp"
+
+namespace kestrel {
+
+// Returns the time between two frames of a delay probe after which it has a result despite `jitter`.
+constexpr Duration get_min_probe_span(Duration jitter) { return 80ms + 3 * jitter; }
+
+class VerifiedDelay {
+ public:
+  struct Frame {
+    std::uint64_t packet_number = 0;
+    Duration raw_delay{};
+    std::size_t size = 0;
+    bool is_backlogged = false;
+    bool has_data = false;
+    bool is_probe = false;
+  };
+
+  // Call for each frame, before `reference` gets its sample.
+  void add_frame(const Frame& frame, const ReferenceDelay& reference, TimePoint now);
+  // Call after that.
+  void review_rise(const ReferenceDelay& reference, TimePoint now);
+
+  // Requires a frame.
+  [[nodiscard]] Duration get_base(TimePoint now) const { return base_.get_value(now); }
+  // Returns the newest raw delay of a rise that `reference` is about to follow and that only a probe can verify.
+  [[nodiscard]] std::optional<Duration> get_doubted_delay() const {
+    return rise_ && rise_->is_doubted ? std::optional(previous_frame_.raw_delay) : std::nullopt;
+  }
+
+ private:
+  // Consecutive frames and the range of their raw delays.
+  struct DelayRange {
+    TimePoint start = kNever;
+    Duration min = Duration::max();
+    Duration max = Duration::min();
+  };
+
+  // The frames since the last one near the reference. Of the backlogged ones, only the first counts for the maximum.
+  struct Rise {
+    // True if the delay jumped to `base` and has stayed there.
+    [[nodiscard]] bool is_step(Duration base, Duration jitter) const;
+
+    DelayRange range;
+    Duration previous_base{};
+    bool is_doubted = false;
+  };
+
+  // The frame of the current probe from which a queue of the sender's would have drained the furthest by now.
+  struct Probe {
+    TimePoint send_time;  // On the sender's clock.
+    Duration raw_delay{};
+    Duration first_delay{};  // Of the probe's first frame, or of the last one that showed a rise.
+  };
+
+  void track_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now);
+  void track_plateau(const Frame& frame, Duration jitter, TimePoint now);
+  void track_stalls(const Frame& frame, TimePoint now);
+  void track_probe(const Frame& frame, Duration jitter, TimePoint now);
+  // Call for each observation that other traffic would explain.
+  void add_foreign_sign(TimePoint now);
+  void raise_base(Duration raw_delay, TimePoint now);
+
+  DriftingMinimum base_{kTypicalClockDrift};
+  Frame previous_frame_;
+  TimePoint previous_time_ = kNever;
+  std::optional<Rise> rise_;
+  DelayRange plateau_;
+  int plateau_clear_count_ = 0;
+  std::optional<Probe> probe_;
+  std::size_t peak_frame_size_ = 0;  // A lost frame is taken to be as large.
+  TimePoint foreign_sign_time_ = kDistantPast;
+  TimePoint foreign_queue_time_ = kDistantPast;  // Of the last evidence that other traffic delays the path.
+};
+
+}  // namespace kestrel
