@@ -11,6 +11,7 @@
 #include <climits>
 
 #include "base/file_descriptor.hpp"
+#include "files/space_budget.hpp"
 
 namespace kestrel {
 namespace {
@@ -54,7 +55,7 @@ bool exists_for_daemon(const filesystem::path& path, const DaemonProcess& proces
 }
 
 // The daemon creates a missing directory, which requires that the nearest existing ancestor is writable.
-std::optional<Finding> check_directory(const filesystem::path& directory, const DaemonProcess& process) {
+std::optional<Finding> check_directory(const filesystem::path& directory, const DaemonProcess& process, bool is_inbox) {
   filesystem::path ancestor = "/";
   const auto get_path = [&] { return process.root_directory / ancestor.relative_path(); };
   for (const filesystem::path& component : resolve_path(directory).relative_path()) {
@@ -72,6 +73,10 @@ std::optional<Finding> check_directory(const filesystem::path& directory, const 
     return Finding{"directories", "failing",
                    fmt::format("{}: user {} lacks permission at {:?}", subject, process.user_id, ancestor.string()),
                    "make the daemon's user its owner, and let that user search its parent directories"};
+  }
+  if (PeerUsage usage({}); is_inbox && mount.f_blocks > 0 && !SpaceBudget(mount, usage, {}).would_fit({1, 1}, {})) {
+    return Finding{"directories", "failing", subject + ": its file system is full, apart from the inbox's reserve",
+                   "move or delete received files, or other files of that file system"};
   }
   return std::nullopt;
 }
@@ -123,7 +128,8 @@ Findings diagnose_directories(const Config& config, const DaemonProcess& process
   }
   Findings findings;
   for (const filesystem::path& directory : directories) {
-    if (const auto finding = check_directory(directory, process)) findings.push_back(*finding);
+    if (const auto finding = check_directory(directory, process, directory == config.inbox_directory))
+      findings.push_back(*finding);
   }
   if (findings.empty()) findings.push_back({"directories", "ok", "the daemon can write to its file directories"});
   return findings;

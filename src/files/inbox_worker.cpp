@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20;
 constexpr std::size_t kMaxBatchRecordCount = 4 * kMaxRecordCount;
 constexpr Duration kMinProblemLogInterval = 10s;
+// A sender that still has a deferred file asks again within this time.
+constexpr Duration kDeferralLifetime = 6min;
 
 }  // namespace
 
@@ -74,6 +76,7 @@ void InboxWorker::serve_requests(const FileChannel::Requester& requester) {
   }
   const std::vector<RecordResult> results = receiver_->apply_records(requester.name, records);
   log_results(requester.name, records, results);
+  track_deferrals(requester.name, records, results);
   for (auto result = results.begin(); const Result<FileRequest>& request : requests) {
     Bytes payload;
     if (request) {
@@ -101,6 +104,28 @@ void InboxWorker::log_results(const std::string& peer, std::span<const FileRecor
   if (complete_count == 0) return;
   log_event_(fmt::format("received {:?}{} from {}", last_name,
                          complete_count == 1 ? "" : fmt::format(" and {} more", complete_count - 1), peer));
+}
+
+void InboxWorker::track_deferrals(const std::string& peer, std::span<const FileRecord> records,
+                                  std::span<const RecordResult> results) {
+  const std::lock_guard lock(deferral_mutex_);
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    if (results[index].status == RecordStatus::kDeferred) {
+      deferrals_[peer] = {records[index].id, results[index].text, read_clock()};
+    } else if (const auto entry = deferrals_.find(peer);
+               entry != deferrals_.end() && entry->second.id == records[index].id) {
+      deferrals_.erase(entry);
+    }
+  }
+}
+
+std::string InboxWorker::get_problem() const {
+  const std::lock_guard lock(deferral_mutex_);
+  for (const auto& [peer, deferral] : deferrals_) {
+    if (read_clock() - deferral.time > kDeferralLifetime) continue;
+    return fmt::format("the inbox did not accept a file from {:?}: {:?}", peer, deferral.reason);
+  }
+  return "";
 }
 
 void InboxWorker::log_problem(std::string_view message) {

@@ -15,8 +15,18 @@ class InboxWorker {
   void update_settings(FileSettings settings);
   // Likewise. It is a StoreMigration::RequestHandler.
   std::future<void> submit_stored_request(StoredRequest request);
+  // Likewise. Describes a file that waits for the inbox's space or permissions, or returns an empty string.
+  [[nodiscard]] std::string get_problem() const;
 
  private:
+  struct Deferral {
+    FileId id{};
+    std::string reason;
+    TimePoint time;
+  };
+
+  void track_deferrals(const std::string& peer, std::span<const FileRecord> records,
+                       std::span<const RecordResult> results);
   void update_receiver(const std::stop_token& stop_token);
   TimePoint run_step(const std::stop_token& stop_token);
   void serve_requests(const FileChannel::Requester& requester);
@@ -30,6 +40,8 @@ class InboxWorker {
   std::optional<FileReceiver> receiver_;
   std::shared_ptr<const std::vector<BulkPeer>> peers_;  // Those that `receiver_` has.
   TimePoint problem_log_time_ = kDistantPast;
+  mutable std::mutex deferral_mutex_;
+  std::map<std::string, Deferral> deferrals_;  // The newest of each peer, until that file is accepted.
   std::jthread thread_;
 };
 

@@ -47,6 +47,10 @@ std::vector<Problem> FileService::list_problems() const {
     problems.push_back(
         {.topic = Topic::kBulk, .severity = Severity::kWarning, .message = std::move(message), .remedy = remedy});
   };
+  if (std::string problem = inbox_worker_.get_problem(); !problem.empty()) {
+    add_problem(std::move(problem),
+                "free space in inbox_directory, or repair it; the sender tries again within 5 minutes");
+  }
   if (!outbox.error.empty()) {
     add_problem(outbox.error, "repair outbox_directory; `kestrel doctor` checks its permissions");
   }

@@ -107,6 +107,24 @@ TEST_F(WaitFilesTest, StopsTheSearchForAnUnaddressedFileAtTheLongestName) {
   EXPECT_TRUE(path.starts_with(reported_path));
 }
 
+TEST_F(WaitFilesTest, StatusNamesAFileThatTheInboxHasNoSpaceFor) {
+  channel_.handle_channel_open(PeerId{1}, {});
+  const auto receive_query = [&](std::uint64_t size) {
+    Bytes body = begin_request_body(0);
+    append_record(body, {.id = {1}, .version_id = {1}, .size = size});
+    const Bytes payload = pack_body(body);
+    channel_.write_channel_bytes(PeerId{1}, Bytes{0, 0, 0, static_cast<std::uint8_t>(payload.size())}, {}, {});
+    channel_.write_channel_bytes(PeerId{1}, payload, {}, {});
+  };
+  const auto has_alert = [&] {
+    return format_json(get_json("/v1/status").at("alerts")).find("the inbox has no space") != std::string::npos;
+  };
+  receive_query(std::uint64_t{1} << 60);
+  EXPECT_TRUE(wait_until(has_alert));
+  receive_query(1);
+  EXPECT_TRUE(wait_until([&] { return !has_alert(); }));
+}
+
 // As with a mount, no event of a watched directory reports that the path leads elsewhere.
 TEST_F(WaitFilesTest, NamesABadEntryOfADirectoryThatReplacedTheOutbox) {
   ASSERT_EQ(run_wait("60").exit_status, 0);
