@@ -16,11 +16,12 @@ std::uint16_t load_word(ByteView bytes, std::size_t offset) { return bytes[offse
 void set_fragment_flags(PacketInfo& info, unsigned offset, bool has_more_fragments) {
   info.is_fragment = offset != 0 || has_more_fragments;
   info.has_more_fragments = has_more_fragments;
+  info.fragment_offset = offset * 8;
   info.is_first_fragment = offset == 0 && has_more_fragments;
 }
 
 bool parse_ipv4_header(ByteView packet, PacketInfo& info) {
-  const std::size_t header_size = (packet[0] & 0xf) * 4;
+  const std::size_t header_size = get_ipv4_header_size(packet);
   if (header_size < kIpv4HeaderSize || header_size > packet.size() || load_word(packet, 2) != packet.size()) {
     return false;
   }

@@ -38,13 +38,16 @@ struct PacketInfo {
   bool is_fragment = false;
   bool is_first_fragment = false;  // Implies is_fragment.
   bool has_more_fragments = false;
-  bool dont_fragment = false;  // Always false for IPv6.
+  bool dont_fragment = false;         // Always false for IPv6.
+  std::uint16_t fragment_offset = 0;  // In bytes.
   std::uint32_t fragment_id = 0;
   ByteView payload;              // After the UDP or TCP header if there is one, otherwise after the IP headers.
   bool is_pure_tcp_ack = false;  // No payload, SYN, FIN or RST.
 
   [[nodiscard]] bool is_later_fragment() const { return is_fragment && !is_first_fragment; }
 };
+
+inline std::size_t get_ipv4_header_size(ByteView packet) { return (packet[0] & 0xfU) * 4; }
 
 // Accepts IPv4 with options and IPv6 with extension headers. Returns nothing if a header is truncated or a length field
 // disagrees with packet.size(). Does not verify checksums.

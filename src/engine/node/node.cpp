@@ -241,7 +241,12 @@ std::optional<DropReason> Node::handle_ip_packet(const Delivery& delivery) {
     return DropReason::kSuperseded;
   }
   context_.classifier.observe_peer_packet(*info, context_.now);
-  context_.output.deliver_packet(delivery.bytes, delivery.expiry_time);
+  const auto deliver = [this](ByteView packet, TimePoint time) { context_.output.deliver_packet(packet, time); };
+  if (info->is_fragment && !destination.is_ipv6) {
+    fragments_.add_fragment(delivery.bytes, *info, delivery.expiry_time, context_.now, deliver);
+  } else {
+    deliver(delivery.bytes, delivery.expiry_time);
+  }
   return std::nullopt;
 }
 

@@ -6,6 +6,7 @@
 #include "engine/multicast/group_sender.hpp"
 #include "engine/node/route_table.hpp"
 #include "engine/relay/relay_service.hpp"
+#include "traffic/fragment_buffer.hpp"
 
 namespace kestrel {
 
@@ -83,6 +84,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   GroupReceiver group_receiver_{context_, peers_, group_members_, group_sender_,
                                 std::bind_front(&Node::deliver_group_packet, this)};
   DuplicateFilter group_duplicates_;
+  FragmentBuffer fragments_{kDefaultLifetime};
   std::map<std::string, LinkId, std::less<>> links_by_name_;
   std::vector<std::vector<PeerId>> peers_by_link_;
   std::unordered_multimap<std::uint32_t, PeerId> peers_by_remote_index_;
