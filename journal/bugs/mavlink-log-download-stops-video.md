@@ -19,8 +19,12 @@ quarter of the video on 3 and 4 Mbit/s; they are 2.5 kB. The cost: one
 shed frame for another reason also slows the rest of the download, and video to another peer on the same link is not seen.
 
 The first version also dropped datagrams that cut a frame. The receiver's parser then takes the next bytes for the rest of that frame, which loses the
-heartbeats and acknowledgements that follow a gap. Only whole frames are dropped now, so an unaligned download still goes before video
-(`overload-unaligned-log-download-stops-video`).
+heartbeats and acknowledgements that follow a gap. Dropping only datagrams of whole frames left an unaligned download before video.
+A gap now starts and ends between frames: the first dropped datagram still sends the rest of the frame that it continues, and the dropped start of a
+frame goes before the datagram that ends the gap. Video went to 573 of 600 frames in the case. The cost is two short datagrams for each gap that the
+application did not send as such.
+
+**Left.** An unaligned download in datagrams above the tunnel's MTU is not limited, because a later fragment may hold a heartbeat.
 
 **Test.** `MavlinkFlowTest.ServesOnlyAFastDownloadAfterVideo`; `ClientTrafficTest.SignedDownloadYieldsOnlyToVideoThatDoesNotFitBesideIt`;
-the cases `overload-mavlink-log-download-stops-video` and `overload-signed-log-download-stops-video`.
+`ClientTrafficTest.UnalignedDownloadYieldsToVideoAndDamagesNoFrame`; the cases `overload-unaligned-log-download-stops-video`, `overload-mavlink-log-download-stops-video` and `overload-signed-log-download-stops-video`.

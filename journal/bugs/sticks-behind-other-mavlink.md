@@ -25,6 +25,9 @@ filled the policer and 75 of 100 commands arrived on an idle mesh. Other senders
 it split the flow of a ground station that only its heartbeat identifies. The flow now remembers every controller
 (`KeepsEveryMessageOfEachControllerInTheCommandClass`).
 
+**Signed routed telemetry.** A receiver keeps one signature timestamp for each sender, so other senders' signed datagrams leave the command class too. They stay
+once one has shared a datagram with the controller's, which would overtake them (`KeepsSignedRoutedTelemetryOutOfTheCommandClassUnlessItCouldBeOvertaken`).
+
 **Test.** `MavlinkFlowTest.KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput`,
 `MavlinkDeadlineTest.RequestsDelayNoStickInputAndKeepTheirOrderOnAFastLink`; the cases
 `deadline-sticks-lost-during-mission-upload` and `deadline-sticks-lost-beside-routed-telemetry`.

@@ -154,8 +154,11 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
                                                                    : mavlink.get_datagram_class(info.payload.size());
       if (result.traffic_class == TrafficClass::kPosition && mavlink.has_only_transfers() &&
           flow.mavlink->detect_download(info.payload.size(), now)) {
-        if (mavlink.may_be_overtaken()) result.traffic_class = TrafficClass::kDefault;
-        result.is_ordered_download = !mavlink.may_be_overtaken() && mavlink.has_whole_frames();
+        if (mavlink.may_be_overtaken()) {
+          result.traffic_class = TrafficClass::kDefault;
+        } else if (const auto cuts = mavlink.get_cuts(); cuts && (!info.is_fragment || cuts->is_aligned())) {
+          result.download_cuts = cuts;
+        }
       }
       if (result.traffic_class == TrafficClass::kCommand) result.radio_class = mavlink.get_radio_class();
     }

@@ -143,6 +143,7 @@ std::size_t MavlinkParser::parse_datagram(ByteView datagram,
     bytes = joined;
   }
   std::size_t skipped_size = 0;
+  cuts_ = {};
   while (!bytes.empty()) {
     const bool has_magic = may_start_frame(bytes);
     std::optional<MavlinkFrame> frame = has_magic ? parse_frame(bytes) : std::nullopt;
@@ -163,8 +164,11 @@ std::size_t MavlinkParser::parse_datagram(ByteView datagram,
     handle_frame(*frame);
     if (frame->size > bytes.size()) break;
     ++run_length_;
+    if (bytes.size() > datagram.size()) cuts_.head_size = frame->size - (bytes.size() - datagram.size());
     bytes = bytes.subspan(frame->size);
   }
+  cuts_.has_frame_boundary = bytes.size() <= datagram.size();
+  (cuts_.has_frame_boundary ? cuts_.tail_size : cuts_.head_size) = std::min(bytes.size(), datagram.size());
   partial_frame_.assign(bytes.begin(), bytes.end());
   return skipped_size;
 }

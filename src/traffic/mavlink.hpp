@@ -30,6 +30,15 @@ struct MavlinkFrame {
   [[nodiscard]] bool is_verified_heartbeat() const;
 };
 
+// The parts of a datagram that belong to frames which are also in other datagrams.
+struct MavlinkCuts {
+  std::uint16_t head_size = 0;     // Of a frame that began earlier.
+  std::uint16_t tail_size = 0;     // Of a frame that begins here and ends later.
+  bool has_frame_boundary = true;  // False if the head is the whole datagram, and its frame ends later.
+
+  [[nodiscard]] bool is_aligned() const { return head_size + tail_size == 0; }
+};
+
 class MavlinkParser {
  public:
   // Calls `handle_frame` for each frame that has bytes in `datagram` and a complete header. A frame that spans
@@ -39,9 +48,12 @@ class MavlinkParser {
   // Returns how many complete frames have followed each other with no other bytes between them.
   [[nodiscard]] std::size_t get_run_length() const { return run_length_; }
   [[nodiscard]] bool has_partial_frame() const { return !partial_frame_.empty(); }
+  // Of the last datagram. Valid only if none of its bytes was skipped.
+  [[nodiscard]] const MavlinkCuts& get_cuts() const { return cuts_; }
 
  private:
   Bytes partial_frame_;
+  MavlinkCuts cuts_;
   std::size_t run_length_ = 0;
   bool has_skipped_bytes_ = false;
 };

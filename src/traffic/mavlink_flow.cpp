@@ -22,17 +22,15 @@ constexpr std::uint32_t kCommandAckId = 77;
 
 void MavlinkFlow::parse_datagram(ByteView datagram) {
   highest_kind_ = MavlinkKind::kTransfer;
-  may_be_overtaken_ = true;
+  has_signed_frame_ = has_signed_routed_frame_ = false;
   has_urgent_frame_ = has_failsafe_frame_ = has_controller_frame_ = false;
   state_key_ = 0;
   ++datagram_index_;
-  has_whole_frames_ = !parser_.has_partial_frame();
   const std::size_t skipped_size =
       parser_.parse_datagram(datagram, [this](const MavlinkFrame& frame) { handle_frame(frame); });
-  has_whole_frames_ &= skipped_size == 0 && !parser_.has_partial_frame();
-  // A whole frame that arrives between the two parts of another corrupts that one.
+  has_skipped_bytes_ = skipped_size > 0;
   has_split_frames_ |= parser_.has_partial_frame();
-  may_be_overtaken_ &= skipped_size == 0 && !has_split_frames_;
+  has_mixed_signed_senders_ |= has_controller_frame_ && has_signed_routed_frame_;
   // kProbeDatagramCount short datagrams may not hold a run.
   if (is_undecided()) is_recognized_ = parser_.get_run_length() >= kMinRunLength;
   byte_count_ += datagram.size();
@@ -59,7 +57,7 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   const MavlinkKind kind = frame.get_kind();
   is_recognized_ = is_recognized_ || frame.is_verified_heartbeat();
   highest_kind_ = std::max(highest_kind_, kind);
-  may_be_overtaken_ &= !frame.is_signed;
+  has_signed_frame_ |= frame.is_signed;
   has_urgent_frame_ |= kind == kEvent || kind == kCommand;
   has_failsafe_frame_ |= frame.message_id == kHeartbeatId || frame.message_id == kCommandAckId;
   if (kind == kState) handle_state(frame.compute_state_key());
@@ -82,7 +80,9 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   const std::pair sender(frame.system_id, frame.component_id);
   const bool is_controller = is_control || is_command || frame.is_from_ground_station();
   if (is_controller && controllers_.size() < kMaxControllerCount) controllers_.insert(sender);
-  has_controller_frame_ |= is_controller || controllers_.contains(sender);
+  const bool is_routed = !is_controller && !controllers_.contains(sender);
+  has_controller_frame_ |= !is_routed;
+  has_signed_routed_frame_ |= is_routed && frame.is_signed;
 }
 
 // A datagram is thinned as its rarest state is, so that frequent state beside it does not stand for that.
@@ -95,16 +95,18 @@ void MavlinkFlow::handle_state(std::uint64_t key) {
 }
 
 TrafficClass MavlinkFlow::get_datagram_class(std::size_t size) const {
-  if (traffic_class_ != TrafficClass::kCommand || has_command() || !may_be_overtaken_) return *traffic_class_;
-  // Each sender numbers its own messages, so those that a router adds to a controller's flow need not keep its order.
-  if (!has_controller_frame_) return TrafficClass::kPosition;
+  if (traffic_class_ != TrafficClass::kCommand || has_command() || !is_aligned()) return *traffic_class_;
+  // Each sender has its own sequence numbers and signature timestamps, so the messages that a router adds to a
+  // controller's flow need not keep its order.
+  if (!has_controller_frame_ && !(has_signed_frame_ && has_mixed_signed_senders_)) return TrafficClass::kPosition;
+  if (has_signed_frame_) return TrafficClass::kCommand;
   // A slow radio cannot carry an upload or a correction within the command deadline.
   return !has_vehicle() && size > kMaxCommandDatagramSize ? TrafficClass::kDefault : TrafficClass::kCommand;
 }
 
 // A radio cannot carry a burst of requests between two stick packets, and an autopilot ignores their order.
 std::optional<TrafficClass> MavlinkFlow::get_radio_class() const {
-  if (!has_control_stream_ || has_command() || has_failsafe_frame_ || !may_be_overtaken_) return std::nullopt;
+  if (!has_control_stream_ || has_command() || has_failsafe_frame_ || !may_be_overtaken()) return std::nullopt;
   return highest_kind_ == MavlinkKind::kTransfer ? TrafficClass::kDefault : TrafficClass::kPosition;
 }
 

@@ -30,14 +30,17 @@ class MavlinkFlow {
   // The last datagram has a command or control message.
   [[nodiscard]] bool has_command() const { return highest_kind_ >= MavlinkKind::kCommand; }
   [[nodiscard]] bool has_only_transfers() const { return highest_kind_ == MavlinkKind::kTransfer; }
-  // The loss of the last datagram damages no frame in another one.
-  [[nodiscard]] bool has_whole_frames() const { return has_whole_frames_; }
+  // Of the last datagram. Returns nothing if it has bytes of no frame.
+  [[nodiscard]] std::optional<MavlinkCuts> get_cuts() const {
+    return has_skipped_bytes_ ? std::nullopt : std::optional(parser_.get_cuts());
+  }
   // The receiver accepts the last datagram although others overtake it.
-  [[nodiscard]] bool may_be_overtaken() const { return may_be_overtaken_; }
+  [[nodiscard]] bool may_be_overtaken() const { return is_aligned() && !has_signed_frame_; }
   // Returns the traits of the last datagram, if it is sent in `traffic_class`.
   [[nodiscard]] PacketTraits get_traits(TrafficClass traffic_class) const;
 
  private:
+  [[nodiscard]] bool is_aligned() const { return !has_skipped_bytes_ && !has_split_frames_; }
   void handle_frame(const MavlinkFrame& frame);
   void handle_state(std::uint64_t key);
 
@@ -50,7 +53,10 @@ class MavlinkFlow {
   bool has_ground_station_ = false;
   bool has_controller_ = false;
   bool has_control_stream_ = false;
+  // A whole frame that arrives between the two parts of another corrupts that one.
   bool has_split_frames_ = false;
+  // A controller's frame has shared a datagram with a signed one of another sender, which it would take along.
+  bool has_mixed_signed_senders_ = false;
   // The system and component of each ground station, and of each sender of control messages or commands.
   std::set<std::pair<std::uint8_t, std::uint8_t>> controllers_;
   std::uint64_t datagram_index_ = 0;
@@ -58,11 +64,12 @@ class MavlinkFlow {
 
   // Of the last datagram.
   MavlinkKind highest_kind_ = MavlinkKind::kTransfer;
-  bool may_be_overtaken_ = false;      // It is unsigned, and no datagram of the flow has cut a frame.
-  bool has_failsafe_frame_ = false;    // A heartbeat or a command's acknowledgement.
-  bool has_controller_frame_ = false;  // From one of controllers_.
+  bool has_signed_frame_ = false;
+  bool has_signed_routed_frame_ = false;  // From a sender that is not in controllers_.
+  bool has_failsafe_frame_ = false;       // A heartbeat or a command's acknowledgement.
+  bool has_controller_frame_ = false;     // From one of controllers_.
   bool has_urgent_frame_ = false;
-  bool has_whole_frames_ = false;
+  bool has_skipped_bytes_ = false;
   std::uint64_t state_key_ = 0;
   std::uint64_t state_previous_index_ = 0;  // Of the datagram that had state_key_ before.
 };

@@ -280,6 +280,58 @@ TEST_F(ClientTrafficTest, SignedDownloadYieldsOnlyToVideoThatDoesNotFitBesideIt)
   }
 }
 
+TEST_F(ClientTrafficTest, UnalignedDownloadYieldsToVideoAndDamagesNoFrame) {
+  for (const std::size_t datagram_size : {60, 500, 1024}) {
+    for (const double rate_kbit : {4000, 5000}) {
+      SCOPED_TRACE(testing::Message() << "rate_kbit=" << rate_kbit << " datagram_size=" << datagram_size);
+      arrivals.clear();
+      rtp_count = 0;
+      start_network({{"link", 35ms, 0, rate_kbit}});
+      network->faulty_index = 0;  // The checker knows only whole datagrams.
+      // 3.5 Mbit/s for 12 s.
+      std::map<Bytes, int> frame_indexes;
+      Bytes stream;
+      for (int index = 0; index < 48'000; ++index) {
+        const bool is_heartbeat = index % 1000 == 0;
+        Bytes payload = draw_bytes(is_heartbeat ? 9 : 97);
+        // Otherwise about one short datagram in 65,536 would look like a whole frame.
+        for (std::uint8_t& byte : payload) byte &= 0x7f;
+        const Bytes frame = make_mavlink_frame(is_heartbeat ? kHeartbeat : kLogData, {}, payload);
+        frame_indexes[frame] = index;
+        stream.insert(stream.end(), frame.begin(), frame.end());
+      }
+      Duration delay = 4s;
+      for (const Bytes& datagram : split_bytes(stream, datagram_size)) {
+        network->schedule_action(delay += from_seconds(static_cast<double>(datagram_size) / 436'000),
+                                 [this, datagram] { send_datagram(14550, datagram); });
+      }
+      for (int frame = 0; frame < 450; ++frame) send_rtp_frame(frame % 25 == 0, 7);
+      EXPECT_GE(count_arrivals([](const Arrival& arrival) { return arrival.key.destination_port == 5600; }),
+                rtp_count * 85 / 100);
+      Bytes received;
+      for (const Arrival& arrival : arrivals) {
+        if (arrival.key.destination_port == 14550) std::ranges::copy(arrival.payload, std::back_inserter(received));
+      }
+      // In its first 3 s the download overloads the link, which drops datagrams. After that every frame is whole.
+      constexpr int kFirstIndex = 12'000;
+      int last_index = -1;
+      std::map<std::uint32_t, std::size_t> counts;
+      for (ByteView rest = received; rest.size() > 1;) {
+        const ByteView frame = rest.first(std::min<std::size_t>(rest.size(), rest[1] + 12));
+        const auto entry = frame_indexes.find({frame.begin(), frame.end()});
+        const bool is_whole = entry != frame_indexes.end();
+        if (!is_whole && frame.size() == rest.size() && last_index >= kFirstIndex) break;
+        ASSERT_TRUE(is_whole ? std::exchange(last_index, entry->second) < entry->second : last_index < kFirstIndex)
+            << "after frame " << last_index;
+        if (is_whole && last_index >= kFirstIndex) ++counts[frame[7]];
+        rest = rest.subspan(is_whole ? frame.size() : 1);
+      }
+      EXPECT_EQ(counts[kHeartbeat], 36U);
+      EXPECT_GE(counts[kLogData], 1500U);
+    }
+  }
+}
+
 TEST_F(ClientTrafficTest, ShedTransportStreamKeepsItsAudio) {
   start_network({{"link", 20ms, 0, 1000}});
   std::uint8_t counter = 0;

@@ -97,10 +97,10 @@ TEST_F(ClassifierTest, MarksTakAlertsAndChatUrgentEvenWhenFragmented) {
 
 TEST_F(ClassifierTest, KeepsEstablishedFlowsDuringAFloodOfFlows) {
   // Without its entry, the first flow would be a vehicle's and the second unknown.
-  classify_mavlink(make_mavlink_frame(kManualControl, kGroundStation));
+  classify_mavlink(make_mavlink_frame(kManualControl, {7, 191}));
   classify_udp("10.0.0.2:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
   const auto expect_classes = [&] {
-    EXPECT_EQ(classify_mavlink(make_mavlink_frame(kAttitude, {.is_signed = true})).traffic_class, kCommand);
+    EXPECT_EQ(classify_mavlink(make_mavlink_frame(kAttitude, {7, 191})).traffic_class, kCommand);
     EXPECT_EQ(classify_udp("10.0.0.2:5004", Bytes(9)).traffic_class, kVideo);
   };
   const auto flood_flows = [&](std::uint16_t port, const Bytes& payload, int packet_count) {

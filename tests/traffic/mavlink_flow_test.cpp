@@ -80,7 +80,7 @@ TEST_F(MavlinkFlowTest, MovesAFlowToTheCommandClassOnceWhenItCarriesAControllers
     EXPECT_EQ(classify_mavlink(make_mavlink_frame(kAttitude)).traffic_class, kPosition);
     EXPECT_EQ(classify_mavlink(frame).traffic_class, kCommand);
     for (int i = 0; i < 100; ++i, now += 1s) {
-      ASSERT_EQ(classify_mavlink(make_mavlink_frame(kLogData, {.is_signed = true})).traffic_class, kCommand);
+      ASSERT_EQ(classify_mavlink(make_mavlink_frame(kLogData, {255, 190, true})).traffic_class, kCommand);
     }
   }
 }
@@ -116,6 +116,15 @@ TEST_F(MavlinkFlowTest, KeepsRoutedTelemetryOutOfTheCommandClassWithoutStickInpu
       }
     }
   }
+}
+
+TEST_F(MavlinkFlowTest, KeepsSignedRoutedTelemetryOutOfTheCommandClassUnlessItCouldBeOvertaken) {
+  const Bytes sticks = make_mavlink_frame(kManualControl, {255, 190, true});
+  const Bytes routed = make_mavlink_frame(kAttitude, {.system_id = 2, .is_signed = true});
+  EXPECT_EQ(classify_mavlink(sticks).traffic_class, kCommand);
+  EXPECT_EQ(classify_mavlink(routed).traffic_class, kPosition);
+  EXPECT_EQ(classify_mavlink(concatenate_bytes({sticks, routed})).traffic_class, kCommand);
+  EXPECT_EQ(classify_mavlink(routed).traffic_class, kCommand);
 }
 
 TEST_F(MavlinkFlowTest, KeepsEveryMessageOfEachControllerInTheCommandClass) {
@@ -178,15 +187,25 @@ TEST_F(MavlinkFlowTest, ServesOnlyAFastDownloadAfterVideo) {
   }
 }
 
-TEST_F(MavlinkFlowTest, LetsOnlyWholeFramesOfADownloadBeDroppedForVideo) {
+TEST_F(MavlinkFlowTest, FindsTheCutFramesInEachDatagramOfADownload) {
   const Bytes frame = make_mavlink_frame(kLogData, {.is_signed = true}, Bytes(97));
   Bytes stream;
   for (int i = 0; i < 2000; ++i) stream.insert(stream.end(), frame.begin(), frame.end());
   for (const std::size_t size : {frame.size(), 3 * frame.size(), std::size_t{50}, std::size_t{1024}}) {
     expire_flows();
     std::size_t count = 0;
-    for (const Bytes& datagram : split_bytes(stream, size)) count += classify_mavlink(datagram).is_ordered_download;
-    EXPECT_EQ(count > 0, size % frame.size() == 0) << "size=" << size;
+    std::size_t end = 0;
+    for (const Bytes& datagram : split_bytes(stream, size)) {
+      const std::size_t rest_size = (frame.size() - end % frame.size()) % frame.size();
+      end += datagram.size();
+      const std::optional<MavlinkCuts> cuts = classify_mavlink(datagram).download_cuts;
+      if (!cuts) continue;
+      ++count;
+      ASSERT_EQ(cuts->has_frame_boundary, rest_size <= datagram.size()) << "size=" << size;
+      ASSERT_EQ(cuts->head_size, std::min(rest_size, datagram.size())) << "size=" << size;
+      ASSERT_EQ(cuts->tail_size, cuts->has_frame_boundary ? end % frame.size() : 0) << "size=" << size;
+    }
+    EXPECT_GT(count, 0U) << "size=" << size;
   }
 }
 

@@ -8,6 +8,7 @@ namespace {
 
 // By class. Further flows share one flow, and so one order. The sum is a third of what InboundFlows accepts.
 constexpr std::array<std::size_t, kClassCount> kMaxFlowCounts = {192, 64, 96, 256, 896, 1};
+constexpr std::size_t kSharedKeyBucketCount = 1024;
 constexpr Duration kIdleFlowLifetime = 20s;
 constexpr Duration kPredecessorCheckInterval = 2ms;
 constexpr Duration kChannelDrainInterval = 100ms;
@@ -96,10 +97,18 @@ void OutboundFlows::find_predecessor(Flow& flow) {
   for (const std::vector<Flow*>& flows : active_flows_) {
     for (const Flow* other : flows) {
       if (other->key.flow != flow.key.flow || other->key.service || other->rule_version == flow.rule_version) continue;
-      flow.predecessor = {other->sender->get_description().id,
-                          other->sender->get_next_sequence() + other->queue.size()};
+      flow.predecessor = {other->sender->get_description().id, other->get_end_sequence()};
     }
   }
+}
+
+void OutboundFlows::find_shared_predecessor(Flow& flow) {
+  Key key = flow.key;
+  key.flow = {};
+  const Flow* shared = find_flow(key);
+  if (shared == nullptr || shared->end_sequences.empty()) return;
+  flow.predecessor = {shared->sender->get_description().id,
+                      shared->end_sequences[FlowKeyHash()(flow.key.flow) % kSharedKeyBucketCount]};
 }
 
 bool OutboundFlows::waits_for_predecessor(Flow& flow) {
@@ -179,6 +188,12 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
   const TimePoint now = state_.get_now();
   const std::optional<UdpTemplate> udp_template = extract_udp_template(packet, info);
   Flow& flow = get_ip_flow(info, classification, udp_template);
+  if (flow.key.flow != info.key) {
+    flow.end_sequences.resize(kSharedKeyBucketCount);
+    flow.end_sequences[FlowKeyHash()(info.key) % kSharedKeyBucketCount] = flow.get_end_sequence() + 1;
+  } else if (flow.get_end_sequence() == 0) {
+    find_shared_predecessor(flow);
+  }
   if (std::exchange(flow.rule_version, state_.node.rule_version) != state_.node.rule_version && !flow.is_active &&
       flow.key.flow == info.key) {
     find_predecessor(flow);
@@ -202,8 +217,8 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
     command_bytes_.add_value(size, now);
     context_.selector.protect_command_paths();
   }
-  if (classification.is_ordered_download &&
-      !flow.download_limiter.admit_packet(info.payload.size(), get_video_demand() > 0, is_shedding(), now)) {
+  if (classification.traffic_class == TrafficClass::kPosition &&
+      !limit_download(flow, info, classification, ingress_time)) {
     return state_.count_drop(classification.traffic_class, DropReason::kPoliced);
   }
   if (flow.media_parser) return offer_video_packet(flow, info, offered);
@@ -216,6 +231,29 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
   if (classification.accepts_radio_status) {
     deliver_feedback(state_.node.classifier.build_radio_status(info.key, flow.queue.get_fill_ratio(now), now));
   }
+}
+
+bool OutboundFlows::limit_download(Flow& flow, const PacketInfo& info, const Classification& classification,
+                                   TimePoint ingress_time) {
+  const auto offer_frame_part = [&](ByteView bytes) {
+    if (bytes.empty()) return;
+    state_.update_counters(classification.traffic_class, [](ClassCounters& totals) { ++totals.offered_packets; });
+    const OfferedPacket part{.payload = bytes,
+                             .ingress_time = ingress_time,
+                             .prefers_radio = classification.accepts_radio_status,
+                             .is_deferrable = may_defer_packet(classification, bytes.size())};
+    queue_packet(flow, part, classification);
+  };
+  const std::optional<MavlinkCuts>& cuts = classification.download_cuts;
+  // A part of a datagram takes its headers from the flow's template.
+  if (cuts && (cuts->is_aligned() || flow.udp_template) &&
+      !flow.download_limiter.admit_packet(info.payload.size(), get_video_demand() > 0, is_shedding(),
+                                          state_.get_now())) {
+    offer_frame_part(flow.download_limiter.drop_datagram(info.payload, *cuts));
+    return false;
+  }
+  offer_frame_part(flow.download_limiter.end_gap());
+  return true;
 }
 
 void OutboundFlows::offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered) {

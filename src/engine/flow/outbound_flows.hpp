@@ -92,10 +92,14 @@ class OutboundFlows final : public ItemListener {
     std::unique_ptr<MediaParser> media_parser;   // Only for video under the fec policy.
     std::optional<std::uint64_t> first_counter;  // Of a service flow whose packets have one.
     std::uint64_t rule_version = 0;              // When its last packet was classified.
-    // The flow that carried its packets before a reload, and the sequence number up to which they go first.
+    // The flow that carried its packets before a reload or while it had no entry, and the sequence number up to which
+    // they go first.
     std::optional<std::pair<FlowId, std::uint64_t>> predecessor;
+    // Only in the flow that further flows share: by the hash of their keys, the end of their packets in it.
+    std::vector<std::uint64_t> end_sequences;
     DownloadLimiter download_limiter;
 
+    [[nodiscard]] std::uint64_t get_end_sequence() const { return sender->get_next_sequence() + queue.size(); }
     [[nodiscard]] Policy get_policy() const { return sender->get_description().policy; }
   };
 
@@ -104,11 +108,14 @@ class OutboundFlows final : public ItemListener {
                     const std::optional<UdpTemplate>& udp_template);
   Flow& create_flow(const Key& key, Policy policy, FlowKind kind, Bytes context);
   void find_predecessor(Flow& flow);
+  void find_shared_predecessor(Flow& flow);
   // Returns true while packets that `flow` must not overtake are unacknowledged.
   bool waits_for_predecessor(Flow& flow);
   void unregister_flow(const Flow& flow);
   // Returns true if the packet's deadline is the max_deadline of its class.
   bool may_defer_packet(const Classification& classification, std::size_t payload_size);
+  // Returns false if the packet is dropped, except for a part that this has sent.
+  bool limit_download(Flow& flow, const PacketInfo& info, const Classification& classification, TimePoint ingress_time);
   void offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered);
   void queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits);
   void update_queue_delays(Flow& flow);
