@@ -1,6 +1,6 @@
 # `kestrel wait --bulk` reported success while a `kestrel send` was busy
 
-**Found by** a review of the code (a model).
+**Found by** a review of the code (a model), and shown by an independent tester (a model).
 
 **Cause.** The daemon counted a command by its connection, and allowed 2 s after a start for it to connect again. A command that hashes a large
 file, is blocked on its output or is suspended connects later.

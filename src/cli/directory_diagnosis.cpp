@@ -128,8 +128,9 @@ Findings diagnose_directories(const Config& config, const DaemonProcess& process
   }
   Findings findings;
   for (const filesystem::path& directory : directories) {
-    if (const auto finding = check_directory(directory, process, directory == config.inbox_directory))
+    if (const auto finding = check_directory(directory, process, directory == config.inbox_directory)) {
       findings.push_back(*finding);
+    }
   }
   if (findings.empty()) findings.push_back({"directories", "ok", "the daemon can write to its file directories"});
   return findings;

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "api/bulk_routes.hpp"
+#include "crypto/keys.hpp"
 
 namespace kestrel {
 namespace {
@@ -36,7 +37,7 @@ Session& open_session(FileChannel& channel, const std::shared_ptr<TaskQueue>& ta
           if (const auto locked = weak.lock()) locked->send_state();
         });
       },
-      true);
+      true, decode_key(request.get_text("key")));
   state = session;
   return *session;
 }
@@ -52,14 +53,14 @@ BulkErrorCode get_error_code(int http_status) {
 
 void add_file_routes(FileChannel& channel, Router& router, const std::shared_ptr<TaskQueue>& task_queue) {
   router.add_route(
-      "POST", "/v1/peers/{peer}/file-requests",
+      "POST", "/v1/peers/{peer}/file-requests?key",
       [&channel, task_queue](const RouteRequest& request) {
         const BulkResult<> result = open_session(channel, task_queue, request)
                                         .transport->post_request(std::move(request.exchange->get_request().body));
         request.exchange->send_response(result ? HttpResponse{204} : make_bulk_error_response(result.error()));
       },
       BodyUse::kAccepted);
-  router.add_route("GET", "/v1/peers/{peer}/file-requests?timeout_ms",
+  router.add_route("GET", "/v1/peers/{peer}/file-requests?key&timeout_ms",
                    [&channel, task_queue](const RouteRequest& request) {
                      const Duration timeout = request.get_milliseconds("timeout_ms", 0s, 0s);
                      Session& session = open_session(channel, task_queue, request);
@@ -73,7 +74,8 @@ ApiTransport::ApiTransport(ApiClient& client, const std::string& peer)
     : client_(client), target_(fmt::format("/v1/peers/{}/file-requests", encode_url_component(peer))) {}
 
 BulkResult<> ApiTransport::post_request(Bytes payload) {
-  return client_.pipeline_post(target_, std::move(payload)).map_error(describe_absent_daemon);
+  return client_.pipeline_post(key_parameter_.empty() ? target_ : target_ + "?" + key_parameter_, std::move(payload))
+      .map_error(describe_absent_daemon);
 }
 
 BulkResult<TransportState> ApiTransport::take_state() {
@@ -89,14 +91,17 @@ void ApiTransport::wait_for_change(Duration timeout) {
 BulkResult<TransportState> ApiTransport::fetch_state(Duration timeout) {
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
   const Result<HttpResponse> response = client_.send_request(
-      {"GET", fmt::format("{}?timeout_ms={}", target_, timeout_ms)}, timeout + ApiClient::kDefaultTimeout);
+      {"GET",
+       fmt::format("{}?timeout_ms={}{}{}", target_, timeout_ms, key_parameter_.empty() ? "" : "&", key_parameter_)},
+      timeout + ApiClient::kDefaultTimeout);
   if (!response) return tl::unexpected(describe_absent_daemon(response.error()));
   if (response->status / 100 != 2) {
     return tl::unexpected(BulkError{get_error_code(response->status), parse_json_response(*response).error().message});
   }
-  return decode_transport_state(response->body).map_error([](const Error& error) {
-    return BulkError{BulkErrorCode::kInvalidArgument, error.message};
-  });
+  Result<TransportState> state = decode_transport_state(response->body);
+  if (!state) return tl::unexpected(BulkError{BulkErrorCode::kInvalidArgument, state.error().message});
+  if (key_parameter_.empty()) key_parameter_ = "key=" + encode_url_component(encode_key(state->peer_key));
+  return std::move(*state);
 }
 
 }  // namespace kestrel

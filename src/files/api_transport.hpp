@@ -24,6 +24,7 @@ class ApiTransport final : public FileTransport {
 
   ApiClient& client_;
   std::string target_;
+  std::string key_parameter_;  // From the first state, so that a restarted daemon serves only the same peer.
   std::optional<BulkResult<TransportState>> state_;  // Fetched, and not yet taken.
 };
 

@@ -33,8 +33,8 @@ Value take_front(std::deque<Value>& queue) {
 
 class FileChannel::Transport final : public FileTransport {
  public:
-  Transport(FileChannel& channel, std::string peer, SessionId id, bool is_command)
-      : channel_(channel), peer_(std::move(peer)), id_(id), is_command_(is_command) {}
+  Transport(FileChannel& channel, std::string peer, SessionId id, bool is_command, std::optional<Key> key)
+      : channel_(channel), peer_(std::move(peer)), id_(id), is_command_(is_command), key_(key) {}
 
   ~Transport() override {
     channel_.set_listener(id_, {});
@@ -70,8 +70,12 @@ class FileChannel::Transport final : public FileTransport {
     return admit_session().map([&](PeerId id) {
       Peer& peer = channel_.peers_.at(id);
       TransportState& state = peer.sessions.at(id_).state;
-      return TransportState{std::exchange(state.replies, {}), state.pending_count, state.queued_bytes,
-                            peer.is_reachable, peer.stream.sent_request_bytes};
+      return TransportState{std::exchange(state.replies, {}),
+                            state.pending_count,
+                            state.queued_bytes,
+                            peer.is_reachable,
+                            peer.stream.sent_request_bytes,
+                            peer.key};
     });
   }
 
@@ -81,6 +85,13 @@ class FileChannel::Transport final : public FileTransport {
     const auto entry = channel_.peer_ids_.find(peer_);
     if (entry == channel_.peer_ids_.end()) {
       return tl::unexpected(BulkError{BulkErrorCode::kUnknownPeer, fmt::format("no peer is named {:?}", peer_)});
+    }
+    // The files that are already confirmed are at the node with the earlier key.
+    if (!key_) key_ = channel_.peers_.at(entry->second).key;
+    if (key_ != channel_.peers_.at(entry->second).key) {
+      return tl::unexpected(
+          BulkError{BulkErrorCode::kUnknownPeer,
+                    fmt::format("the name {:?} now has another public key; send the files again", peer_)});
     }
     auto& sessions = channel_.peers_.at(entry->second).sessions;
     if (sessions.size() == kMaxSenderCount && !sessions.contains(id_)) {
@@ -95,6 +106,7 @@ class FileChannel::Transport final : public FileTransport {
   std::string peer_;
   SessionId id_;
   bool is_command_;
+  std::optional<Key> key_;
 };
 
 FileChannel::FileChannel(std::function<void(PeerId)> notify_readable)
@@ -103,11 +115,15 @@ FileChannel::FileChannel(std::function<void(PeerId)> notify_readable)
 void FileChannel::set_peers(const std::vector<BulkPeer>& peers) {
   const std::lock_guard lock(mutex_);
   peer_ids_.clear();
-  for (const BulkPeer& peer : peers) peer_ids_[peer.name] = peer.id;
+  std::map<PeerId, Key> keys;
+  for (const BulkPeer& peer : peers) {
+    peer_ids_[peer.name] = peer.id;
+    keys[peer.id] = peer.public_key;
+  }
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     auto& [id, peer] = *entry;
     const auto current = peer_ids_.find(peer.name);
-    if (current != peer_ids_.end() && current->second == id) {
+    if (current != peer_ids_.end() && current->second == id && keys.at(id) == peer.key) {
       ++entry;
       continue;
     }
@@ -115,7 +131,10 @@ void FileChannel::set_peers(const std::vector<BulkPeer>& peers) {
     requesters_.erase(id);
     entry = peers_.erase(entry);
   }
-  for (const BulkPeer& peer : peers) peers_[peer.id].name = peer.name;
+  for (const BulkPeer& peer : peers) {
+    peers_[peer.id].name = peer.name;
+    peers_[peer.id].key = peer.public_key;
+  }
   if (std::ranges::equal(peers, *configured_peers_, [](const BulkPeer& first, const BulkPeer& second) {
         return first.name == second.name && first.public_key == second.public_key;
       })) {
@@ -130,12 +149,13 @@ std::shared_ptr<const std::vector<BulkPeer>> FileChannel::get_peers() const {
   return configured_peers_;
 }
 
-std::unique_ptr<FileTransport> FileChannel::open_transport(std::string peer, Listener listener, bool is_command) {
+std::unique_ptr<FileTransport> FileChannel::open_transport(std::string peer, Listener listener, bool is_command,
+                                                           std::optional<Key> key) {
   std::unique_lock lock(mutex_);
   const SessionId id = ++last_serial_number_;
   lock.unlock();
   set_listener(id, std::move(listener));
-  return std::make_unique<Transport>(*this, std::move(peer), id, is_command);
+  return std::make_unique<Transport>(*this, std::move(peer), id, is_command, key);
 }
 
 std::map<std::string, std::size_t> FileChannel::count_commands() const {

@@ -46,8 +46,10 @@ class FileChannel final : public ChannelHandler {
   [[nodiscard]] std::shared_ptr<const std::vector<BulkPeer>> get_peers() const;
 
   // `listener` runs when the state may have changed. The transport's destruction drops its unsent requests, and must
-  // precede the channel's. The transports to one peer take turns.
-  std::unique_ptr<FileTransport> open_transport(std::string peer, Listener listener, bool is_command = false);
+  // precede the channel's. The transports to one peer take turns. A transport fails unless the peer of that name has
+  // `key`, which by default is the first that it finds.
+  std::unique_ptr<FileTransport> open_transport(std::string peer, Listener listener, bool is_command = false,
+                                                std::optional<Key> key = std::nullopt);
   // By peer name, the transports in use that were opened with `is_command`.
   [[nodiscard]] std::map<std::string, std::size_t> count_commands() const;
 
@@ -100,6 +102,7 @@ class FileChannel final : public ChannelHandler {
 
   struct Peer {
     std::string name;
+    Key key{};
     bool is_reachable = false;
     bool is_idle = true;  // The engine reads again only after a notification.
     std::map<SessionId, Session> sessions;

@@ -1,6 +1,7 @@
 #include "files/outbox_file.hpp"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 
 #include <cstdio>
 
@@ -14,6 +15,8 @@ namespace {
 constexpr Duration kSettleTime = 500ms;
 // Added where timestamps are whole seconds. FAT rounds them to this, so a file can be that much younger than they say.
 constexpr Duration kCoarseTimeResolution = 2s;
+// An extended attribute of a peer's directory: the key and the name of the peer to which it was last sent.
+constexpr const char* kPeerAttribute = "user.kestrel.peer";
 constexpr std::size_t kStagingHashBytes = 8;
 constexpr std::size_t kIdDigitCount = 2 * sizeof(FileId);
 
@@ -96,6 +99,40 @@ void check_outside_inbox(const FileDescriptor& directory, const std::filesystem:
     if (fstatat(directory.get_number(), path.c_str(), &status, 0) < 0 || is_same_directory(status, child)) return;
   }
   throw FileError("it is part of inbox_directory, so received files would be sent again; use a directory of its own");
+}
+
+std::string find_regular_file(const FileDescriptor& directory, const std::string& name,
+                              std::size_t max_path_bytes) try {
+  const auto status = name.starts_with('.') ? std::nullopt : find_entry(directory, name);
+  if (!status || !S_ISDIR(status->st_mode)) return status && S_ISREG(status->st_mode) ? name : "";
+  if (name.size() >= max_path_bytes) return name;
+  const FileDescriptor child = open_entry(directory, name, O_RDONLY | O_DIRECTORY);
+  std::string path;
+  visit_entries(child, [&](const std::string& child_name) {
+    path = find_regular_file(child, child_name, max_path_bytes - name.size() - 1);
+    return path.empty();
+  });
+  return path.empty() ? "" : name + "/" + path;
+} catch (const FileError& error) {
+  return error.error_number == ENOENT ? "" : name;
+}
+
+void check_addressee(const FileDescriptor& root, const FileDescriptor& directory, const std::string& peer,
+                     const std::vector<BulkPeer>& peers) {
+  const auto format_addressee = [&](const BulkPeer& owner) { return format_hexadecimal(owner.public_key) + peer; };
+  const auto addressee = std::ranges::find(peers, peer, &BulkPeer::name);
+  if (addressee == peers.end()) return;
+  std::string recorded(2 * sizeof(Key) + kMaxNameComponentBytes, '\0');
+  recorded.resize(
+      std::max<ssize_t>(0, fgetxattr(directory.get_number(), kPeerAttribute, recorded.data(), recorded.size())));
+  const std::string current = format_addressee(*addressee);
+  if (recorded == current) return;
+  if (const auto owner = std::ranges::find(peers, recorded, format_addressee);
+      owner != peers.end() && !find_regular_file(root, peer).empty()) {
+    throw FileError(
+        fmt::format("its files are for the peer that is now named {:?}; rename the directory", owner->name));
+  }
+  fsetxattr(directory.get_number(), kPeerAttribute, current.data(), current.size(), 0);  // FAT has no attributes.
 }
 
 std::string format_staged_name(const FileIds& ids, const FileHash& hash) {

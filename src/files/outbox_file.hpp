@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "bulk/settings.hpp"
 #include "files/reference_tracker.hpp"
 #include "files/sender.hpp"
 
@@ -26,6 +27,16 @@ std::optional<Duration> get_settle_time(const FileDescriptor& file, WallTime now
 // Fails if `directory` is `inbox_path`, or with `checks_ancestors` lies inside it, whatever links or mounts lead there.
 void check_outside_inbox(const FileDescriptor& directory, const std::filesystem::path& inbox_path,
                          bool checks_ancestors);
+
+// Returns the relative path of a regular file at or below `name`, or an empty string. An entry that cannot be read
+// counts as a file, and so does a directory whose path exceeds `max_path_bytes`, which bounds the recursion.
+std::string find_regular_file(const FileDescriptor& directory, const std::string& name,
+                              std::size_t max_path_bytes = kMaxNameComponentBytes + kMaxFileNameBytes);
+
+// Fails while `directory`, which is `root`/`peer`, has files and was last sent under that name to a key that another of
+// `peers` has now. Otherwise records the present key.
+void check_addressee(const FileDescriptor& root, const FileDescriptor& directory, const std::string& peer,
+                     const std::vector<BulkPeer>& peers);
 
 // The name holds all that the deletion needs after a restart.
 std::string format_staged_name(const FileIds& ids, const FileHash& hash);

@@ -16,22 +16,9 @@ constexpr std::size_t kMinFileCount = 16;
 constexpr std::size_t kMaxUnknownNameCount = 100;
 constexpr std::uint32_t kWatchedEvents = IN_CREATE | IN_MOVED_TO | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE_SELF;
 
-// Returns the relative path of a regular file at or below `name`, or an empty string. An entry that cannot be read
-// counts as a file, and so does a directory whose path exceeds `max_path_bytes`, which bounds the recursion.
-std::string find_regular_file(const FileDescriptor& directory, const std::string& name,
-                              std::size_t max_path_bytes = kMaxNameComponentBytes + kMaxFileNameBytes) try {
-  const auto status = name.starts_with('.') ? std::nullopt : find_entry(directory, name);
-  if (!status || !S_ISDIR(status->st_mode)) return status && S_ISREG(status->st_mode) ? name : "";
-  if (name.size() >= max_path_bytes) return name;
-  const FileDescriptor child = open_entry(directory, name, O_RDONLY | O_DIRECTORY);
-  std::string path;
-  visit_entries(child, [&](const std::string& child_name) {
-    path = find_regular_file(child, child_name, max_path_bytes - name.size() - 1);
-    return path.empty();
-  });
-  return path.empty() ? "" : name + "/" + path;
-} catch (const FileError& error) {
-  return error.error_number == ENOENT ? "" : name;
+Key find_key(const std::vector<BulkPeer>& peers, const std::string& name) {
+  const auto peer = std::ranges::find(peers, name, &BulkPeer::name);
+  return peer == peers.end() ? Key{} : peer->public_key;
 }
 
 }  // namespace
@@ -62,15 +49,30 @@ OutboxStatus OutboxWorker::get_status() const {
 }
 
 std::unique_ptr<FileTransport> OutboxWorker::open_transport(const std::string& peer) {
-  return channel_.open_transport(peer, [this, peer] {
-    loop_.post_task([this, peer] {
-      if (const auto entry = outboxes_.find(peer); entry != outboxes_.end()) entry->second.handle_transport_change();
-    });
+  return channel_.open_transport(
+      peer,
+      [this, peer] {
+        loop_.post_task([this, peer] {
+          if (const auto entry = outboxes_.find(peer); entry != outboxes_.end())
+            entry->second.handle_transport_change();
+        });
+      },
+      false, find_key(*context_.peers, peer));
+}
+
+// The transfers of a name end with its key.
+void OutboxWorker::update_peers() {
+  const auto previous = std::exchange(context_.peers, channel_.get_peers());
+  if (previous == context_.peers) return;
+  std::erase_if(outboxes_, [&](const auto& entry) {
+    return find_key(*previous, entry.first) != find_key(*context_.peers, entry.first);
   });
+  scan_time_ = kDistantPast;
 }
 
 TimePoint OutboxWorker::run_step(const std::stop_token& stop_token) {
   context_.stop_token = stop_token;
+  update_peers();
   if (read_clock() >= scan_time_ || !status_callbacks_.empty()) scan_peers();
   const TimePoint timeout = run_outboxes();
   if (!status_callbacks_.empty()) {

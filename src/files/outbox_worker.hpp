@@ -20,6 +20,7 @@ class OutboxWorker {
  private:
   TimePoint run_step(const std::stop_token& stop_token);
   std::unique_ptr<FileTransport> open_transport(const std::string& peer);
+  void update_peers();
   void open_outbox();
   void close_outbox();
   void scan_peers();

@@ -130,6 +130,7 @@ void PeerOutbox::scan_entry(const FileDescriptor& directory, const std::string& 
     if (name.empty()) check_outside_inbox(child, context_.inbox_directory / peer_, true);
     if (name.empty()) identify_directory(child);
     context_.watch_directory(peer_, child);
+    if (name.empty()) check_addressee(directory, child, peer_, *context_.peers);
     return scan_directory(child, name.empty() ? "" : name + "/");
   }
   if (!S_ISREG(status->st_mode)) {

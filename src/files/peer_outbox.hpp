@@ -23,6 +23,7 @@ struct OutboxContext {
   std::stop_token stop_token;
   std::size_t max_file_count = FileSender::kMaxFileCount;  // For each peer.
   WallTime start_time = read_wall_time();
+  std::shared_ptr<const std::vector<BulkPeer>> peers = std::make_shared<std::vector<BulkPeer>>();
   mutable ReferenceTracker reference_tracker;  // One for all peers, whose files may be links of each other.
 };
 

@@ -168,6 +168,7 @@ Bytes encode_transport_state(const TransportState& state) {
   append_varint(bytes, state.queued_bytes);
   append_varint(bytes, state.is_reachable ? 1 : 0);
   append_varint(bytes, state.sent_bytes);
+  append_bytes(bytes, state.peer_key);
   for (const Bytes& reply : state.replies) append_text(bytes, to_text(reply));
   return bytes;
 }
@@ -176,6 +177,7 @@ Result<TransportState> decode_transport_state(ByteView bytes) {
   ByteReader reader(bytes);
   TransportState state{
       {}, reader.read_varint(), reader.read_varint(), reader.read_varint(1) == 1, reader.read_varint()};
+  read_array(reader, state.peer_key);
   while (reader.get_remaining_size() > 0) {
     const ByteView reply = reader.read_bytes(reader.read_varint());
     state.replies.emplace_back(reply.begin(), reply.end());

@@ -99,6 +99,7 @@ struct TransportState {
   std::uint64_t queued_bytes = 0;   // Of those that the engine has not begun to send.
   bool is_reachable = false;
   std::uint64_t sent_bytes = 0;  // Of all requests to the peer. It changes while a slow link carries one.
+  Key peer_key{};
 
   bool operator==(const TransportState&) const = default;
 };

@@ -60,6 +60,23 @@ TEST_F(ApiTransportTest, AReplyEndsTheWait) {
   EXPECT_EQ(replies, (std::vector<Bytes>{{1}, {2}, {3}}));
 }
 
+TEST_F(ApiTransportTest, SendsNothingToAnotherKeyThatTakesTheName) {
+  for (const bool is_restarted : {false, true}) {
+    channel_.set_peers({{kPeerId, "post", Key{0xfb, 0xff}}});
+    ApiClient client(directory_.get_path("socket"));
+    ApiTransport transport(client, "post");
+    ASSERT_TRUE(transport.take_state());
+    start_server();
+    ASSERT_TRUE(transport.take_state());
+    channel_.set_peers({{kPeerId, "post", Key{2}}});
+    if (is_restarted) start_server();
+    const bool is_posted = transport.post_request({1}).has_value();
+    EXPECT_EQ(transport.take_state().error().code, BulkErrorCode::kInvalidArgument) << is_posted;
+    move_bytes();
+    EXPECT_FALSE(channel_.select_requester());
+  }
+}
+
 TEST_F(ApiTransportTest, RequestsEndWithTheirConnection) {
   ASSERT_TRUE(transport_.post_request({1}));
   EXPECT_EQ(transport_.take_state()->pending_count, 1U);

@@ -1,5 +1,6 @@
-// Directories whose name a file in the inbox has, or that are too deep.
+// Directories whose name a file in the inbox or another peer has, or that are too deep.
 #include <gmock/gmock.h>
+#include <sys/xattr.h>
 
 #include "command_fixture.hpp"
 #include "files/publication.hpp"
@@ -45,6 +46,30 @@ TEST_F(DirectoryNameTest, CommandLearnsTheNameOfEachFileInEveryRun) {
     EXPECT_EQ(read_tree(received).size(), 7U);
     receiver.emplace(inbox);
   }
+}
+
+TEST_F(DirectoryNameTest, FilesWaitWhenTheirPeersNameGoesToAnotherPeer) {
+  if (setxattr(source.c_str(), "user.test", "", 0, 0) < 0) GTEST_SKIP() << "needs extended attributes";
+  const auto set_keys = [&](std::uint8_t post_key, std::uint8_t other_key) {
+    context.peers = std::make_shared<std::vector<BulkPeer>>(
+        std::vector<BulkPeer>{{PeerId{1}, "post", Key{post_key}}, {PeerId{2}, "other", Key{other_key}}});
+    restart_sender();
+  };
+  set_keys(1, 2);
+  run_step();
+  write_test_file(source / "maps/a", "for key 1");
+  set_keys(2, 1);
+  EXPECT_FALSE(drain_outbox(3s));
+  EXPECT_THAT(outbox->get_status().wait_reason, testing::HasSubstr("now named \"other\""));
+  fs::remove(source / "maps/a");
+  run_step();
+  write_test_file(source / "b", "for key 2");
+  EXPECT_TRUE(drain_outbox());
+  // Files stay with the name when its key is replaced.
+  write_test_file(source / "c", "for the name");
+  set_keys(3, 1);
+  EXPECT_TRUE(drain_outbox());
+  EXPECT_EQ(consume_files(), (FileContents{{"b", "for key 2"}, {"c", "for the name"}}));
 }
 
 TEST_F(DirectoryNameTest, ScanStopsAtTheLongestNameInDirectoriesWithTheStagedPrefix) {
