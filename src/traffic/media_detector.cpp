@@ -15,26 +15,57 @@ bool is_audio_payload_type(std::uint8_t payload_type) {
   return payload_type <= kLastStaticAudioType || payload_type == kCustomaryOpusType;
 }
 
-bool is_transport_stream_start(ByteView datagram) {
-  return is_transport_stream(datagram) || count_transport_packets(datagram) >= 2;
+// These share the ports of an RTP session, and precede its media.
+bool is_session_control(ByteView datagram) {
+  constexpr std::uint32_t kStunCookie = 0x2112a442;
+  ByteReader reader(datagram);
+  const std::uint32_t start = reader.read_integer(4);
+  const bool is_dtls = start >> 24 >= 20 && start >> 24 < 26 && (start & 0x00fffc00) == 0x00fefc00;
+  return is_dtls || reader.read_integer(4) == kStunCookie || is_rtcp_packet(datagram);
 }
 
 }  // namespace
 
 MediaKind MediaDetector::detect_kind(ByteView datagram, bool expects_media) {
+  if (expects_media && (kind_ == MediaKind::kUnknown || is_provisional_)) verify_rtp_stream(datagram);
   if (kind_ == MediaKind::kRtpAudio && detect_rtp(datagram, false) == MediaKind::kRtpVideo) {
     kind_ = MediaKind::kRtpVideo;
   }
   if (kind_ != MediaKind::kUnknown) return kind_;
   if (detect_srt(datagram)) {
     kind_ = MediaKind::kSrt;
-  } else if (kind_ = detect_rtp(datagram, expects_media); kind_ == MediaKind::kUnknown) {
-    const bool is_stream = ((is_first_datagram_ || expects_media) && is_transport_stream_start(datagram)) ||
-                           find_transport_packet(datagram);
-    if (is_stream) kind_ = MediaKind::kTransportStream;
+  } else if (kind_ = detect_rtp(datagram, expects_media);
+             kind_ == MediaKind::kUnknown && detect_transport_stream(datagram, expects_media)) {
+    kind_ = MediaKind::kTransportStream;
   }
   is_first_datagram_ = false;
   return kind_;
+}
+
+bool MediaDetector::detect_transport_stream(ByteView datagram, bool expects_media) {
+  const bool is_second_start = remaining_start_distance_ > 0;
+  if (is_second_start) --remaining_start_distance_;
+  if (is_transport_stream(datagram) || count_transport_packets(datagram) >= 2) {
+    if (is_first_datagram_ || (expects_media && is_second_start)) return true;
+    // Datagrams of any constant size start with a packet again after this many.
+    remaining_start_distance_ = is_transport_stream(datagram) ? 1 : kTransportPacketSize;
+  }
+  return find_transport_packet(datagram).has_value();
+}
+
+// One random datagram in ten has a valid RTP header.
+void MediaDetector::verify_rtp_stream(ByteView datagram) {
+  constexpr std::uint16_t kMaxSequenceStep = 64;
+  if (is_session_control(datagram)) return;
+  const std::optional<RtpPacket> rtp = parse_rtp_packet(datagram);
+  has_rtp_stream_ = rtp && std::ranges::any_of(recent_rtp_, [&](const std::optional<Header>& header) {
+                      return header && header->stream_id == rtp->ssrc &&
+                             static_cast<std::uint16_t>(rtp->sequence - header->sequence - 1) < kMaxSequenceStep;
+                    });
+  if (rtp) recent_rtp_[next_rtp_index_++ % recent_rtp_.size()] = {rtp->ssrc, rtp->sequence};
+  unmatched_count_ = std::min<std::size_t>(recent_rtp_.size(), rtp ? unmatched_count_ + 1 : recent_rtp_.size());
+  if (!has_rtp_stream_ && unmatched_count_ == recent_rtp_.size()) kind_ = MediaKind::kUnknown;
+  is_provisional_ &= !has_rtp_stream_ && kind_ != MediaKind::kUnknown;
 }
 
 // Both directions start with a handshake. After a restart of the daemon, only data and acknowledgements are seen.
@@ -71,7 +102,11 @@ MediaKind MediaDetector::detect_rtp(ByteView datagram, bool expects_media) {
   if (is_transport_stream(rtp->payload) && find_transport_packet(rtp->payload)) return MediaKind::kRtpVideo;
   // A datagram from the middle of a transport stream can start like an RTP header.
   if (find_transport_packet(datagram)) return MediaKind::kTransportStream;
-  if (expects_media) return is_audio_payload_type(rtp->payload_type) ? MediaKind::kRtpAudio : MediaKind::kRtpVideo;
+  if (expects_media) {
+    if (!has_rtp_stream_ && unmatched_count_ == recent_rtp_.size()) return MediaKind::kUnknown;
+    is_provisional_ = !has_rtp_stream_;
+    return is_audio_payload_type(rtp->payload_type) ? MediaKind::kRtpAudio : MediaKind::kRtpVideo;
+  }
 
   if (is_audio_payload_type(rtp->payload_type)) return MediaKind::kUnknown;
   const std::optional<Header> previous = std::exchange(previous_rtp_, Header{rtp->ssrc, rtp->sequence, rtp->timestamp});

@@ -1,6 +1,7 @@
 // Recognizes audio and video flows by their content.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "traffic/ip_packet.hpp"
@@ -13,7 +14,8 @@ enum class MediaKind : std::uint8_t { kUnknown, kRtpAudio, kRtpVideo, kTransport
 class MediaDetector {
  public:
   // A kind other than kUnknown is final, except that video can join audio. `expects_media` says that the port or DSCP
-  // is one that media tools use, so that any RTP header is evidence.
+  // is one that media tools use. An RTP header at the start of the flow is then evidence, until the next datagrams fail
+  // to continue its stream.
   MediaKind detect_kind(ByteView datagram, bool expects_media);
   [[nodiscard]] MediaKind get_kind() const { return kind_; }
 
@@ -26,10 +28,19 @@ class MediaDetector {
   };
 
   bool detect_srt(ByteView datagram);
+  bool detect_transport_stream(ByteView datagram, bool expects_media);
+  void verify_rtp_stream(ByteView datagram);
   MediaKind detect_rtp(ByteView datagram, bool expects_media);
 
   MediaKind kind_ = MediaKind::kUnknown;
   bool is_first_datagram_ = true;
+  bool is_provisional_ = false;  // kind_ rests on one RTP header.
+  bool has_rtp_stream_ = false;  // The last datagram continued one of recent_rtp_.
+  std::uint8_t unmatched_count_ =
+      0;  // Of RTP headers, up to the size of recent_rtp_. Any other datagram sets that size.
+  std::uint8_t next_rtp_index_ = 0;
+  std::uint8_t remaining_start_distance_ = 0;  // In datagrams, within which a second start confirms a transport stream.
+  std::array<std::optional<Header>, 8> recent_rtp_;
   bool has_split_frame_ = false;
   bool was_large_ = false;
   std::optional<Header> previous_rtp_;

@@ -98,7 +98,9 @@ TEST_F(ClassifierTest, MarksTakAlertsAndChatUrgentEvenWhenFragmented) {
 TEST_F(ClassifierTest, KeepsEstablishedFlowsDuringAFloodOfFlows) {
   // Without its entry, the first flow would be a vehicle's and the second unknown.
   classify_mavlink(make_mavlink_frame(kManualControl, {7, 191}));
-  classify_udp("10.0.0.2:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
+  for (const std::uint16_t sequence : {0, 1}) {
+    classify_udp("10.0.0.2:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}, 96, sequence));
+  }
   const auto expect_classes = [&] {
     EXPECT_EQ(classify_mavlink(make_mavlink_frame(kAttitude, {7, 191})).traffic_class, kCommand);
     EXPECT_EQ(classify_udp("10.0.0.2:5004", Bytes(9)).traffic_class, kVideo);
@@ -145,7 +147,9 @@ TEST(FlowTableTest, BoundsItsSizeAndReusesExpiredEntries) {
 }
 
 TEST_F(ClassifierTest, KeepsFlowStateWhenTheRulesChange) {
-  classify_udp("10.0.0.2:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
+  for (const std::uint16_t sequence : {0, 1}) {
+    classify_udp("10.0.0.2:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}, 96, sequence));
+  }
   classifier.set_rules({{.traffic_class = kVoice, .destination_ports = {{10, 10}}}});
   EXPECT_EQ(classify_udp("10.0.0.2:5004", Bytes(9)).traffic_class, kVideo);
   EXPECT_EQ(classify_udp("10.0.0.2:10", Bytes(9)).traffic_class, kVoice);

@@ -44,6 +44,34 @@ TEST_F(MediaDetectorTest, ClassifiesByPortAndDscp) {
   EXPECT_EQ(classify_new_flow("10.0.0.2:38801", opaque), kDefault);
 }
 
+TEST_F(MediaDetectorTest, TakesNoOpaqueFlowForMediaBeyondItsStart) {
+  for (const std::size_t size : {16, 60, 187, 300, 1200}) {
+    for (int flow = 0; flow < 100; ++flow) {
+      expire_flows();
+      for (int index = 0; index < 300; ++index) {
+        Bytes record = flow % 2 == 0 ? draw_bytes(size) : Bytes(size);
+        if (flow % 2 != 0) record[0] = 2 * flow + index;  // A little-endian counter.
+        const TrafficClass traffic_class = classify_udp("10.0.0.2:1234", record).traffic_class;
+        ASSERT_TRUE(traffic_class == kDefault || index < 8) << "size=" << size << " flow=" << flow;
+      }
+    }
+  }
+}
+
+TEST_F(MediaDetectorTest, FindsRtpAfterOtherDatagramsAndKeepsItsClass) {
+  const Bytes stun = concatenate_bytes({{0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42}, Bytes(12)});
+  const Bytes dtls = concatenate_bytes({{22, 0xfe, 0xfd}, Bytes(40)});
+  for (const Bytes& other : {stun, dtls, Bytes(20)}) {
+    expire_flows();
+    EXPECT_EQ(classify_udp(kAnyPort, other, 34).traffic_class, kDefault);
+    for (std::uint16_t index = 0; index < 20; ++index) {
+      EXPECT_EQ(classify_udp(kAnyPort, make_rtp_packet(0, false, {1}, 96, 0xfffe + index), 34).traffic_class,
+                index == 0 && other == Bytes(20) ? kDefault : kVideo);
+      ASSERT_TRUE(index == 0 || classify_udp(kAnyPort, other, 34).traffic_class == kVideo);
+    }
+  }
+}
+
 TEST_F(MediaDetectorTest, GivesATransportStreamOneClassAtAnyAlignment) {
   const Bytes stream = make_transport_stream(100);
   std::uint16_t ip_id = 0;
@@ -85,7 +113,8 @@ TEST_F(MediaDetectorTest, MovesEncryptedRtpVideoToTheVideoClassBetweenFrames) {
 }
 
 TEST_F(MediaDetectorTest, RecognizesHundredsOfStreams) {
-  for (const Bytes& payload : {make_rtp_packet(0, false, {0x67, 66, 0, 31}), Bytes(10)}) {
+  for (const Bytes& payload :
+       {make_rtp_packet(0, false, {0x67, 66, 0, 31}), make_rtp_packet(0, false, {1}, 96, 1), Bytes(10)}) {
     for (int port = 30'000; port < 31'000; port += 2) {
       ASSERT_EQ(classify_udp("10.0.0.2:" + std::to_string(port), payload, 34).traffic_class, kVideo);
     }

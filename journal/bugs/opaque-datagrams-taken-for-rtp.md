@@ -1,0 +1,12 @@
+# One datagram made an ordinary flow video
+
+**Found by** an independent tester (a model). Of 75 encrypted records to port 1234, 9 crossed a lossless radio, which carries no video.
+
+**Cause.** On a media port or DSCP, any one datagram with a valid RTP header decided for good, and one random datagram in ten has such a header.
+
+**Fix.** One header counts only at the start of a flow, where RTCP, STUN and DTLS may precede it, and only until another datagram contradicts it or eight have not continued
+its stream. Later it takes two packets of one source with rising sequence numbers. After the first datagram, the start of a transport stream must likewise occur twice.
+
+**Cost.** One opaque flow in ten still has its first datagram in a media class, and rarely the next few. RTP after other datagrams has its first packet in `default`.
+
+**Tests.** `MediaDetectorTest.TakesNoOpaqueFlowForMediaBeyondItsStart` and `FindsRtpAfterOtherDatagramsAndKeepsItsClass`.
