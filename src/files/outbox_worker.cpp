@@ -49,15 +49,12 @@ OutboxStatus OutboxWorker::get_status() const {
 }
 
 std::unique_ptr<FileTransport> OutboxWorker::open_transport(const std::string& peer) {
-  return channel_.open_transport(
-      peer,
-      [this, peer] {
-        loop_.post_task([this, peer] {
-          if (const auto entry = outboxes_.find(peer); entry != outboxes_.end())
-            entry->second.handle_transport_change();
-        });
-      },
-      false, find_key(*context_.peers, peer));
+  const auto notify_outbox = [this, peer] {
+    loop_.post_task([this, peer] {
+      if (const auto entry = outboxes_.find(peer); entry != outboxes_.end()) entry->second.handle_transport_change();
+    });
+  };
+  return channel_.open_transport(peer, notify_outbox, false, find_key(*context_.peers, peer));
 }
 
 // The transfers of a name end with its key.
