@@ -14,3 +14,6 @@
 strand its messages at the upgrade. A peer's name with a trailing blank stays valid: the API and the outbox already name the mismatch.
 
 **Cost.** Such a file must be corrected before the upgrade. **Test.** `PathValueTest`.
+
+**A regression.** `kestrel fleet` judged a node's `..` by the links of the generating host, as a reviewer (a model) showed. A generated
+file is now exempt, and the node checks it. Test: `FleetCommandTest.ANodesPathIsNotResolvedOnTheGeneratingHost`.

@@ -26,3 +26,6 @@ failover delay to connect again (`StandbyTest.StaysWithTheStandbyThatAReloadRena
 A reviewer (a model) exchanged the names of two links in one reload, and commands to an idle vehicle stopped for 12 s. Links were
 matched by name first, and by socket only if the name was new. They are now matched by socket first, whatever else has changed.
 `LearnedPathReloadTest` has the three ways to reuse a name, and a new link that takes an old name.
+
+A reviewer (a model) then lost one or two commands in each reload that renamed all links. The daemon reopened a renamed link's sockets, and the first
+bind failed while the data plane held the old ones. It now keeps them. Test: `LinkManagerTest.ARenamedUdpLinkKeepsItsSockets`.

@@ -70,6 +70,8 @@ class Listener {
         return;
       }
       if (++connection_count_ < context_.settings.max_connection_count) accept_connection();
+      // A response takes several writes. A Unix socket has no such option.
+      std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), error);
       serve_connection(std::move(socket), context_);
     });
   }

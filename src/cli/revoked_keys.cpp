@@ -46,7 +46,11 @@ std::set<Key> find_unlisted_keys(const filesystem::path& output_directory) {
   const std::vector<NodeDirectory> nodes = read_node_directories(output_directory);
   std::set<Key> keys;
   for (const NodeDirectory& node : nodes) {
-    const auto omits_node = [&](const NodeDirectory& peer) { return node.lists_peer(peer) && !peer.lists_peer(node); };
+    const auto omits_node = [&](const NodeDirectory& peer) {
+      // An old copy of the peer's directory proves nothing.
+      const auto lists_node = [&](const NodeDirectory& copy) { return copy.key == peer.key && copy.lists_peer(node); };
+      return node.lists_peer(peer) && !peer.lists_peer(node) && (!peer.key || std::ranges::none_of(nodes, lists_node));
+    };
     if (node.key && std::ranges::any_of(nodes, omits_node)) keys.insert(*node.key);
   }
   return keys;

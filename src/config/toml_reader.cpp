@@ -218,7 +218,8 @@ std::optional<std::filesystem::path> TomlValue::get_path() const {
   }
   const std::filesystem::path path = std::filesystem::absolute(document_->get_path()).parent_path() / *text;
   std::filesystem::path normal_path = path.lexically_normal();
-  if (const auto target = resolve_directory(path); target != resolve_directory(normal_path)) {
+  if (const auto target = resolve_directory(path);
+      !document_->is_generated() && target != resolve_directory(normal_path)) {
     report_error(R"({:?} has ".." after a symbolic link, so it may mean {:?} or {:?}; write the one in use)", *text,
                  normal_path.string(), target.string());
     return std::nullopt;

@@ -28,6 +28,8 @@ class TomlDocument {
   // The document must not be moved while the value is in use.
   TomlValue get_root();
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  // Its paths are those of another host.
+  [[nodiscard]] bool is_generated() const { return !source_lines_.empty(); }
 
   [[nodiscard]] std::uint32_t get_line(const toml::node& node) const;
   void add_error(std::uint32_t line, std::string_view key, std::string_view message);

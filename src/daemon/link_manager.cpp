@@ -50,9 +50,13 @@ void LinkManager::update_config(const Config& config) {
   for (std::size_t index = 0; index < config.links.size(); ++index) {
     const LinkConfig& link_config = config.links[index];
     const std::optional<IpAddress> group = get_multicast_group(config.engine.links[index]);
-    const auto unchanged = std::ranges::find_if(
-        links_, [&](const Link& link) { return link.config == link_config && link.multicast_group == group; });
+    const auto unchanged = std::ranges::find_if(links_, [&](const Link& link) {
+      LinkConfig previous = link.config;
+      if (previous.type == LinkType::kUdp) previous.name = link_config.name;  // The engine keeps a renamed UDP link.
+      return previous == link_config && link.multicast_group == group;
+    });
     if (unchanged != links_.end()) {
+      unchanged->is_renamed |= std::exchange(unchanged->config.name, link_config.name) != link_config.name;
       links.splice(links.end(), links_, unchanged);
       continue;
     }
@@ -74,7 +78,9 @@ void LinkManager::refresh_links() {
     LinkState state = link.state;
     const std::string condition =
         link.config.type == LinkType::kSerial ? refresh_serial_link(link, state) : refresh_udp_link(link, state);
-    if (state != link.state) callbacks_.set_link_state(link.config.name, link.state = state);
+    if (std::exchange(link.is_renamed, false) || state != link.state) {
+      callbacks_.set_link_state(link.config.name, link.state = state);
+    }
     if (condition != link.condition) spdlog::info("link {}: {}", link.config.name, link.condition = condition);
   }
 }

@@ -42,7 +42,8 @@ class LinkManager {
     std::optional<GatewayRoute> gateway_route;
     int interface_index = 0;  // To which the sockets are bound.
     LinkState state;
-    std::string condition;  // As last logged.
+    bool is_renamed = false;  // The data plane does not have the new name yet.
+    std::string condition;    // As last logged.
   };
 
   // Both return the link's condition, for the log.

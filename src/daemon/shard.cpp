@@ -354,6 +354,8 @@ void Shard::set_link_state(const std::string& link_name, const LinkState& state)
   if (find_device(*link) != state.device.get()) {
     detach_device(*link);
     if (state.device) attach_device({*link, link_name, state.device});
+  } else if (state.device) {
+    std::ranges::find(links_, *link, &AttachedLink::id)->name = link_name;
   }
   if (state.device) engine_->set_link_state(*link, state.is_up, state.mtu, read_clock());
 }

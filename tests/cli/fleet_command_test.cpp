@@ -96,6 +96,28 @@ TEST_F(FleetCommandTest, AcceptsItsOwnFilesWithCrlfLineEndings) {
   EXPECT_EQ(result["revoked"], Json({"truck"}));
 }
 
+TEST_F(FleetCommandTest, AnOldCopyOfADirectoryRevokesNoKeyWithoutARevocationFile) {
+  generate_fleet({"post", "drone"});
+  std::filesystem::copy(directory.get_path("nodes/post"), directory.get_path("nodes/post.bak"));
+  generate_fleet({"post", "drone", "truck"});
+  std::filesystem::remove(directory.get_path("nodes/revoked.keys"));
+  EXPECT_EQ(generate_fleet({"post", "drone", "truck"})["new_keys"], Json::array());
+}
+
+TEST_F(FleetCommandTest, ANodesPathIsNotResolvedOnTheGeneratingHost) {
+  std::filesystem::create_directories(directory.get_path("data/fleet"));
+  std::filesystem::create_directory_symlink("data/fleet", directory.get_path("link"));
+  const ProgramResult result = run_kestrel({"fleet", directory.write_file("link/fleet.toml", R"(
+[defaults]
+links = [{ name = "mesh", type = "udp" }]
+state_directory = "../state"
+[[node]]
+name = "post"
+address = "10.99.0.1/16"
+)")});
+  EXPECT_EQ(result.exit_status, 0) << result.error;
+}
+
 TEST_F(FleetCommandTest, NewNameWithARemovedNodesAddressNeedsADirectory) {
   generate_fleet({"post", "drone"});
   const Key key = read_public_key("drone");

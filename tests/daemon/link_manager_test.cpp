@@ -69,6 +69,15 @@ TEST_F(LinkManagerTest, FollowsAnInterfaceThatComesAndGoes) {
   EXPECT_EQ(count_descriptors(), descriptor_count);
 }
 
+TEST_F(LinkManagerTest, ARenamedUdpLinkKeepsItsSockets) {
+  set_links({{.name = "lte"}});
+  const std::shared_ptr<LinkDevice> device = states_["lte"].device;
+  ASSERT_TRUE(device);
+  set_links({{.name = "carrier"}});
+  EXPECT_EQ(states_["carrier"].device, device);
+  EXPECT_TRUE(states_["carrier"].is_up);
+}
+
 TEST_F(LinkManagerTest, NoticesARecreatedInterfaceAfterLostNotifications) {
   create_interface(1, 1500);
   set_links({{.name = "lte", .interface = "lte0"}});
