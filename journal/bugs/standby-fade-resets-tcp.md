@@ -27,7 +27,8 @@ voice now gets it (`StandbyTest.ACarrierLossMovesDefaultTrafficOnlyAfterItsFailo
 **MISS54** was a regression of the fix above. A renamed peer got each class's failover delay to connect again, so up to 0.5 s of
 commands waited for a handshake while the other post worked. Commands and voice now get no delay; the other classes keep theirs,
 so TCP stays. Keeping the connection through a rename would lose nothing even with one post, but the store and the file channel
-tie their sessions to the peer's identifier, so that was not attempted. The cost is that flowing commands change posts.
+tie their sessions to the peer's identifier, so that was not attempted. The cost is that flowing commands change posts. The first version also moved them to a
+post that had only a satellite, as a reviewer (a model) showed; `ARenameMovesNoCommandToASlowStandby` tests that.
 
 **WRONG73.** A new private key removed every peer, and with them the route table, before the choices were read. They are now read
 at the start of a reload and restored at its end.

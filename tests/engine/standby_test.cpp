@@ -96,6 +96,19 @@ TEST_F(StandbyTest, ARenameOfThePostInUseLosesNoCommandOrVoicePacket) {
   }
 }
 
+TEST_F(StandbyTest, ARenameMovesNoCommandToASlowStandby) {
+  for (const Duration delay : {5ms, 10ms, 20ms}) {
+    delays_ = {delay, 300ms};
+    start_network();
+    network_->start_nodes();
+    expect_only_post(1, FieldNetwork::kCommandPort, 100, 100);
+    FieldNetwork::Host& host = network_->hosts[0];
+    host.settings.peers[0].name = "renamed";
+    host.engine->update_settings(host.settings, host.get_now());
+    expect_only_post(1, FieldNetwork::kCommandPort, 100, 95);
+  }
+}
+
 TEST_F(StandbyTest, StaysWithTheStandbyAfterAReloadWithANewPrivateKey) {
   start_network();
   network_->start_nodes();

@@ -107,9 +107,10 @@ std::vector<Node::StandbyChoice> Node::list_standby_choices() const {
 void Node::restore_standby_choices(const std::vector<StandbyChoice>& choices) {
   for (auto [active, public_key] : choices) {
     const std::optional<PeerId> id = context_.directory.find_peer(public_key);
-    // A peer with a new identifier must connect again. Commands and voice do not wait for that if another is connected.
+    // A peer with a new identifier must connect again. Commands and voice do not wait for that if another is fast.
     if (id && std::exchange(active.peer, *id) != *id) {
-      active.confirmation_time = active.traffic_class <= TrafficClass::kVoice ? kDistantPast : context_.now;
+      active.confirmation_time = context_.now;
+      active.skips_failover_delay = active.traffic_class <= TrafficClass::kVoice;
     }
     routes_.restore_active_peer(active);
   }

@@ -19,6 +19,7 @@ class RouteTable {
   struct Selection {
     std::size_t active_index = 0;
     TimePoint confirmation_time = kDistantPast;  // Of the last packet for which no other peer was better.
+    bool skips_failover_delay = false;           // Until the next confirmation, for a peer with a fast path.
   };
 
   struct Route {
@@ -37,6 +38,7 @@ class RouteTable {
     TrafficClass traffic_class{};
     PeerId peer{};
     TimePoint confirmation_time;
+    bool skips_failover_delay = false;
   };
 
   [[nodiscard]] std::vector<ActivePeer> list_active_peers() const {
@@ -59,7 +61,7 @@ class RouteTable {
     const auto position = std::ranges::find(route.peers, active.peer);
     if (position == route.peers.end()) return;
     route.selections[to_index(active.traffic_class)] = {static_cast<std::size_t>(position - route.peers.begin()),
-                                                        active.confirmation_time};
+                                                        active.confirmation_time, active.skips_failover_delay};
   }
 
   // Returns null if no prefix contains `address`.

@@ -75,8 +75,9 @@ Assessment assess_peers(RouteTable::Route& route, const PeerList& peers, Traffic
     }
   }
   // After an outage of this node's own link, the peers return in any order.
-  if (best_index == selection.active_index) selection.confirmation_time = now;
-  const bool is_move_due = now - selection.confirmation_time >= get_failover_delay(traffic_class) &&
+  if (best_index == selection.active_index) selection = {best_index, now};
+  const bool is_prompt = selection.skips_failover_delay && best_quality == PathQuality::kAdequate;
+  const bool is_move_due = (is_prompt || now - selection.confirmation_time >= get_failover_delay(traffic_class)) &&
                            is_better(get_peer(best_index), active, traffic_class, now);
   return {is_move_due ? best_index : selection.active_index, active_quality, best_quality};
 }
