@@ -10,7 +10,9 @@ Its message stays in the inbox.
 
 **Rejected.** Cutting at the failed write would also cut clients that delay nobody. A separate budget for small messages would leave large ones blocked.
 
-**Cost.** On a full disk, a third slow reader of a 4 MiB message may have to read it again. A reviewer (a model) showed the same on a disk that
-stalls for 5 s, where the write is only pending. That stays: the other reads cannot proceed during the stall either way, but no result tells when it will end.
+**Cost.** On a full disk, a third slow reader of a 4 MiB message may have to read it again.
+
+**The first version** took the three checks as proof that the write had failed. A reviewer (a model) stalled the disk for 5 s, and responses were cut
+although no other read could have proceeded. The cut now needs the write's error. The case `operator-stalled-disk-cuts-progressing-readers` shows that.
 
 **Test.** `BulkRoutesTest.SlowReadersDelayNoOtherReadWhileNoTemporaryFileCanBeWritten`.

@@ -135,7 +135,9 @@ void OutgoingResponse::write_file(BodyStorage& storage) {
       },
       [weak = weak_from_this()](const Result<>& result) {
         const auto self = weak.lock();
-        if (!self || !result) return;
+        if (!self) return;
+        self->has_file_error_ = !result;
+        if (!result) return;
         self->body_.reset();
         for (const Task& callback : std::exchange(self->pending_callbacks_, {})) callback();
       });

@@ -67,6 +67,7 @@ class OutgoingResponse : public std::enable_shared_from_this<OutgoingResponse> {
   [[nodiscard]] int get_status() const { return status_; }
   [[nodiscard]] const HttpHeaders& get_headers() const { return headers_; }
   [[nodiscard]] std::size_t get_body_size() const { return body_size_; }
+  [[nodiscard]] bool has_file_error() const { return has_file_error_; }
 
   // Returns some of the body from `offset`, possibly in `buffer`, or nothing if the file cannot be read.
   std::optional<ByteView> read_body(std::size_t offset, MutableByteView buffer) const;
@@ -83,6 +84,7 @@ class OutgoingResponse : public std::enable_shared_from_this<OutgoingResponse> {
   std::shared_ptr<const Bytes> body_;  // Null once `file_` has it.
   std::shared_ptr<FileDescriptor> file_;
   std::shared_ptr<MemoryBudget::Reservation> reservation_;
+  bool has_file_error_ = false;
   std::vector<Task> pending_callbacks_;
 };
 

@@ -46,7 +46,7 @@ class Exchange final : public HttpExchange {
   void send_shared_response(std::shared_ptr<OutgoingResponse> response) override;
   void send_stream_text(std::string_view content_type, std::string text, Task on_sent) override;
   void set_timeout(Duration delay, Task task) override;
-  void close_connection() override;
+  void cut_unstorable_response() override;
   void add_cleanup(Task task) override { cleanups_.push_back(std::move(task)); }
 
  private:
@@ -107,13 +107,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool is_head_request() const { return is_head_request_; }
   void end_stream() { close_after(0s); }
 
-  void close_connection() {
-    if (!socket_.is_open()) return;
-    ErrorCode error;
-    std::ignore = socket_.close(error);
-    finish_exchange();
-    state_.reset();
-    context_.on_connection_closed();
+  void cut_unstorable_response() {
+    if (output_.response && output_.response->has_file_error()) close_connection();
   }
 
   void set_timeout(Duration delay, Task task) {
@@ -163,6 +158,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool check_success(ErrorCode error) {
     if (error) close_connection();
     return socket_.is_open();
+  }
+
+  void close_connection() {
+    if (!socket_.is_open()) return;
+    ErrorCode error;
+    std::ignore = socket_.close(error);
+    finish_exchange();
+    state_.reset();
+    context_.on_connection_closed();
   }
 
   void finish_exchange() {
@@ -380,7 +384,7 @@ void Exchange::send_stream_text(std::string_view content_type, std::string text,
   connection_.send_text(std::move(text), std::move(on_sent));
 }
 
-void Exchange::close_connection() { connection_.close_connection(); }
+void Exchange::cut_unstorable_response() { connection_.cut_unstorable_response(); }
 
 void Exchange::set_timeout(Duration delay, Task task) {
   if (!is_answered_) connection_.set_timeout(delay, std::move(task));

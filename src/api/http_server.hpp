@@ -47,8 +47,8 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
   // Runs `task` after `delay`, unless the exchange has been answered. Replaces the previous timeout.
   virtual void set_timeout(Duration delay, Task task) = 0;
 
-  // Ends the connection, also in the middle of the response.
-  virtual void close_connection() = 0;
+  // Ends the connection if the response is in memory because its temporary file could not be written.
+  virtual void cut_unstorable_response() = 0;
 
   // Keeps `task` to run when the exchange is destroyed, whether or not it was answered.
   virtual void add_cleanup(Task task) = 0;

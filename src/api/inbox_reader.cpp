@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t kMinReservedSize = kMaxMessageBytes / 16;
 constexpr Duration kBudgetCheckInterval = 1s;
-// A response that still has its reservation at this many checks could not be moved to a file.
+// A response may delay other reads for this many checks.
 constexpr int kMaxBudgetCheckCount = 3;
 
 // A client must be able to tell an inbox that withholds its messages from an empty one.
@@ -92,7 +92,7 @@ void InboxReader::close_unstored_responses() {
     }
   }
   for (const std::weak_ptr<HttpExchange>& weak : exchanges) {
-    if (const auto exchange = weak.lock()) exchange->close_connection();
+    if (const auto exchange = weak.lock()) exchange->cut_unstorable_response();
   }
 }
 
