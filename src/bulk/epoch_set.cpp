@@ -87,7 +87,11 @@ std::vector<std::uint64_t> EpochSet::evict_epochs(std::size_t kept_count,
 }
 
 void EpochSet::save_modified_epochs() {
-  for (const std::uint64_t id : modified_ids_) context_.store.save_epoch(peer_, mailbox_, epochs_.at(id));
+  for (const std::uint64_t id : modified_ids_) {
+    Epoch& epoch = epochs_.at(id);
+    context_.store.save_epoch(peer_, mailbox_, epoch);
+    if (std::exchange(epoch.outbound.is_copy_outdated, false)) context_.store.save_epoch_copy(peer_, epoch);
+  }
   changed_ids_.merge(modified_ids_);
   modified_ids_.clear();
 }

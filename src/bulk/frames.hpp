@@ -30,7 +30,7 @@ struct SyncEndFrame {
 
 // Everything before the other side's SyncEndFrame has been answered.
 struct SyncReplyFrame {
-  std::uint64_t sent_number = 0;  // No held message with a higher posting number was sent in an earlier session.
+  std::uint64_t sent_number = 0;  // No message with a higher posting number was sent in an earlier session.
   bool operator==(const SyncReplyFrame&) const = default;
 };
 

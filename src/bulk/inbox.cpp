@@ -341,7 +341,7 @@ bool Inbox::is_duplicate(const Epoch& epoch, const MessageRow& row) {
 bool Inbox::may_have_lost_first_copy(const std::string& stream, MessageId id) {
   if (record_.uncertain_number > 0 || record_.held_number > 0) return true;
   const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
-  return find_first_copy(stream, id) == FirstCopy::kForgotten || (epoch && id.sequence <= epoch->inbound.lost_sequence);
+  return !epoch || id.sequence <= epoch->inbound.lost_sequence || find_first_copy(stream, id) == FirstCopy::kForgotten;
 }
 
 bool Inbox::may_be_in_lost_disk(const MessageRow& row) const {

@@ -201,7 +201,7 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
     const std::optional<PostedKey> posted = identities.find_posted_key(storage_address, idempotency_key);
     const bool is_recent = posted && context.get_uptime() - context.settings.lifetime - kKeyRetention < posted->uptime;
     if (posted && (posted->body_hash == key.body_hash || (posted->body_hash == 0 && is_recent))) {
-      if (!peer.get_outbox().is_discarded(address.stream, posted->id)) {
+      if (!peer.get_outbox().is_discarded(address.stream, *posted)) {
         return PostReceipt{posted->id, true, backlog.stream_messages.bytes};
       }
       // It is stored again under its id, by which the receiver discards it if the first copy arrived.

@@ -8,8 +8,9 @@ constexpr std::size_t kKeptEpochCount = 256;
 // A retry opens an epoch before it has emptied the old one, so it must be able to pass the limit.
 constexpr std::size_t kMaxRetryEpochCount = kMaxOutboundEpochCount + 256;
 constexpr Duration kMinExpiryInterval = 1s;
-// Each commit rewrites the purged ranges of an epoch that it changes, so one with this many takes no more messages.
-constexpr std::size_t kMaxCurrentPurgedRangeCount = 64;
+// A commit rewrites the unacknowledged ranges of each epoch that it changes, so one with this many takes no more
+// messages.
+constexpr std::size_t kMaxCurrentRangeCount = 256;
 
 }  // namespace
 
@@ -24,7 +25,9 @@ EpochFrame make_epoch_frame(const Epoch& epoch) {
 
 void Outbox::restore_epoch(Epoch epoch) {
   epoch.outbound.sent_sequence = epoch.last_sequence;
-  if (count_messages(epoch.usage) > 0) sent_number_ = context_.next_key - 1;
+  // A purged message counts too, because it can be posted again.
+  sent_number_ = context_.next_key - 1;
+  has_incomplete_ranges_ |= !epoch.outbound.has_complete_ranges && !context_.is_read_only;
   if (epoch.usage.stored.count > 0 && !context_.is_read_only) expiry_timeout_ = context_.now;
   context_.store.set_expiry_offset(epoch.key, epoch.outbound.downtime_error + clock_.get_unconfirmed_downtime(epoch));
   epochs_.restore_epoch(std::move(epoch));
@@ -56,10 +59,6 @@ std::optional<MessageId> Outbox::append_message(const std::string& stream, ByteV
                        .payload_key = context_.next_key++,
                        .size = payload.size(),
                        .may_have_arrived = id.epoch != 0};
-  if (id.epoch != 0) {
-    modify_progress(id.epoch,
-                    [&](OutboundProgress& progress) { remove_sequence(progress.purged_ranges, id.sequence); });
-  }
   context_.write_payload(row.payload_key, 0, payload);
   context_.charge_disk(kMessageOverheadBytes);
   append_row(*epoch, row);
@@ -74,6 +73,7 @@ bool Outbox::retry_message(Epoch& epoch, const MessageRow& row) {
   epochs_.detach_message(epoch, row);
   MessageRow moved_row = row;
   moved_row.origin = epoch.get_message_id(row);
+  set_acknowledged(moved_row.origin, false);
   // The id leads only from the first copy to the row, so the fate of a later copy stays unknown.
   moved_row.may_have_arrived |=
       row.origin.epoch != 0 && row.state != RowState::kExpired && row.sequence <= epoch.outbound.sent_sequence;
@@ -82,28 +82,63 @@ bool Outbox::retry_message(Epoch& epoch, const MessageRow& row) {
 }
 
 void Outbox::purge_message(Epoch& epoch, const MessageRow& row) {
-  const MessageId id = epoch.get_message_id(row);
-  modify_progress(id.epoch, [&](OutboundProgress& progress) {
-    insert_sequence(progress.purged_ranges, id.sequence);
-    progress.is_current &= progress.purged_ranges.size() < kMaxCurrentPurgedRangeCount;
-  });
+  set_acknowledged(epoch.get_message_id(row), false);
   epochs_.delete_message(epoch, row);
 }
 
-void Outbox::modify_progress(std::uint64_t id, const std::function<void(OutboundProgress&)>& modify) {
-  if (Epoch* epoch = epochs_.find_epoch(id)) {
-    modify(epoch->outbound);
-    epochs_.mark_modified(*epoch);
-  } else if (std::optional<Epoch> finished = epochs_.load_epoch(id)) {
-    modify(finished->outbound);
-    context_.store.save_finished_epoch(epochs_.get_peer(), Mailbox::kOutbox, *finished);
+std::uint64_t Outbox::release_message(Epoch& epoch, std::uint64_t sequence) {
+  const auto row = epochs_.find_message(epoch, sequence);
+  if (!row) return 0;
+  set_acknowledged(epoch.get_message_id(*row), row->state == RowState::kDelivered);
+  if (row->state != RowState::kDelivered) return 0;
+  epochs_.delete_message(epoch, *row);
+  epoch.outbound.acknowledged_sequence = sequence;
+  return row->size;
+}
+
+void Outbox::complete_unacknowledged_ranges() {
+  if (!std::exchange(has_incomplete_ranges_, false)) return;
+  for (const auto& [stream, epochs] : epochs_.get_streams()) {
+    for (Epoch* epoch : epochs) {
+      if (count_messages(epoch->usage) == 0 || std::exchange(epoch->outbound.has_complete_ranges, true)) continue;
+      epochs_.mark_modified(*epoch);
+      for (std::uint64_t sequence = 0; sequence < epoch->last_sequence;) {
+        const auto rows = context_.store.load_messages(epoch->key, {sequence + 1, kMaxSequence}, kMessageBatchCount);
+        for (const MessageRow& row : rows) {
+          if (row.origin.epoch == 0 && row.sequence > epoch->outbound.consumed_sequence) continue;
+          set_acknowledged(epoch->get_message_id(row), false);
+        }
+        sequence = rows.empty() ? kMaxSequence : rows.back().sequence;
+      }
+    }
   }
 }
 
-bool Outbox::is_discarded(const std::string& stream, MessageId id) {
-  const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
-  // A repair cannot tell a lost row from one that a retry has moved.
-  return epoch && contains_sequence(epoch->outbound.purged_ranges, id.sequence) && !epochs_.find_message(stream, id);
+void Outbox::set_acknowledged(MessageId id, bool is_acknowledged) {
+  // Returns whether the ranges have changed.
+  const auto update_ranges = [&](OutboundProgress& progress) {
+    std::vector<SequenceRange>& ranges = progress.unacknowledged_ranges;
+    if (contains_sequence(ranges, id.sequence) != is_acknowledged) return false;
+    (is_acknowledged ? remove_sequence : insert_sequence)(ranges, id.sequence);
+    progress.is_current &= ranges.size() < kMaxCurrentRangeCount;
+    return true;
+  };
+  if (Epoch* epoch = epochs_.find_epoch(id.epoch)) {
+    if (!update_ranges(epoch->outbound)) return;
+    epoch->outbound.is_copy_outdated = true;
+    epochs_.mark_modified(*epoch);
+  } else if (std::optional<Epoch> finished = epochs_.load_epoch(id.epoch);
+             finished && update_ranges(finished->outbound)) {
+    context_.store.update_finished_epoch(epochs_.get_peer(), Mailbox::kOutbox, *finished);
+  }
+}
+
+bool Outbox::is_discarded(const std::string& stream, const PostedKey& key) {
+  const std::optional<Epoch> epoch = epochs_.load_epoch(key.id.epoch);
+  // Without the epoch, only the receiver can tell, and it does not know the keys of format 1.
+  const bool may_be_unacknowledged =
+      epoch ? contains_sequence(epoch->outbound.unacknowledged_ranges, key.id.sequence) : key.body_hash != 0;
+  return may_be_unacknowledged && !epochs_.find_message(stream, key.id);
 }
 
 void Outbox::detect_lost_retry(MessageId position) {
@@ -126,7 +161,7 @@ bool Outbox::is_at_stream_limit() const {
 bool Outbox::is_acknowledged(const std::string& stream, MessageId id) {
   const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
   return epoch && epoch->stream == stream && id.sequence > epoch->outbound.purged_sequence &&
-         id.sequence <= epoch->last_sequence && !contains_sequence(epoch->outbound.purged_ranges, id.sequence);
+         id.sequence <= epoch->last_sequence && !contains_sequence(epoch->outbound.unacknowledged_ranges, id.sequence);
 }
 
 bool Outbox::may_have_arrived(const Epoch& epoch, const MessageRow& row) {
@@ -284,7 +319,7 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
   std::uint64_t id = 0;
   while (id == 0 || epochs_.load_epoch(id)) id = context_.random.draw_integer();
   Epoch& epoch = epochs_.create_epoch(id, stream);
-  epoch.outbound.is_current = true;
+  epoch.outbound.is_current = epoch.outbound.has_complete_ranges = true;
   epoch.outbound.predecessor = predecessor;
   epoch.outbound.start_downtime = context_.downtime;
   context_.store.save_epoch_copy(epochs_.get_peer(), epoch);

@@ -33,13 +33,17 @@ class Outbox {
   // Returns false if it needs a new epoch and there are too many.
   bool retry_message(Epoch& epoch, const MessageRow& row);
   void purge_message(Epoch& epoch, const MessageRow& row);
+  // The receiver has consumed `sequence`. Deletes its message if that is delivered, and returns the deleted bytes.
+  std::uint64_t release_message(Epoch& epoch, std::uint64_t sequence);
+  // Adds the held rows to the unacknowledged ranges of the epochs that an earlier version wrote.
+  void complete_unacknowledged_ranges();
   // Whether a message to a further stream would be refused.
   [[nodiscard]] bool is_at_stream_limit() const;
 
   // Whether the message `id`, which the outbox does not hold, is known to have been acknowledged.
   bool is_acknowledged(const std::string& stream, MessageId id);
-  // Whether the message `id` has been purged, or lost to damage before a later one was acknowledged.
-  bool is_discarded(const std::string& stream, MessageId id);
+  // Whether the message of `key` has been purged or lost to damage, or may have been.
+  bool is_discarded(const std::string& stream, const PostedKey& key);
   // `position` is where the receiver last got a retried message.
   void detect_lost_retry(MessageId position);
   // Whether any copy of a message that is not known to be delivered may have reached the receiver.
@@ -64,7 +68,7 @@ class Outbox {
   // The receiver has lost the messages after `sequence`. They are stored again, and expire at their original time.
   void revoke_deliveries(Epoch& epoch, std::uint64_t sequence);
 
-  // No held message with a higher posting number has been sent.
+  // No message with a higher posting number has been sent.
   [[nodiscard]] std::uint64_t get_sent_number() const { return sent_number_; }
   void record_sent_message(const MessageRow& row) { sent_number_ = std::max(sent_number_, row.payload_key); }
 
@@ -80,8 +84,8 @@ class Outbox {
 
  private:
   Epoch* open_current_epoch(const std::string& stream, std::size_t max_count);
-  // Changes the progress of the epoch `id`, also if it is finished.
-  void modify_progress(std::uint64_t id, const std::function<void(OutboundProgress&)>& modify);
+  // Updates the unacknowledged ranges of the epoch of `id`, also if it is finished.
+  void set_acknowledged(MessageId id, bool is_acknowledged);
   void append_row(Epoch& epoch, MessageRow row);
 
   StoreContext& context_;
@@ -90,6 +94,7 @@ class Outbox {
   PeerClock clock_;
   TimePoint expiry_timeout_ = kNever;
   std::uint64_t sent_number_ = 0;
+  bool has_incomplete_ranges_ = false;
   std::set<std::uint64_t> appended_ids_;
   std::set<MessageId> withdrawn_retries_;
   std::vector<std::uint64_t> evicted_ids_;

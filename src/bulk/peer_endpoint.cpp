@@ -74,6 +74,7 @@ void PeerEndpoint::reset_session() {
 
 void PeerEndpoint::update_store(std::size_t max_input_bytes) {
   const ChannelSnapshot channel = get_channel();
+  outbox_.complete_unacknowledged_ranges();
   update_session(channel);
   if (session_) {
     if (channel.is_input_congested) session_->receiver.reduce_window();

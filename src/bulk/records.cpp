@@ -8,10 +8,11 @@ namespace {
 constexpr std::array kUsageFields = {&BulkUsage::stored, &BulkUsage::delivered, &BulkUsage::expired, &BulkUsage::inbox};
 
 // The bits of the integer that follows the fields. The second is set if forgotten_sequence follows it, and the third if
-// acknowledged_sequence, lost_sequence, the downtimes and the purged ranges are next.
+// acknowledged_sequence, lost_sequence, the downtimes and the unacknowledged ranges are next.
 constexpr std::uint64_t kGapFlag = 1;
 constexpr std::uint64_t kForgottenSequenceFlag = 2;
 constexpr std::uint64_t kFormat2Flag = 4;
+constexpr std::uint64_t kCompleteRangesFlag = 8;
 
 // Format 1 kept at least this many skipped ranges.
 constexpr std::size_t kFormat1RangeCount = 16;
@@ -73,10 +74,11 @@ void insert_sequence(std::vector<SequenceRange>& ranges, std::uint64_t sequence)
 }
 
 void remove_sequence(std::vector<SequenceRange>& ranges, std::uint64_t sequence) {
-  for (const auto [first, last] : std::exchange(ranges, {})) {
-    if (first < sequence) ranges.push_back({first, std::min(last, sequence - 1)});
-    if (last > sequence) ranges.push_back({std::max(first, sequence + 1), last});
-  }
+  auto range = std::ranges::lower_bound(ranges, sequence, {}, &SequenceRange::last);
+  if (range == ranges.end() || range->first > sequence) return;
+  if (range->first < sequence) range = std::next(ranges.insert(range, {range->first, sequence - 1}));
+  range->first = sequence + 1;
+  if (range->first > range->last) ranges.erase(range);
 }
 
 bool contains_sequence(const std::vector<SequenceRange>& ranges, std::uint64_t sequence) {
@@ -111,19 +113,21 @@ std::uint64_t count_messages(const BulkUsage& usage) {
 
 Bytes encode_epoch(const Epoch& epoch) {
   const auto fields = list_integer_fields(epoch);
-  Bytes bytes((fields.size() + 7 + 2 * (epoch.inbound.skipped_ranges.size() + epoch.outbound.purged_ranges.size())) *
-              get_varint_size(UINT64_MAX));
+  Bytes bytes(
+      (fields.size() + 7 + 2 * (epoch.inbound.skipped_ranges.size() + epoch.outbound.unacknowledged_ranges.size())) *
+      get_varint_size(UINT64_MAX));
   ByteWriter writer(bytes);
   for (const std::uint64_t* field : fields) writer.write_varint(*field);
   writer.write_varint((epoch.inbound.marks.has_gap ? kGapFlag : 0) | kFormat2Flag |
+                      (epoch.outbound.has_complete_ranges ? kCompleteRangesFlag : 0) |
                       (epoch.inbound.is_format_1 ? 0 : kForgottenSequenceFlag));
   if (!epoch.inbound.is_format_1) writer.write_varint(epoch.inbound.forgotten_sequence);
   writer.write_varint(epoch.outbound.acknowledged_sequence);
   writer.write_varint(epoch.inbound.lost_sequence);
   writer.write_varint(encode_time(epoch.outbound.start_downtime));
   writer.write_varint(encode_time(epoch.outbound.downtime_error));
-  writer.write_varint(epoch.outbound.purged_ranges.size());
-  for (const auto* ranges : {&epoch.outbound.purged_ranges, &epoch.inbound.skipped_ranges}) {
+  writer.write_varint(epoch.outbound.unacknowledged_ranges.size());
+  for (const auto* ranges : {&epoch.outbound.unacknowledged_ranges, &epoch.inbound.skipped_ranges}) {
     for (const SequenceRange& range : *ranges) {
       writer.write_varint(range.first);
       writer.write_varint(range.last);
@@ -138,7 +142,9 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
   ByteReader reader(bytes);
   for (std::uint64_t* field : list_integer_fields(epoch)) *field = reader.read_varint();
   InboundProgress& inbound = epoch.inbound;
-  const std::uint64_t flags = reader.read_varint(kGapFlag | kForgottenSequenceFlag | kFormat2Flag);
+  const std::uint64_t flags =
+      reader.read_varint(kGapFlag | kForgottenSequenceFlag | kFormat2Flag | kCompleteRangesFlag);
+  epoch.outbound.has_complete_ranges = (flags & kCompleteRangesFlag) != 0;
   inbound.marks.has_gap = (flags & kGapFlag) != 0;
   inbound.is_format_1 = (flags & kForgottenSequenceFlag) == 0;
   if (!inbound.is_format_1) inbound.forgotten_sequence = reader.read_varint();
@@ -149,7 +155,7 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
     epoch.outbound.start_downtime = decode_time(reader.read_varint());
     epoch.outbound.downtime_error = decode_time(reader.read_varint());
     for (std::uint64_t count = reader.read_varint(bytes.size()); count > 0; --count) {
-      epoch.outbound.purged_ranges.push_back({reader.read_varint(), reader.read_varint()});
+      epoch.outbound.unacknowledged_ranges.push_back({reader.read_varint(), reader.read_varint()});
     }
   }
   while (reader.get_remaining_size() > 0) {

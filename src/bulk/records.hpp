@@ -80,15 +80,18 @@ struct SequenceRange {
 };
 
 struct OutboundProgress {
-  std::uint64_t consumed_sequence = 0;       // Up to here every message is expired, or acknowledged and deleted.
-  std::uint64_t purged_sequence = 0;         // Up to here a missing row may be lost, or purged by format 1.
-  std::vector<SequenceRange> purged_ranges;  // The purged messages, and those that a repair found missing.
-  std::uint64_t acknowledged_sequence = 0;   // Of the last message that the application is known to have acknowledged.
-  MessageId predecessor;                     // The stream's last message before this epoch, or zero.
-  Duration start_downtime{};                 // StoreHeader::downtime when the epoch was created.
-  Duration downtime_error{};                 // By how much the wall clock has overstated the downtime since then.
+  std::uint64_t consumed_sequence = 0;      // Up to here every message is expired, or acknowledged and deleted.
+  std::uint64_t purged_sequence = 0;        // Up to here a missing row may be lost, or purged by format 1.
+  std::uint64_t acknowledged_sequence = 0;  // Of the last message that the application is known to have acknowledged.
+  MessageId predecessor;                    // The stream's last message before this epoch, or zero.
+  Duration start_downtime{};                // StoreHeader::downtime when the epoch was created.
+  Duration downtime_error{};                // By how much the wall clock has overstated the downtime since then.
+  // The ids that have not been acknowledged although they are consumed, or their rows are purged, retried or lost.
+  std::vector<SequenceRange> unacknowledged_ranges;
+  bool has_complete_ranges = false;  // An earlier version left out the ids of rows that the outbox holds.
 
   // Not stored.
+  bool is_copy_outdated = false;       // Its row in epoch_copies has other unacknowledged_ranges.
   bool is_current = false;             // Created since the store was opened, so it can take more messages.
   std::uint64_t sent_sequence = 0;     // The receiver cannot have seen a later one.
   std::uint64_t overdue_sequence = 0;  // Up to here no message is in kStored.

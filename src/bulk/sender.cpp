@@ -170,7 +170,7 @@ void BulkSender::apply_ack(Epoch& epoch, Transfer& transfer, std::uint64_t& budg
   if (epoch.resolved_sequence + 1 >= transfer.sequence && !transfer.has_begun) transfer.in_flight_cost = 0;
   std::uint64_t& consumed_sequence = epoch.outbound.consumed_sequence;
   while (budget > 0 && consumed_sequence < std::min(transfer.ack.consumed_sequence, epoch.resolved_sequence)) {
-    charge_message(release_message(epoch, ++consumed_sequence));
+    charge_message(outbox_.release_message(epoch, ++consumed_sequence));
   }
 
   // The announcement lets the receiver discard these ranges.
@@ -206,14 +206,6 @@ void BulkSender::resolve_message(Epoch& epoch, Transfer& transfer, std::uint64_t
   if (!retried) return;
   if (is_delivered) return outbox_.mark_first_copy_delivered(epoch, *retried);
   if (!is_skipped || retried->row.payload_key <= uncertain_number) outbox_.mark_first_copy_uncertain(*retried);
-}
-
-std::uint64_t BulkSender::release_message(Epoch& epoch, std::uint64_t sequence) {
-  const auto row = outbox_.get_epochs().find_message(epoch, sequence);
-  if (!row || row->state != RowState::kDelivered) return 0;
-  outbox_.get_epochs().delete_message(epoch, *row);
-  epoch.outbound.acknowledged_sequence = sequence;
-  return row->size;
 }
 
 bool BulkSender::write_control_frames(Bytes& output, std::size_t max_size) {

@@ -60,8 +60,6 @@ class BulkSender {
   void activate_stream(const std::string& stream);
   void collect_outbox_changes();
   void update_read_only_costs(const Epoch& epoch, Transfer& transfer, const AckFrame& frame);
-  // Returns the bytes that it deleted.
-  std::uint64_t release_message(Epoch& epoch, std::uint64_t sequence);
   // Returns the stream's first epoch that has something to send or is not synchronized, or null.
   Epoch* find_sending_epoch(const std::string& stream);
   std::optional<Duration> find_urgent_expiry(const std::string& stream);

@@ -263,6 +263,14 @@ void Store::save_finished_epoch(const std::string& peer, Mailbox mailbox, const 
       compute_epoch_checksum(epoch.key, peer, to_index(mailbox), epoch.stream, state), state, epoch.id);
 }
 
+void Store::update_finished_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch) {
+  const Bytes state = encode_epoch(epoch);
+  database_.execute_statement(
+      "UPDATE finished_epochs SET checksum = ?, state = ? WHERE peer = ? AND mailbox = ? AND id = ?",
+      compute_epoch_checksum(epoch.key, peer, to_index(mailbox), epoch.stream, state), state, peer, to_index(mailbox),
+      epoch.id);
+}
+
 std::optional<Epoch> Store::find_last_finished_epoch(const std::string& peer, Mailbox mailbox,
                                                      const std::string& stream) {
   std::optional<StoredEpoch> stored = fetch_epoch(database_.start_query(

@@ -57,12 +57,14 @@ class Store {
   void save_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch);
   void delete_epoch(std::uint64_t epoch_key);
   std::uint64_t count_epoch_copies() { return database_.query_integer("SELECT count(*) FROM epoch_copies"); }
-  // A repair rebuilds a damaged outbox epoch from its copy, which is not updated.
+  // A repair rebuilds a damaged outbox epoch from its copy, in which only the unacknowledged ranges are current.
   void save_epoch_copy(const std::string& peer, const Epoch& epoch);
   std::optional<StoredEpoch> find_next_epoch_copy(std::uint64_t position);
   // Finished epochs are not kept in memory.
   std::optional<Epoch> find_finished_epoch(const std::string& peer, Mailbox mailbox, std::uint64_t id);
   void save_finished_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch);
+  // Keeps the epoch's position in the order of pruning.
+  void update_finished_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch);
   std::optional<Epoch> find_last_finished_epoch(const std::string& peer, Mailbox mailbox, const std::string& stream);
   // The marks that an inbox stream's finished epochs have not reported.
   void add_pending_marks(const StreamAddress& address, const StreamMarks& marks);

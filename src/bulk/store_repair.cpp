@@ -114,7 +114,7 @@ class StoreCopier {
   }
 
  private:
-  // Returns the unfinished epochs by key. An outbox epoch that only its copy describes starts without progress, which
+  // Returns the unfinished epochs by key. An outbox epoch that only its copy describes lacks its latest progress, which
   // the rows and the receiver supply.
   std::map<std::uint64_t, StoredEpoch> load_epochs() {
     std::map<std::uint64_t, StoredEpoch> epochs;
@@ -124,6 +124,7 @@ class StoreCopier {
     const bool are_copies_whole =
         scan_readable_rows(std::bind_front(&Store::find_next_epoch_copy, &source_), [&](StoredEpoch copy) {
           copy.epoch.usage = {};
+          copy.epoch.resolved_sequence = copy.epoch.outbound.consumed_sequence;
           if (epochs.emplace(copy.position, copy).second) has_rebuilt_epochs_ = true;
           return copy.position;
         });
@@ -188,13 +189,16 @@ class StoreCopier {
     if (mailbox == Mailbox::kOutbox) {
       if (row_count >= expected_count) return true;
       lost_count_ += expected_count - row_count;
-      // A repeated key stores these again. Up to the last acknowledged one most were acknowledged, and must not repeat.
+      // A repeated key stores these again. The ranges already have the consumed ones that were not acknowledged.
+      const OutboundProgress& progress = epoch.outbound;
+      const std::uint64_t recorded_sequence =
+          progress.has_complete_ranges ? progress.consumed_sequence : progress.acknowledged_sequence;
       absent_ranges.push_back({next_sequence, epoch.last_sequence});
       for (SequenceRange& range : absent_ranges) {
-        range.first = std::max(range.first, epoch.outbound.acknowledged_sequence + 1);
+        range.first = std::max(range.first, recorded_sequence + 1);
       }
       std::erase_if(absent_ranges, [](SequenceRange range) { return range.first > range.last; });
-      merge_ranges(epoch.outbound.purged_ranges, std::move(absent_ranges));
+      merge_ranges(epoch.outbound.unacknowledged_ranges, std::move(absent_ranges));
       return true;
     }
 

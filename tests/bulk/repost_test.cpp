@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "bulk/database.hpp"
+#include "bulk/store.hpp"
 #include "transfer_fixture.hpp"
 
 namespace kestrel {
@@ -71,6 +71,133 @@ TEST_F(BulkRepostTest, StoresAMessageThatDamageDestroyedAgain) {
   EXPECT_THAT(consume_inbox(), testing::ElementsAre(ids[1], ids[0]));
   network_.run_for(1s);
   EXPECT_EQ(get_status(0).used_bytes, 0);
+}
+
+// Messages 0 to 5 expire, and 6 is acknowledged. Then 0 and 1 are retried and acknowledged, 2 is purged, 3 is retried,
+// and 7 is posted. The parameter is the number of restarts before the retries.
+class BulkRepostAfterDamageTest : public BulkRepostTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    network_.set_connected(0, 1, false);
+    for (std::size_t index = 0; index < 6; ++index) ids_.push_back(post_keyed_message(index));
+    network_.run_for(602s, 1s);
+    ids_.push_back(post_keyed_message(6));
+    ASSERT_THAT(deliver_messages(), testing::ElementsAre(ids_[6]));
+    for (int count = 0; count < GetParam(); ++count) network_.restart_node(0);
+    for (const std::size_t index : {0, 1}) retry_message(index);
+    ASSERT_THAT(deliver_messages(), testing::ElementsAre(ids_[0], ids_[1]));
+    ASSERT_TRUE(network_.get_core(0).purge_messages({.id = ids_[2]}, {}, network_.get_time(0)));
+    retry_message(3);
+    ids_.push_back(post_keyed_message(7));
+  }
+
+  void retry_message(std::size_t index) {
+    ASSERT_EQ(network_.get_core(0).retry_messages({.id = ids_[index]}, {}, network_.get_time(0))->message_count, 1);
+  }
+
+  std::vector<MessageId> deliver_messages() {
+    network_.set_connected(0, 1, true);
+    network_.run_for(3s, 100ms);
+    std::vector<MessageId> ids = consume_inbox();
+    network_.run_for(1s, 100ms);
+    network_.set_connected(0, 1, false);
+    return ids;
+  }
+
+  void edit_store(const std::string& sql) {
+    network_.kill_node(0);
+    Database(kDatabaseName, get_volume(0).get_vfs_name(StoreAccess::kReadWrite))
+        .execute_script("PRAGMA locking_mode = EXCLUSIVE; " + sql);
+    network_.start_node(0);
+    std::ignore = network_.get_core(0).list_messages({}, {}, network_.get_time(0));
+    network_.run_for(3s, 100ms);
+    ASSERT_EQ(get_status(0).counters.corrupt_store_count, 1);
+  }
+
+  void check_reposts() {
+    for (std::size_t index = 0; index < ids_.size(); ++index) EXPECT_EQ(post_keyed_message(index), ids_[index]);
+    EXPECT_EQ(count_messages(get_status(0).usage), 5);
+    std::vector<MessageId> ids = deliver_messages();
+    retry_messages();
+    std::ranges::copy(deliver_messages(), std::back_inserter(ids));
+    EXPECT_THAT(ids, testing::UnorderedElementsAre(ids_[2], ids_[3], ids_[4], ids_[5], ids_[7]));
+    for (std::size_t index = 0; index < ids_.size(); ++index) post_keyed_message(index);
+    EXPECT_EQ(get_status(0).used_bytes, 0);
+  }
+
+  std::vector<MessageId> ids_;
+};
+
+TEST_P(BulkRepostAfterDamageTest, StoresExactlyTheUnacknowledgedMessagesIfAllRowsAreLost) {
+  edit_store("UPDATE messages SET checksum = checksum + 1");
+  EXPECT_EQ(get_status(0).lost_count, 4);
+  check_reposts();
+}
+
+TEST_P(BulkRepostAfterDamageTest, StoresExactlyTheUnacknowledgedMessagesIfOneExpiredRowIsLost) {
+  edit_store(fmt::format("UPDATE messages SET checksum = checksum + 1 WHERE size = {}", get_size(4)));
+  EXPECT_EQ(get_status(0).lost_count, 1);
+  check_reposts();
+}
+
+TEST_P(BulkRepostAfterDamageTest, StoresExactlyTheUnacknowledgedMessagesIfTheEpochsAreRebuilt) {
+  edit_store("UPDATE epochs SET checksum = checksum + 1");
+  EXPECT_EQ(get_status(0).lost_count, 0);
+  check_reposts();
+}
+
+TEST_P(BulkRepostAfterDamageTest, CompletesTheRangesThatAnEarlierVersionWrote) {
+  network_.kill_node(0);
+  {
+    Store store(get_volume(0), StoreAccess::kReadWrite);
+    for (auto stored = store.find_next_epoch(0); stored; stored = store.find_next_epoch(stored->position + 1)) {
+      OutboundProgress& progress = stored->epoch.outbound;
+      progress.has_complete_ranges = false;
+      if (stored->epoch.id == ids_[2].epoch) progress.unacknowledged_ranges = {{ids_[2].sequence, ids_[2].sequence}};
+      store.save_epoch(stored->peer, stored->mailbox, stored->epoch);
+    }
+  }
+  network_.start_node(0);
+  network_.run_for(1s, 100ms);
+  edit_store("UPDATE messages SET checksum = checksum + 1");
+  check_reposts();
+}
+
+INSTANTIATE_TEST_SUITE_P(RestartCounts, BulkRepostAfterDamageTest, testing::Values(0, 1));
+
+TEST_F(BulkRepostTest, ReceiverDecidesIfTheEpochOfAKeyIsLost) {
+  const MessageId read_id = post_keyed_message(0);
+  network_.run_for(1s);
+  consume_inbox();
+  network_.run_for(1s);
+  network_.set_connected(0, 1, false);
+  const MessageId purged_id = post_keyed_message(1);
+  ASSERT_TRUE(network_.get_core(0).purge_messages({}, {}, network_.get_time(0)));
+  network_.kill_node(0);
+  Database(kDatabaseName, get_volume(0).get_vfs_name(StoreAccess::kReadWrite))
+      .execute_script("PRAGMA locking_mode = EXCLUSIVE; DELETE FROM epochs; DELETE FROM epoch_copies");
+  network_.start_node(0);
+  network_.set_connected(0, 1, true);
+  EXPECT_EQ(post_keyed_message(0), read_id);
+  EXPECT_EQ(post_keyed_message(1), purged_id);
+  network_.run_for(3s);
+  EXPECT_THAT(consume_inbox(), testing::ElementsAre(purged_id));
+}
+
+TEST_F(BulkRepostTest, RepeatIsMarkedAlthoughTheSenderPurgedTheMessageAndRestarted) {
+  network_.run_for(1s);
+  network_.get_channel(1, 0).is_up = false;
+  const MessageId id = post_keyed_message(0);
+  network_.run_for(1s);
+  ASSERT_THAT(consume_inbox(), testing::ElementsAre(id));
+  ASSERT_TRUE(network_.get_core(0).purge_messages({}, {}, network_.get_time(0)));
+  network_.restart_node(1, {});
+  network_.restart_node(0);
+  network_.set_connected(0, 1, true);
+  network_.run_for(2s);
+  post_keyed_message(0);
+  network_.run_for(1s);
+  EXPECT_TRUE(read_inbox().value().is_possible_repeat);
 }
 
 }  // namespace
