@@ -11,10 +11,15 @@ zeros as the log. A log that keeps its space is restarted by an empty commit aft
 made SQLite replay the frames before it over newer pages.
 
 **Attempts and cost.** 1 MiB more while the daemon is stopped, and two more syncs for each commit without a reserve.
-**Partly open:** a full copy-on-write file system cannot store an acknowledgement at all, and neither can a disk that was
-full before the store had a log or a reserve.
 
 **Test.** `BulkLogSpaceTest`; the cases `store-full-disk-without-reserve`, `store-full-disk-reserve-lost`.
 
-**After review** (a model). **Open:** each acknowledgement of a small keyed message adds a row before it frees a page, so the database cannot
-grow if no freed block returns to the daemon (`store-full-disk-keyed-inbox`). Leaving out the row would allow repeats; it needs preallocated pages.
+**After review** (a model).
+Each acknowledgement of a small keyed message adds a row before it frees a page, so the database had to
+grow (`store-full-disk-keyed-inbox`). It now holds padding rows for all acknowledgements of its inbox, and deletes them as a full disk needs free pages.
+Extending the free list instead would rewrite all of it through the log at each growth. Writing the key's row at the arrival would let one flipped bit discard
+a message. The padding is at least 64 KB, and about doubles the disk space of an inbox of tiny messages. On btrfs, a new store's directory disables copy-on-write,
+which also disables that file system's checksums for it. `BulkLogSpaceTest.InboxOfSmallKeyedMessagesDrainsOnAFullDisk` and the case, also with `--btrfs`, show it.
+
+**What remains.** An acknowledgement must be durable, so it needs one block that can be written. There is none on a full file system that never overwrites
+(ZFS, or btrfs after a snapshot), or on a disk that was full before the store had a log.

@@ -18,6 +18,5 @@ again: it cannot be told from an acknowledged one, and its key did not reach the
 
 **After review** (a model). A repair now adds every missing message after the epoch's last acknowledged one, so expired and retried ones count
 (`store-repost-after-damage-dropped`). An expired message that damage destroys before an acknowledged one is reported as lost, but its repost is not stored.
-**Open:** an id's epoch does not record what became of its retry. After a repair, a repost is therefore dropped if its retry was in a later epoch
-(`store-repost-after-restart-and-damage-dropped`), and an acknowledged retry can be stored again and expire
-(`store-repost-after-retry-and-repair-expires`). The second came with this threshold, which was kept because a dropped message is worse.
+An id's epoch did not record what became of its retry. After a repair, a repost was therefore dropped if its retry was in a later epoch, and
+an acknowledged retry could be stored again and expire. [loss41-repost-after-damage.md](loss41-repost-after-damage.md) replaces that threshold.

@@ -15,3 +15,6 @@ disk counts as stalled. The engine takes a new key in place, by removing its pee
 
 **Test.** `BulkServiceTest.StatusReportsAStepThatDoesNotEnd` and `ReloadTest.NewPrivateKeyEndsTheOldSessionsAndConnectsOnceThePeerHasIt`; the cases
 `operator-start-waits-for-stalled-disk` and `operator-key-reload-waits-for-stalled-disk`.
+
+**At a first start** (a reviewer's lead), creating the store's directory blocked, and no command passed for 5 s. No daemon can hold a directory that does not exist, so
+the start no longer waits for its creation. Of two daemons that start at once on a new directory, the second runs without a store. The case is `store-first-start-on-frozen-disk`.

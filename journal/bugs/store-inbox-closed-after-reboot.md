@@ -21,3 +21,9 @@ waits for the peer.
 **After review** (a model). A state directory that was moved back passed for a reboot, so its change time counts too (`store-moved-back-state-repeats`).
 The record's space is taken at the start, since a full disk could not save it (`store-full-disk-reboot-closes-inbox`). The new columns
 made a store of the previous commit look damaged, so the format version is 3, and 2 is refused untouched.
+
+**Why the rest cannot be fixed (WRONG47).** Take a block-level image at time T, and let the sender be away after the next boot. In one history the power fails at T
+(`store-inbox-closed-after-power-loss`). In another the reader acknowledges the messages, and the image is written back (`data-receiver-rollback`, partitioned). The two nodes
+boot with equal disks and hear nothing. The first case requires a read to return the message, and the second forbids it. No creation time, counter or stop record
+differs, and a third node cannot know of acknowledgements made out of range. Only storage outside the disk, such as a TPM counter, could tell. Opening the inbox would bring
+back a repeat, which is worse than a wait that the response names and that `allow_repeats=true` ends.

@@ -11,3 +11,6 @@
 **Attempts and cost.** The messages stay hidden under the mount point; the daemon cannot reach them. A service should require the mount.
 
 **Test.** `BulkLateMountTest`; the case of this name.
+
+**After an unmount** (a reviewer's lead). The count stayed although the hidden store had returned with its messages. The daemon now remembers what was missing
+from each epoch, and subtracts what returns. `BulkLateMountTest.MessagesThatAnUnmountUncoversAreNotLost` shows it.

@@ -16,3 +16,6 @@ get a retired node's messages. A used spare therefore still leaves the replaced 
 
 **After review** (a model). One expired message of the removed peer outranked the other node's stored ones. Only stored or unread messages
 count now (`store-spare-strands-own-messages`).
+
+If both had stored messages, the spare's own still stayed under its old name, without a key. Its outbox epochs and its keys now join the name's. That merge
+is safe because a spare without contact has no inbox. `BulkOfflineSpareTest` asserted that the spare's message did not arrive, and now asserts that both do.

@@ -9,9 +9,10 @@
 
 **Fix.** A retry or a repost is marked if the receiver may have lost a disk that had its first copy.
 
-**Attempts and cost.** Retries after a receiver's reboot are marked more often. **Partly open:** if the sender never heard of the
-delivery and restarts after the purge, the receiver learns of no earlier message. Seed 3611 of the random test shows that. A flag in the Begin
-frame would close it, at the price of marking every repost.
+**Attempts and cost.** Retries after a receiver's reboot are marked more often.
 
-**Test.** `BulkRandomFaultTest.AlsoWithBitFlipsOutboxPurgesCleanRebootsAndThousandsOfStreams`, at seeds 261 and 345. The case of
-this name still fails.
+**Second cause (WRONG72).** A sender that restarted with an empty outbox told the receiver that it had sent nothing. Seed 3611 of the random test showed
+that, and an independent tester (a model) found that it also erased the marks for a later restore (`operator-restore-after-spare-repeats-unmarked`).
+A sender with any epoch now reports its highest posting number. That marks retries and reposts, and no new message.
+
+**Test.** `BulkRepostTest.RepeatIsMarkedAlthoughTheSenderPurgedTheMessageAndRestarted`, and the random test; the case of this name.

@@ -15,7 +15,17 @@ The correction is kept with each epoch, so no row is rewritten and later message
 **Attempts and cost.** Counting no downtime would deliver stale messages. Asking any peer was rejected, since one peer could then expire the
 messages to another. The ids replace the first Credit frame of a store with ample space, and cost a smaller one 11 bytes
 for each session. Adding 18 bytes to every session changed which seeds of several marginal scenarios fail. After a long stop with the peer away, an expiry is reported up to one lifetime late.
-**Partly open:** if the peer has rebooted too, or was never met, only wall clocks remain, and two that disagree do not say which is
-right. The sender's then decides, because an early expiry can be retried and a stale delivery cannot be undone.
 
-**Test.** `BulkPeerClockTest`; the case `store-clock-jump-expires-early`. The case `store-clock-jump-both-reboot` still fails.
+**Test.** `BulkPeerClockTest`; the case `store-clock-jump-expires-early`. [The wall clocks](store-stale-after-boot-without-rtc.md) now also correct a
+sender without a real-time clock if both nodes have rebooted.
+
+**Why the rest cannot be fixed** (`store-clock-jump-both-reboot`). Both nodes reboot, so no monotonic clock spans the downtime. Compare two histories:
+
+| | Real downtime | Sender's wall clock | Receiver's wall clock |
+| --- | --- | --- | --- |
+| A | 5 s | Jumps an hour ahead | Correct |
+| B | An hour and 5 s | Correct | Has no battery, and resumes at its stop |
+
+In both, the sender's clock has advanced by an hour and 5 s and the receiver's by 5 s, and both disks are the same. The brief requires delivery in A, and
+forbids it in B as stale data. A program that sees the same input answers both alike. Taking the smaller measurement would pass the case, and would deliver
+yesterday's orders in B, which is the more common history. An early expiry is reported and can be retried, so that is what remains. The same holds for a peer that was never met.

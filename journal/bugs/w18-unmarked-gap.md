@@ -10,11 +10,19 @@
 knows of a loss if its commit counter is ahead of its store. A receiver detects a wipe by the store id that starts each session.
 
 **Attempts and cost.** Marking unknown streams for ever would give every new stream a false gap, so it
-ends after 24 hours. **Partly open:** a copy that is restored across a reboot cannot be told from a power loss, and a wipe before
-the first contact leaves no record anywhere.
+ends after 24 hours.
 
 **Test.** `BulkStreamRecordTest.GapIsMarkedOnlyAfterALossHoweverManyStreamsThereAre`,
 `BulkRebootTest.StreamThatThePeerNeverSawFollowsAGapAfterAWipeOrARestore`; the case `store-wipe-unmarked-new-stream`. The case
 `store-restore-unmarked-after-reboot` still fails.
 
 **After review** (a model). A read-only start hid the rollback (`store-read-only-start-hides-rollback`).
+
+**Across a reboot (WRONG57).** The database records the creation times of itself and of an empty file that each start replaces. No copy keeps them, and a database that
+is copied over the old one names a file that is gone, so a restored backup is detected. Change times were rejected, because `chown` would mark false gaps. The commit
+counter also shows a wipe within one boot. The cost is three syncs of the directory at each start, and a gap mark after a store is moved to another disk across a reboot.
+`BulkRebootTest.BackupThatIsRestoredAcrossARebootMarksTheGap`, `WipeBeforeTheFirstContactMarksTheGapWithinOneBoot` and `BulkRunMarkerTest` show it.
+
+**Why the rest cannot be fixed.** Take a block-level image at time T, with the peer out of range. In one history the power fails at T. In another the node confirms a
+message, and the image is written back. Both disks are then equal byte for byte, the reboot has erased the memory, and the peer has heard nothing since T. A mark in
+the second is therefore a false gap after each power loss in the first. Likewise, a disk that is wiped across a reboot before any contact equals a new node's.

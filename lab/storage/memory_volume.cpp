@@ -301,6 +301,7 @@ struct MemoryVolume::FileSystem {
   std::string name;
   sqlite3_vfs vfs{};
   std::uint64_t restore_count = 0;
+  std::uint64_t stamp = 0;  // Of all files.
 };
 
 MemoryVolume::MemoryVolume() : file_system_(std::make_unique<FileSystem>()) {
@@ -350,13 +351,20 @@ MemoryVolume::Snapshot MemoryVolume::take_snapshot() const {
 }
 
 void MemoryVolume::restore_snapshot(const Snapshot& snapshot) {
-  ++file_system_->restore_count;
+  file_system_->stamp = ++file_system_->restore_count;
   file_system_->disk.files.clear();
   for (const auto& [name, bytes] : snapshot) file_system_->disk.files[name].bytes = bytes;
 }
 
+MemoryVolume::Image MemoryVolume::take_image() const { return {take_snapshot(), file_system_->stamp}; }
+
+void MemoryVolume::restore_image(const Image& image) {
+  restore_snapshot(image.files);
+  file_system_->stamp = image.stamp;
+}
+
 void MemoryVolume::restore_unsynced_snapshot(const Snapshot& snapshot) {
-  ++file_system_->restore_count;
+  file_system_->stamp = ++file_system_->restore_count;
   file_system_->disk.files.clear();
   for (const auto& [name, bytes] : snapshot) file_system_->disk.files[name].record_change(0, bytes);
 }
@@ -376,7 +384,11 @@ std::unique_ptr<VolumeFile> MemoryVolume::open_file(const std::string& name, Sto
 std::uint64_t MemoryVolume::find_file_id(const std::string& name) const { return file_system_->disk.files.count(name); }
 
 std::string MemoryVolume::get_change_stamp(const std::string& /*name*/) const {
-  return std::to_string(file_system_->restore_count);
+  return std::to_string(file_system_->stamp);
+}
+
+std::string MemoryVolume::get_birth_stamp(const std::string& name) const {
+  return find_file_id(name) == 0 ? "" : get_change_stamp(name);
 }
 
 void MemoryVolume::rename_file(const std::string& name, const std::string& new_name) {

@@ -42,6 +42,13 @@ class MemoryVolume final : public Volume {
   [[nodiscard]] Snapshot take_snapshot() const;
   // As a copy of the files, which changes their inodes.
   void restore_snapshot(const Snapshot& snapshot);
+  // An image of the whole disk, which unlike a copy of the files keeps their stamps.
+  struct Image {
+    Snapshot files;
+    std::uint64_t stamp = 0;
+  };
+  [[nodiscard]] Image take_image() const;
+  void restore_image(const Image& image);
   // As a copy that only the page cache holds: a power loss leaves each file empty until it is synced.
   void restore_unsynced_snapshot(const Snapshot& snapshot);
 
@@ -52,6 +59,7 @@ class MemoryVolume final : public Volume {
   std::unique_ptr<VolumeFile> open_file(const std::string& name, StoreAccess access) override;
   [[nodiscard]] std::uint64_t find_file_id(const std::string& name) const override;
   [[nodiscard]] std::string get_change_stamp(const std::string& name) const override;
+  [[nodiscard]] std::string get_birth_stamp(const std::string& name) const override;
   void rename_file(const std::string& name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;
   [[nodiscard]] std::uint64_t get_available_bytes() const override;

@@ -282,8 +282,12 @@ void ChannelBuffers::start_session(PeerId peer, Channel& channel, std::uint64_t 
 
 void ChannelBuffers::handle_frame(PeerId peer, Channel& channel, ByteView frame, TimePoint peer_time, TimePoint now) {
   const std::optional<BulkFrame> decoded = decode_bulk_frame(frame);
-  const auto* start = decoded ? std::get_if<StartFrame>(&*decoded) : nullptr;
-  channel.peer_clock = {start != nullptr ? start->boot_hash : channel.peer_clock.boot_hash, peer_time, now};
+  if (const auto* start = decoded ? std::get_if<StartFrame>(&*decoded) : nullptr) {
+    channel.peer_clock = {.boot_hash = start->boot_hash,
+                          .boot_wall_time = std::chrono::seconds(start->boot_wall_time_s)};
+  }
+  channel.peer_clock.peer_time = peer_time;
+  channel.peer_clock.local_time = now;
   if (const auto* hello = decoded ? std::get_if<HelloFrame>(&*decoded) : nullptr) {
     channel.peer_generation = hello->generation;
     if (hello->generation > channel.generation) start_session(peer, channel, hello->generation, now);

@@ -12,6 +12,12 @@ constexpr std::uint64_t kQuotaBytesPerRecord = 4096;
 constexpr std::uint64_t kMinRecordCount = 100'000;
 // Without a reserve, the database keeps this much free, because an acknowledgement can need a new page.
 constexpr std::uint64_t kMinFreePageBytes = kMarginBytes / 2;
+// An acknowledgement can add a key and an id, each with an index entry. All four repeat the peer's and the stream's
+// name.
+constexpr std::uint64_t kAcknowledgementNameCount = 4;
+constexpr std::uint64_t kAcknowledgementBytes = 128;
+// The first rows can split a page at each level of those tables. A store always has this much padding.
+constexpr std::uint64_t kMinPaddingBytes = 2 * kMaxChunkBytes;
 
 constexpr Duration kMaintenanceInterval = 5s;
 // Another program can free space at any time, and nothing reports that.
@@ -83,6 +89,47 @@ void DiskManager::prune_records() {
   }
 }
 
+std::uint64_t DiskManager::get_acknowledgement_bytes() const {
+  return std::max(kMinPaddingBytes, kMaxChunkBytes + context_.usage.inbox.count * kAcknowledgementBytes +
+                                        context_.inbox_name_bytes * kAcknowledgementNameCount);
+}
+
+std::uint64_t DiskManager::get_padding_deficit() {
+  return subtract_saturating(get_acknowledgement_bytes(),
+                             context_.store.get_payloads().count_padding_chunks() * kMaxChunkBytes);
+}
+
+// Free pages serve as well as padding, but only padding can extend the database without rewriting them all.
+void DiskManager::grow_padding() {
+  Store& store = context_.store;
+  while (context_.disk_budget >= kMaxChunkBytes) {
+    const std::uint64_t deficit = get_padding_deficit();
+    if (deficit == 0 || deficit <= store.get_free_page_bytes()) return;
+    store.get_payloads().add_padding_chunk();
+    context_.charge_disk(kMaxChunkBytes);
+  }
+}
+
+void DiskManager::shrink_padding() {
+  PayloadTable& payloads = context_.store.get_payloads();
+  const std::uint64_t kept_count = (get_acknowledgement_bytes() + kMaxChunkBytes - 1) / kMaxChunkBytes;
+  for (std::size_t count = 0; payloads.count_padding_chunks() > kept_count; ++count) {
+    if (count == kMessagesPerBatchCheck) {
+      next_timeout_ = context_.now;
+      return;
+    }
+    payloads.delete_padding_chunk();
+  }
+}
+
+void DiskManager::spend_padding() {
+  if (!context_.is_disk_nearly_full() || count_messages(context_.usage) == 0) return;
+  Store& store = context_.store;
+  while (store.get_free_page_bytes() < kMinPaddingBytes && store.get_payloads().count_padding_chunks() > 0) {
+    store.get_payloads().delete_padding_chunk();
+  }
+}
+
 void DiskManager::record_write() {
   is_log_empty_ = false;
   if (!is_shrinking_) write_time_ = context_.now;
@@ -91,6 +138,7 @@ void DiskManager::record_write() {
 
 bool DiskManager::run_maintenance() {
   const TimePoint now = context_.now;
+  grow_padding();
   if (now < next_timeout_) return false;
   Store& store = context_.store;
   // While lifetimes run, the saved clock must stay recent in case the wall clock is wrong after a reboot.
@@ -100,6 +148,7 @@ bool DiskManager::run_maintenance() {
   if (is_space_low()) next_timeout_ = now + kLowSpaceInterval;
 
   prune_records();
+  shrink_padding();
 
   const auto has_excess_space = [&](std::uint64_t free_bytes, std::uint64_t file_bytes, std::uint64_t kept_bytes) {
     return free_bytes > (is_idle || is_space_low() ? 0 : std::max(kept_bytes, file_bytes / 4));
@@ -109,12 +158,16 @@ bool DiskManager::run_maintenance() {
     slots.release_free_slots(kSlotReleaseBytes);
     next_timeout_ = now;
   }
-  is_shrinking_ =
-      has_excess_space(subtract_saturating(store.get_free_page_bytes(), context_.has_reserve ? 0 : kMinFreePageBytes),
-                       store.get_database_bytes(), kKeptFreePageBytes);
+  const std::uint64_t needed_bytes =
+      std::max(context_.has_reserve ? 0 : kMinFreePageBytes,
+               get_padding_deficit() +
+                   (context_.is_disk_nearly_full() && count_messages(context_.usage) > 0 ? 2 * kMinPaddingBytes : 0));
+  const std::uint64_t excess_bytes =
+      subtract_saturating(store.get_free_page_bytes(), needed_bytes) / kPageBytes * kPageBytes;
+  is_shrinking_ = has_excess_space(excess_bytes, store.get_database_bytes(), kKeptFreePageBytes);
   if (is_shrinking_) {
     // Each page that moves is written to the log, so a step must fit in the margin if space is low.
-    store.release_free_pages(is_space_low() ? kMarginBytes / 4 : 4 * kCheckpointBytes);
+    store.release_free_pages(std::min(excess_bytes, is_space_low() ? kMarginBytes / 4 : 4 * kCheckpointBytes));
     next_timeout_ = now;
   }
   should_flush_log_ = is_space_low() || (is_idle && !is_shrinking_ && !should_save_clock);

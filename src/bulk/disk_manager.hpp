@@ -16,6 +16,8 @@ class DiskManager {
   // Sets StoreContext::disk_budget, and allocates the reserve.
   void update_budget();
   void record_write();
+  // At the start of a transaction: on a nearly full disk, turns padding into free pages for its acknowledgements.
+  void spend_padding();
 
   // Inside a transaction: prunes old records and shrinks the database. Returns whether the clock should be saved.
   bool run_maintenance();
@@ -26,6 +28,12 @@ class DiskManager {
  private:
   void update_reserve();
   void prune_records();
+  // Returns what acknowledging all messages of the inboxes can add to the database.
+  [[nodiscard]] std::uint64_t get_acknowledgement_bytes() const;
+  // Returns the part of that which the padding does not hold.
+  std::uint64_t get_padding_deficit();
+  void grow_padding();
+  void shrink_padding();
   [[nodiscard]] bool is_space_low() const;
 
   StoreContext& context_;

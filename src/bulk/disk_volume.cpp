@@ -1,7 +1,9 @@
 #include "bulk/disk_volume.hpp"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -43,6 +45,15 @@ void sync_ancestors(const std::filesystem::path& directory) {
       report_system_error("sync", path);
     }
   }
+}
+
+// On btrfs, the directory's new files are then overwritten in place, which a full disk allows. Other file systems
+// refuse or ignore the flag.
+void disable_copy_on_write(const FileDescriptor& directory) {
+  int flags = 0;
+  if (ioctl(directory.get_number(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_NOCOW_FL;
+  ioctl(directory.get_number(), FS_IOC_SETFLAGS, &flags);
 }
 
 // A descriptor that is not open stands for an empty file.
@@ -113,6 +124,7 @@ void DiskVolume::prepare_directory() {
   if (!directory.is_open()) report_system_error("open", directory_);
   if (flock(directory.get_number(), LOCK_EX | LOCK_NB) == 0) {
     descriptor_ = std::move(directory);
+    if (find_file_id(kDatabaseName) == 0) disable_copy_on_write(descriptor_);
     return;
   }
   has_lock_conflict_ = errno == EWOULDBLOCK;
@@ -160,6 +172,16 @@ std::string DiskVolume::get_change_stamp(const std::string& name) const {
   struct stat status{};
   if (fstatat(descriptor_.get_number(), name.c_str(), &status, 0) != 0) return {};
   return fmt::format("{} {}.{}", status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+}
+
+std::string DiskVolume::get_birth_stamp(const std::string& name) const {
+  struct statx status{};
+  if (statx(descriptor_.get_number(), name.c_str(), 0, STATX_BTIME, &status) != 0) {
+    if (errno != ENOENT) report_system_error("examine", get_path(name));
+    return {};
+  }
+  if ((status.stx_mask & STATX_BTIME) == 0) return "unknown";
+  return fmt::format("{}.{}", status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
 void DiskVolume::rename_file(const std::string& name, const std::string& new_name) {

@@ -23,6 +23,7 @@ class DiskVolume final : public Volume {
   std::unique_ptr<VolumeFile> open_file(const std::string& name, StoreAccess access) override;
   [[nodiscard]] std::uint64_t find_file_id(const std::string& name) const override;
   [[nodiscard]] std::string get_change_stamp(const std::string& name) const override;
+  [[nodiscard]] std::string get_birth_stamp(const std::string& name) const override;
   void rename_file(const std::string& name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;
   [[nodiscard]] std::uint64_t get_available_bytes() const override;

@@ -47,6 +47,7 @@ Epoch& EpochSet::restore_epoch(Epoch epoch) {
   changed_ids_.insert(restored.id);
   add_usage(usage_, restored.usage);
   add_usage(context_.usage, restored.usage);
+  context_.inbox_name_bytes += get_name_bytes(restored);
   return restored;
 }
 
@@ -155,7 +156,9 @@ void EpochSet::delete_message(Epoch& epoch, const MessageRow& row) {
 
 void EpochSet::update_usage(Epoch& epoch, const MessageRow& row, void (*operation)(BulkUsage&, const BulkUsage&)) {
   const BulkUsage change = get_row_usage(row);
+  context_.inbox_name_bytes -= get_name_bytes(epoch);
   for (BulkUsage* total : {&epoch.usage, &usage_, &context_.usage}) operation(*total, change);
+  context_.inbox_name_bytes += get_name_bytes(epoch);
   mark_modified(epoch);
 }
 

@@ -61,6 +61,10 @@ class EpochSet {
   void delete_message(Epoch& epoch, const MessageRow& row);
 
  private:
+  // Returns the epoch's part of StoreContext::inbox_name_bytes.
+  [[nodiscard]] std::uint64_t get_name_bytes(const Epoch& epoch) const {
+    return epoch.usage.inbox.count * (peer_.size() + epoch.stream.size());
+  }
   void update_usage(Epoch& epoch, const MessageRow& row, void (*operation)(BulkUsage&, const BulkUsage&));
 
   StoreContext& context_;

@@ -14,6 +14,7 @@ inline constexpr std::size_t kMaxSkippedRangeCount = 256;
 // The most window credit that a receiver grants, and what each message uses beyond its payload.
 inline constexpr std::uint64_t kMaxCreditWindowBytes = std::uint64_t{16} << 20;
 inline constexpr std::uint64_t kBeginWindowBytes = 128;
+inline constexpr std::int64_t kMaxWallTimeSeconds = std::int64_t{1} << 38;
 
 // Starts a session. Frames count only while both sides have sent the same generation.
 struct HelloFrame {
@@ -115,6 +116,7 @@ struct StartFrame {
   std::uint32_t store_id = 0;   // Changes if this side's store is wiped. A read-only store of format 1 has 0.
   // Unless 0, the window limit is kMaxCreditWindowBytes, and the space limit is 2 to this power.
   std::uint64_t space_exponent = 0;
+  std::uint64_t boot_wall_time_s = 0;  // This side's wall clock minus its monotonic clock, or 0 if that is negative.
 
   bool operator==(const StartFrame&) const = default;
   [[nodiscard]] CreditFrame get_credit() const {

@@ -12,6 +12,22 @@ constexpr std::size_t kStepInputBytes = std::size_t{4} << 20;
 // Freed space is offered to the peers that wait for it after this delay.
 constexpr Duration kCreditDelay = 250ms;
 
+// Gives the spare's outbox epochs to the peer that it replaces, and links each shared stream's epochs in order of key.
+void merge_outboxes(std::vector<StoredEpoch>& epochs, const std::string& spare_name, const std::string& storage_name) {
+  std::map<std::string, MessageId> last_ids;  // By stream.
+  std::set<std::string> merged_streams;
+  for (auto& [position, peer, mailbox, epoch] : epochs) {
+    if (mailbox != Mailbox::kOutbox || (peer != spare_name && peer != storage_name)) continue;
+    if (std::exchange(peer, storage_name) == spare_name) merged_streams.insert(epoch.stream);
+    const MessageId previous_id = std::exchange(last_ids[epoch.stream], {epoch.id, epoch.last_sequence});
+    if (!merged_streams.contains(epoch.stream)) continue;
+    if (previous_id.epoch != 0 && epoch.outbound.predecessor != kLostPredecessor) {
+      epoch.outbound.predecessor = previous_id;
+    }
+    epoch.outbound.is_copy_outdated = true;
+  }
+}
+
 }  // namespace
 
 OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironment& environment,
@@ -24,7 +40,8 @@ OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironm
       store_(volume, access),
       context_{store_, settings, random, counters, access == StoreAccess::kReadOnly, now},
       disk_manager_(context_, volume),
-      peer_names_(store_.get_database()) {
+      peer_names_(store_.get_database()),
+      run_marker_(volume, store_) {
   const std::optional<StoreHeader> header = store_.load_header();
   context_.boot_hash = shorten_hash(compute_content_hash(to_bytes(environment.boot_id)));
   restore_clock(header);
@@ -70,15 +87,11 @@ bool OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
 
 void OpenStore::begin_step(TimePoint now) {
   context_.now = now;
-  if (const std::optional<Duration> stop_time = retained_state_.previous_boot_wall_time) {
-    const RetainedState::ClockReading& first_reading = *retained_state_.first_clock_reading;
-    const Duration start_time = environment_.read_wall_time() - (now - first_reading.monotonic_time);
-    // A step to before the stop is no correction.
-    context_.boot_downtime_error = start_time >= *stop_time ? first_reading.wall_time - start_time : Duration{};
-  }
+  context_.wall_time = environment_.read_wall_time();
   context_.batch_message_count = context_.batch_page_count = 0;
   if (!context_.is_read_only) disk_manager_.update_budget();
   store_.begin_transaction();
+  if (!context_.is_read_only) disk_manager_.spend_padding();
 }
 
 void OpenStore::commit_step() {
@@ -87,17 +100,24 @@ void OpenStore::commit_step() {
     peer->update_store(kStepInputBytes / active_peers_.size());
     peer->get_inbox().update_catch_up_timeout(peer->get_channel().is_reachable);
   }
+  const bool is_new_run =
+      is_first_step_ && !context_.is_read_only && (!retained_state_.has_committed || run_marker_.is_restored());
+  if (is_new_run) run_marker_.create_file(context_.has_clock_lagged);
   const bool has_saved_header = !context_.is_read_only && maintain_disk();
   store_.commit_transaction();
   if (has_saved_header) {
     retained_state_.commit_number = commit_number_;
     environment_.save_commit_number(commit_number_);
   }
+  if (is_new_run) run_marker_.remove_previous_file();
   retain_committed_state();
 }
 
 void OpenStore::retain_committed_state() {
-  if (std::exchange(is_first_step_, false)) retained_state_.watermarks.clear();
+  if (std::exchange(is_first_step_, false)) {
+    retained_state_.watermarks.clear();
+    retained_state_.missing_messages = missing_messages_;
+  }
   for (const auto& [name, peer] : active_peers_) peer->copy_watermarks(retained_state_.watermarks[peer->get_name()]);
   retained_state_.has_committed |= !context_.is_read_only;
   retained_state_.lost_count = context_.lost_count;
@@ -110,15 +130,9 @@ bool OpenStore::maintain_disk() {
       context_.lost_count == retained_state_.lost_count) {
     return false;
   }
-  StoreHeader header{context_.get_store_time(),
-                     environment_.read_wall_time(),
-                     context_.now.time_since_epoch(),
-                     environment_.boot_id,
-                     context_.next_key,
-                     context_.downtime,
-                     ++commit_number_,
-                     context_.recovery_key,
-                     context_.lost_count,
+  StoreHeader header{context_.get_store_time(), context_.wall_time,    context_.now.time_since_epoch(),
+                     environment_.boot_id,      context_.next_key,     context_.downtime,
+                     ++commit_number_,          context_.recovery_key, context_.lost_count,
                      context_.history};
   if (header.history.store_id == 0) {
     context_.history.store_id = header.history.store_id = shorten_hash(get_commit_hash(header));
@@ -185,15 +199,19 @@ void OpenStore::restore_clock(const std::optional<StoreHeader>& header) {
     retained_state_.first_clock_reading = {context_.now, environment_.read_wall_time()};
   }
   context_.start_time = retained_state_.first_clock_reading->monotonic_time;
+  context_.start_wall_time = retained_state_.first_clock_reading->wall_time;
+  context_.has_clock_lagged = store_.load_run_record().has_clock_lagged;
   const Duration monotonic_time = context_.now.time_since_epoch();
   context_.clock_offset = -monotonic_time;
   if (!header) return;
   context_.downtime = header->downtime;
+  if (header->wall_time != kUnknownWallTime) context_.initial_wall_offset = header->wall_time - header->store_time;
   Duration elapsed = monotonic_time - header->monotonic_time;
   if (header->boot_id != environment_.boot_id || elapsed < Duration{}) {
     const RetainedState::ClockReading& first_reading = *retained_state_.first_clock_reading;
     const Duration downtime = std::max(first_reading.wall_time, header->wall_time) - header->wall_time;
-    retained_state_.previous_boot_wall_time = header->wall_time;
+    const Duration boot_wall_time = first_reading.wall_time - first_reading.monotonic_time.time_since_epoch();
+    context_.has_clock_lagged |= context_.initial_wall_offset && boot_wall_time < header->wall_time;
     context_.downtime += std::max(downtime, Duration{1});
     elapsed = downtime + (context_.now - first_reading.monotonic_time);
   }
@@ -213,8 +231,15 @@ void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers) {
   std::map<std::string, PeerUse> uses;
   for (const StoredEpoch& stored : epochs) uses[stored.peer].add_epoch(stored.mailbox, stored.epoch);
   peer_names_.bind_peers(peers, uses);
+  for (const auto& [spare_name, storage_name] : peer_names_.get_merged_names()) {
+    merge_outboxes(epochs, spare_name, storage_name);
+  }
   for (StoredEpoch& stored : epochs) {
-    open_peer(peer_names_.get_name(stored.peer)).restore_epoch(stored.mailbox, std::move(stored.epoch));
+    PeerEndpoint& peer = open_peer(peer_names_.get_name(stored.peer));
+    if (stored.epoch.outbound.is_copy_outdated && !context_.is_read_only) {
+      peer.get_epochs(stored.mailbox).mark_modified(stored.epoch);
+    }
+    peer.restore_epoch(stored.mailbox, std::move(stored.epoch));
   }
 }
 
@@ -227,33 +252,52 @@ void OpenStore::begin_recovery(const StoreHeader& header) {
   if (retained_state_.commit_number || !(is_upgrade || retained_state_.stop_record == get_commit_hash(header))) {
     history.trusted_key = context_.recovery_key;
   }
-  const std::uint64_t missing_count = count_lost_messages();
-  // The counter names a commit that the store lacks. A new or repaired store has no number.
-  if (retained_state_.commit_number && header.commit_number != 0 &&
-      (missing_count > 0 || !retained_state_.has_committed)) {
+  const bool has_new_loss = detect_lost_messages();
+  // The counter names a commit that the store lacks.
+  const bool lacks_commit = retained_state_.commit_number && (has_new_loss || !retained_state_.has_committed);
+  // A new or repaired store has no number, and a repaired one counts its own losses.
+  const bool is_wiped = lacks_commit && header.boot_id.empty() && header.wall_time != kUnknownWallTime;
+  if (is_wiped || (header.commit_number != 0 && (lacks_commit || run_marker_.is_restored()))) {
     history.rollback_key = context_.recovery_key;
     history.rollback_uptime = context_.get_uptime();
   }
   // The clock keeps the numbers above those of this boot's other copies, also if the counter's file is lost.
   commit_number_ = std::max(retained_state_.commit_number.value_or(0), encode_time(context_.now.time_since_epoch()));
-  context_.lost_count = std::max(context_.lost_count, retained_state_.lost_count + missing_count);
 }
 
-// Messages are missing if the files have changed under this process, perhaps to those of an unrelated store.
-std::uint64_t OpenStore::count_lost_messages() {
+// Messages are missing if the files have changed under this process, perhaps to those of an unrelated store. They
+// return if a file system that hid them is unmounted.
+bool OpenStore::detect_lost_messages() {
   std::map<std::uint64_t, std::uint64_t> last_sequences;  // By epoch id.
   for (auto& [name, peer] : peers_) {
     for (const auto& [stream, epochs] : peer.get_epochs(Mailbox::kOutbox).get_streams()) {
       for (const Epoch* epoch : epochs) last_sequences[epoch->id] = epoch->last_sequence;
     }
   }
-  std::uint64_t lost_count = 0;
+  // Returns how many of `messages` the store holds, and leaves the others.
+  const auto remove_held_messages = [&](MissingMessages& messages) {
+    const std::uint64_t absent_count = subtract_saturating(messages.last_sequence, last_sequences[messages.epoch]);
+    const std::uint64_t held_count = subtract_saturating(messages.count, absent_count);
+    messages.count -= held_count;
+    return held_count;
+  };
+  std::uint64_t lost_count = retained_state_.lost_count;
+  for (MissingMessages& messages : missing_messages_) {
+    lost_count = subtract_saturating(lost_count, remove_held_messages(messages));
+  }
+  bool has_new_loss = false;
   for (const auto& [name, watermarks] : retained_state_.watermarks) {
     for (const auto& [id, count] : watermarks.undelivered_counts) {
-      lost_count += std::min(count, subtract_saturating(watermarks.epochs.at(id).last_sequence, last_sequences[id]));
+      MissingMessages& messages =
+          missing_messages_.emplace_back(MissingMessages{id, watermarks.epochs.at(id).last_sequence, count});
+      remove_held_messages(messages);
+      lost_count += messages.count;
+      has_new_loss |= messages.count > 0;
     }
   }
-  return lost_count;
+  std::erase_if(missing_messages_, [](const MissingMessages& messages) { return messages.count == 0; });
+  context_.lost_count = std::max(context_.lost_count, lost_count);
+  return has_new_loss;
 }
 
 void OpenStore::activate_due_peers() {

@@ -5,8 +5,16 @@
 #include "bulk/disk_manager.hpp"
 #include "bulk/peer_endpoint.hpp"
 #include "bulk/peer_names.hpp"
+#include "bulk/run_marker.hpp"
 
 namespace kestrel {
+
+// The undelivered messages of an outbox epoch that the files lacked when the store was opened again.
+struct MissingMessages {
+  std::uint64_t epoch = 0;
+  std::uint64_t last_sequence = 0;
+  std::uint64_t count = 0;
+};
 
 // What outlives an OpenStore.
 struct RetainedState {
@@ -16,14 +24,14 @@ struct RetainedState {
   };
 
   std::optional<ClockReading> first_clock_reading;
-  std::optional<Duration> previous_boot_wall_time;  // Of the last commit, if this process has measured the downtime.
-  std::optional<std::uint64_t> commit_number;       // Of the last commit during this boot.
-  std::uint64_t stop_record = 0;                    // From load_stop_record.
+  std::optional<std::uint64_t> commit_number;  // Of the last commit during this boot.
+  std::uint64_t stop_record = 0;               // From load_stop_record.
 
   // As of the last commit.
   std::map<std::string, OutboxWatermarks> watermarks;  // By peer.
   bool has_committed = false;
   std::uint64_t lost_count = 0;
+  std::vector<MissingMessages> missing_messages;
 };
 
 class OpenStore {
@@ -56,7 +64,8 @@ class OpenStore {
   void restore_clock(const std::optional<StoreHeader>& header);
   void restore_epochs(const std::vector<BulkPeer>& peers);
   void begin_recovery(const StoreHeader& header);
-  std::uint64_t count_lost_messages();
+  // Updates the count of lost messages. Returns whether any are newly missing.
+  bool detect_lost_messages();
   void retain_committed_state();
   void activate_due_peers();
   // Returns whether it saved the header.
@@ -69,6 +78,7 @@ class OpenStore {
   StoreContext context_;
   DiskManager disk_manager_;
   PeerNames peer_names_;
+  RunMarker run_marker_;
   PeerMap peers_;
   std::unordered_map<PeerId, PeerEndpoint*> peers_by_id_;
 
@@ -78,6 +88,7 @@ class OpenStore {
   std::map<std::pair<TimePoint, std::string_view>, PeerEndpoint*> timers_;
   std::unordered_map<const PeerEndpoint*, TimePoint> peer_timeouts_;
 
+  std::vector<MissingMessages> missing_messages_ = retained_state_.missing_messages;
   bool is_first_step_ = true;
   std::uint64_t commit_number_ = 0;
   // What limited credit at the end of the last step.

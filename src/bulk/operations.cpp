@@ -72,7 +72,8 @@ MessageInfo describe_message(const StoreContext& context, PeerEndpoint& peer, co
     info.remaining_lifetime = context.settings.lifetime;
   } else if (row.state == RowState::kStored ||
              (row.state == RowState::kExpired && row.expiry_time > context.get_store_time())) {
-    info.remaining_lifetime = row.expiry_time - context.get_store_time();
+    info.remaining_lifetime =
+        std::max(row.expiry_time - epoch.outbound.deferred_downtime - context.get_store_time(), {});
   } else {
     info.state = MessageState::kExpired;
     // Only the peer knows of a retry that an old copy lacks.
@@ -295,6 +296,10 @@ BulkResult<MessagePage> list_messages(OpenStore& store, const MessageFilter& fil
 }
 
 BulkResult<ScanProgress> retry_messages(OpenStore& store, const MessageFilter& filter, ScanCursor cursor) {
+  for (PeerEndpoint* peer : select_peers(store, filter.peer).value_or(std::vector<PeerEndpoint*>{})) {
+    store.mark_active(*peer);
+    peer->get_outbox().count_deferred_downtime(filter.stream);
+  }
   const auto scan = filter.id || filter.mailbox == Mailbox::kInbox ? scan_messages : scan_expired_messages;
   return scan(store, filter, cursor).and_then([&](const MatchPage& page) -> BulkResult<ScanProgress> {
     ScanProgress progress{.next = page.next};

@@ -27,9 +27,11 @@ void Outbox::restore_epoch(Epoch epoch) {
   epoch.outbound.sent_sequence = epoch.last_sequence;
   // A purged message counts too, because it can be posted again.
   sent_number_ = context_.next_key - 1;
-  has_incomplete_ranges_ |= !epoch.outbound.has_complete_ranges && !context_.is_read_only;
+  epoch.outbound.wall_offset = clock_.find_wall_offset(epoch);
+  has_restored_epochs_ = !context_.is_read_only;
   if (epoch.usage.stored.count > 0 && !context_.is_read_only) expiry_timeout_ = context_.now;
-  context_.store.set_expiry_offset(epoch.key, epoch.outbound.downtime_error + clock_.get_unconfirmed_downtime(epoch));
+  epoch.outbound.deferred_downtime = clock_.get_deferred_downtime(epoch);
+  context_.store.set_expiry_offset(epoch.key, epoch.outbound.downtime_error + epoch.outbound.deferred_downtime);
   epochs_.restore_epoch(std::move(epoch));
 }
 
@@ -41,13 +43,27 @@ void Outbox::apply_peer_clock(const PeerClockReading& reading) {
         if (count_messages(epoch->usage) == 0) continue;
         const Duration error = clock_.measure_downtime_error(*epoch, reading);
         epoch->outbound.downtime_error += error;
+        epoch->outbound.deferred_downtime = {};
         context_.store.set_expiry_offset(epoch->key, epoch->outbound.downtime_error);
-        if (error != Duration{} && !context_.is_read_only) epochs_.mark_modified(*epoch);
+        if (error > Duration{}) epoch->outbound.revival_sequence = epoch->last_sequence;
+        const bool has_changed = std::exchange(epoch->outbound.wall_offset, std::nullopt) || error != Duration{};
+        if (has_changed && !context_.is_read_only) epochs_.mark_modified(*epoch);
       }
     }
     if (!context_.is_read_only) expiry_timeout_ = context_.now;
   }
   clock_.record_reading(reading);
+}
+
+void Outbox::count_deferred_downtime(const std::string& stream) {
+  for (const auto& [name, epochs] : epochs_.get_streams()) {
+    if (!stream.empty() && name != stream) continue;
+    for (Epoch* epoch : epochs) {
+      if (std::exchange(epoch->outbound.deferred_downtime, {}) == Duration{}) continue;
+      context_.store.set_expiry_offset(epoch->key, epoch->outbound.downtime_error);
+      expiry_timeout_ = context_.now;
+    }
+  }
 }
 
 std::optional<MessageId> Outbox::append_message(const std::string& stream, ByteView payload, const MessageKey& key,
@@ -96,10 +112,11 @@ std::uint64_t Outbox::release_message(Epoch& epoch, std::uint64_t sequence) {
   return row->size;
 }
 
-void Outbox::complete_unacknowledged_ranges() {
-  if (!std::exchange(has_incomplete_ranges_, false)) return;
+void Outbox::complete_restored_epochs() {
+  if (context_.is_disk_nearly_full() || !std::exchange(has_restored_epochs_, false)) return;
   for (const auto& [stream, epochs] : epochs_.get_streams()) {
     for (Epoch* epoch : epochs) {
+      if (epoch->outbound.wall_offset) epochs_.mark_modified(*epoch);
       if (count_messages(epoch->usage) == 0 || std::exchange(epoch->outbound.has_complete_ranges, true)) continue;
       epochs_.mark_modified(*epoch);
       for (std::uint64_t sequence = 0; sequence < epoch->last_sequence;) {
@@ -264,11 +281,30 @@ MessageRow Outbox::expire_message(Epoch& epoch, const MessageRow& row) {
   return new_row;
 }
 
+// Expiry times ascend, so the messages whose lifetime has not ended are the last ones.
+bool Outbox::revive_messages(Epoch& epoch, std::size_t& budget) {
+  std::uint64_t& sequence = epoch.outbound.revival_sequence;
+  for (; sequence > epoch.resolved_sequence && epoch.usage.expired.count > 0; --sequence, --budget) {
+    if (budget == 0) return false;
+    const auto row = epochs_.find_message(epoch, sequence);
+    if (!row || row->state != RowState::kOverdue || row->is_damaged) continue;
+    if (row->expiry_time <= context_.get_store_time()) break;
+    MessageRow new_row = *row;
+    new_row.state = RowState::kStored;
+    epochs_.replace_message(epoch, *row, new_row);
+    epoch.outbound.overdue_sequence = std::min(epoch.outbound.overdue_sequence, sequence - 1);
+    if (context_.count_batch_message()) budget = 1;
+  }
+  sequence = 0;
+  return true;
+}
+
 bool Outbox::expire_messages() {
   TimePoint next_expiry = kNever;
   std::size_t budget = kMessageBatchCount;
   for (const auto& [stream, epochs] : epochs_.get_streams()) {
     for (Epoch* epoch : epochs) {
+      if (!revive_messages(*epoch, budget)) return false;
       std::uint64_t& sequence = epoch->outbound.overdue_sequence;
       sequence = std::max(sequence, epoch->resolved_sequence);
       for (; sequence < epoch->last_sequence && epoch->usage.stored.count > 0; ++sequence) {

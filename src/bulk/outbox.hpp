@@ -24,6 +24,8 @@ class Outbox {
   void restore_epoch(Epoch epoch);
   // Corrects the lifetimes of messages from earlier boots. It must precede the sending of any of them.
   void apply_peer_clock(const PeerClockReading& reading);
+  // Lets the wall clock decide the lifetimes in `stream`, or in all if it is empty, until the peer answers.
+  void count_deferred_downtime(const std::string& stream);
 
   // Returns nothing if the message needs a new epoch and there are kMaxOutboundEpochCount. A nonzero `id` is that of a
   // discarded message which is posted again.
@@ -35,8 +37,8 @@ class Outbox {
   void purge_message(Epoch& epoch, const MessageRow& row);
   // The receiver has consumed `sequence`. Deletes its message if that is delivered, and returns the deleted bytes.
   std::uint64_t release_message(Epoch& epoch, std::uint64_t sequence);
-  // Adds the held rows to the unacknowledged ranges of the epochs that an earlier version wrote.
-  void complete_unacknowledged_ranges();
+  // Once the disk has space, saves the wall offsets of the restored epochs, and completes their unacknowledged ranges.
+  void complete_restored_epochs();
   // Whether a message to a further stream would be refused.
   [[nodiscard]] bool is_at_stream_limit() const;
 
@@ -78,6 +80,7 @@ class Outbox {
   bool expire_messages();
   [[nodiscard]] TimePoint get_next_timeout() const { return expiry_timeout_; }
 
+  [[nodiscard]] bool has_appended_epochs() const { return !appended_ids_.empty(); }
   // The ids of the epochs that have been appended to, and of those that have been finished, since the last call.
   std::set<std::uint64_t> take_appended_epochs() { return std::exchange(appended_ids_, {}); }
   std::vector<std::uint64_t> take_evicted_epochs() { return std::exchange(evicted_ids_, {}); }
@@ -86,6 +89,8 @@ class Outbox {
   Epoch* open_current_epoch(const std::string& stream, std::size_t max_count);
   // Updates the unacknowledged ranges of the epoch of `id`, also if it is finished.
   void set_acknowledged(MessageId id, bool is_acknowledged);
+  // Stores the messages again that expired only by a wrong wall clock. Returns false if `budget` ends before them.
+  bool revive_messages(Epoch& epoch, std::size_t& budget);
   void append_row(Epoch& epoch, MessageRow row);
 
   StoreContext& context_;
@@ -94,7 +99,7 @@ class Outbox {
   PeerClock clock_;
   TimePoint expiry_timeout_ = kNever;
   std::uint64_t sent_number_ = 0;
-  bool has_incomplete_ranges_ = false;
+  bool has_restored_epochs_ = false;
   std::set<std::uint64_t> appended_ids_;
   std::set<MessageId> withdrawn_retries_;
   std::vector<std::uint64_t> evicted_ids_;

@@ -123,6 +123,24 @@ void PayloadTable::find_hidden_chunks() {
   });
 }
 
+std::uint64_t PayloadTable::count_padding_chunks() {
+  Query query =
+      database_.start_query("SELECT max(key) FROM chunks WHERE key BETWEEN 0 AND ?", make_chunk_key(1, 0) - 1);
+  return query.fetch_row() ? query.get_integer(0) : 0;
+}
+
+void PayloadTable::add_padding_chunk() {
+  const std::uint64_t count = count_padding_chunks() + 1;
+  database_.execute_statement("INSERT INTO chunks VALUES (?, 0, zeroblob(?), NULL, NULL, NULL)", count, kMaxChunkBytes);
+  if (count_padding_chunks() != count) report_corruption("the padding chunks are out of order");
+}
+
+void PayloadTable::delete_padding_chunk() {
+  const std::uint64_t count = count_padding_chunks();
+  database_.execute_statement("DELETE FROM chunks WHERE key = ?", count);
+  if (count_padding_chunks() >= count) report_corruption("the padding chunks are out of order");
+}
+
 void PayloadTable::insert_chunk(const Chunk& chunk, ByteView bytes) {
   if (chunk.slot) {
     database_.execute_statement("INSERT INTO chunks VALUES (?, ?, NULL, ?, ?, ?)", chunk.key, chunk.checksum,

@@ -39,6 +39,11 @@ class PayloadTable {
   // A damaged key misleads the lookups of its neighbors. This finds those in page order, for export_payload.
   void find_hidden_chunks();
 
+  // Padding is chunks of kMaxChunkBytes under payload key 0. It holds pages for rows that must fit on a full disk.
+  std::uint64_t count_padding_chunks();
+  void add_padding_chunk();
+  void delete_padding_chunk();
+
  private:
   // Returns the chunk that holds `offset`, without Chunk::bytes. Its verified bytes are at the start of `buffer`, which
   // must have kMaxChunkBytes.

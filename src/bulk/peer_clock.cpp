@@ -3,43 +3,91 @@
 namespace kestrel {
 namespace {
 
-// The wall clock stands if it is within the error of two readings plus the drift of two clocks.
+// A measurement stands if another is within the error of two readings plus the drift of two clocks.
 constexpr Duration kMaxReadingError = 1s;
 constexpr int kDriftDivisor = 10'000;
 constexpr Duration kRecordInterval = 1h;
 // Keeps sums of a faulty peer's times from overflowing.
 constexpr Duration kMaxPeerTime = 100 * 365 * 24h;
+// Below that of any wall clock.
+constexpr Duration kUnknownOffset = -kMaxPeerTime;
+
+Duration get_tolerance(Duration elapsed) { return 2 * kMaxReadingError + std::max(elapsed, {}) / kDriftDivisor; }
 
 }  // namespace
 
-Duration PeerClock::get_unconfirmed_downtime(const Epoch& epoch) const {
-  const Duration downtime = std::max(context_.downtime - std::max(epoch.outbound.start_downtime, record_.downtime), {});
+Duration PeerClock::get_counted_downtime(const Epoch& epoch) const {
+  return std::max(context_.downtime - std::max(epoch.outbound.start_downtime, record_.downtime), {});
+}
+
+Duration PeerClock::get_deferred_downtime(const Epoch& epoch) const {
+  const Duration downtime = get_counted_downtime(epoch);
   // Without a reading, only a step of the wall clock can correct it, which is worth a wait only if no message is left.
   return record_.boot_hash != 0 || downtime >= context_.settings.lifetime ? downtime : Duration{};
 }
 
+std::optional<Duration> PeerClock::find_wall_offset(const Epoch& epoch) const {
+  const Duration downtime = get_counted_downtime(epoch);
+  if (downtime == Duration{} || epoch.usage.stored.count + epoch.usage.delivered.count == 0) return std::nullopt;
+  if (epoch.outbound.wall_offset || !context_.initial_wall_offset) return epoch.outbound.wall_offset;
+  return *context_.initial_wall_offset + context_.downtime - downtime;
+}
+
 Duration PeerClock::measure_downtime_error(const Epoch& epoch, const PeerClockReading& reading) const {
-  if (epoch.outbound.start_downtime >= context_.downtime) return {};
-  const Duration step_error =
-      context_.boot_downtime_error > kMaxReadingError ? context_.boot_downtime_error : Duration{};
-  if (reading.boot_hash != record_.boot_hash) return step_error;
-  const PeerClockRecord record = make_record(reading);
+  const Duration counted_downtime = get_counted_downtime(epoch);
+  if (counted_downtime == Duration{}) return {};
+  PeerClockRecord record = make_record(reading);
+  // A forward step since the start counts only as far as the peer's wall clock confirms it.
+  WallOffsets& offsets = record.wall_offsets.value();
+  const Duration start_offset = context_.start_wall_time + (context_.now - context_.start_time) - context_.get_uptime();
+  offsets.local = std::min(offsets.local, std::max(start_offset, offsets.peer));
+  const std::optional<Duration> epoch_offset = epoch.outbound.wall_offset;
+  Duration downtime = epoch_offset ? offsets.local - *epoch_offset : counted_downtime;
+  // A step to before the stop is no correction.
+  if (downtime < -kMaxReadingError || std::chrono::abs(downtime - counted_downtime) <= kMaxReadingError) {
+    downtime = counted_downtime;
+  }
+
+  const bool is_later_boot = epoch.outbound.start_downtime > record_.downtime;
+  if (const auto total_downtime = measure_downtime(record, is_later_boot ? std::nullopt : epoch_offset)) {
+    // Of several downtimes the peer measures only the sum. What the wall clock has missed counts toward this epoch's.
+    Duration earlier_downtime = std::max(epoch.outbound.start_downtime - record_.downtime, {});
+    if (is_later_boot && epoch_offset && record_.wall_offsets) {
+      earlier_downtime = std::max(*epoch_offset - record_.wall_offsets->local, {});
+    }
+    const Duration measured_downtime = std::clamp(downtime, *total_downtime - earlier_downtime, *total_downtime);
+    if (std::chrono::abs(measured_downtime - downtime) >
+        get_tolerance(record.uptime - record_.uptime + *total_downtime)) {
+      downtime = measured_downtime;
+    }
+  }
+  return counted_downtime - std::max(downtime, {});
+}
+
+std::optional<Duration> PeerClock::measure_downtime(const PeerClockRecord& record,
+                                                    std::optional<Duration> local_offset) const {
   const Duration elapsed = record.peer_time - record_.peer_time;
-  const Duration downtime = elapsed - (record.uptime - record_.uptime);
-  const Duration tolerance = 2 * kMaxReadingError + std::max(elapsed, {}) / kDriftDivisor;
-  // The peer's clock has stopped for a time.
-  if (downtime < -tolerance) return step_error;
-  const Duration error = get_unconfirmed_downtime(epoch) - std::max(downtime, {});
-  // For an epoch of a later boot than the last reading, `downtime` is only an upper bound.
-  const bool is_understated = error < -tolerance && epoch.outbound.start_downtime <= record_.downtime;
-  return error > tolerance || is_understated ? error : Duration{};
+  Duration downtime = elapsed - (record.uptime - record_.uptime);
+  // The peer has rebooted, or its monotonic clock has stopped for a time.
+  if (record.boot_hash != record_.boot_hash || downtime < -get_tolerance(elapsed)) {
+    if (!context_.has_clock_lagged || !record.wall_offsets || !record_.wall_offsets) return std::nullopt;
+    // A host without a real-time clock falls behind, so the later wall clock counts at either end.
+    downtime = std::max(record.wall_offsets->local, record.wall_offsets->peer) -
+               std::max(local_offset.value_or(record_.wall_offsets->local), record_.wall_offsets->peer);
+    if (downtime < -get_tolerance({})) return std::nullopt;
+  }
+  return std::max(downtime, {});
 }
 
 void PeerClock::record_reading(const PeerClockReading& reading) {
   const PeerClockRecord record = make_record(reading);
   const Duration age = record.uptime - record_.uptime;
+  const WallOffsets offsets = record.wall_offsets.value_or(WallOffsets{});
+  const WallOffsets recorded_offsets = record_.wall_offsets.value_or(WallOffsets{});
   if (record.boot_hash == record_.boot_hash && !has_unconfirmed_downtime() && age < kRecordInterval &&
-      std::chrono::abs(record.peer_time - record_.peer_time - age) < kMaxReadingError) {
+      std::chrono::abs(record.peer_time - record_.peer_time - age) < kMaxReadingError &&
+      std::chrono::abs(offsets.local - recorded_offsets.local) < get_tolerance({}) &&
+      std::chrono::abs(offsets.peer - recorded_offsets.peer) < get_tolerance({})) {
     return;
   }
   record_ = record;
@@ -47,8 +95,12 @@ void PeerClock::record_reading(const PeerClockReading& reading) {
 }
 
 PeerClockRecord PeerClock::make_record(const PeerClockReading& reading) const {
-  return {reading.boot_hash, std::clamp(reading.peer_time.time_since_epoch(), -kMaxPeerTime, kMaxPeerTime),
-          context_.get_uptime() - (context_.now - reading.local_time), context_.downtime};
+  const Duration peer_time = std::clamp(reading.peer_time.time_since_epoch(), -kMaxPeerTime, kMaxPeerTime);
+  const Duration uptime = context_.get_uptime() - (context_.now - reading.local_time);
+  const Duration peer_offset =
+      reading.boot_wall_time == Duration{} ? kUnknownOffset : reading.boot_wall_time + peer_time - uptime;
+  return {reading.boot_hash, peer_time, uptime, context_.downtime,
+          WallOffsets{context_.wall_time - context_.get_uptime(), peer_offset}};
 }
 
 }  // namespace kestrel

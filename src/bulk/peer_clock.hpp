@@ -1,4 +1,4 @@
-// Measures the time between this host's boots on a peer's monotonic clock, because the wall clock may be wrong.
+// Measures the time between this host's boots with a peer's clocks, because the wall clock may be wrong.
 #pragma once
 
 #include "bulk/store_context.hpp"
@@ -10,16 +10,24 @@ class PeerClock {
   PeerClock(StoreContext& context, std::string peer)
       : context_(context), peer_(std::move(peer)), record_(context.store.load_peer_clock(peer_)) {}
 
-  // The downtime during the life of `epoch` that the peer has yet to confirm. It does not count until then.
-  [[nodiscard]] Duration get_unconfirmed_downtime(const Epoch& epoch) const;
+  // The downtime during the life of `epoch` that does not count until the peer confirms it.
+  [[nodiscard]] Duration get_deferred_downtime(const Epoch& epoch) const;
   // Whether this host has rebooted since the last reading.
   [[nodiscard]] bool has_unconfirmed_downtime() const { return record_.downtime != context_.downtime; }
-  // By how much the wall clock has overstated that downtime, according to `reading` or else to its own later steps.
+  // Returns OutboundProgress::wall_offset for an epoch that has just been loaded.
+  [[nodiscard]] std::optional<Duration> find_wall_offset(const Epoch& epoch) const;
+  // By how much the header has overstated the unconfirmed downtime of `epoch`, according to `reading` and to the wall
+  // clock as it is now.
   [[nodiscard]] Duration measure_downtime_error(const Epoch& epoch, const PeerClockReading& reading) const;
   // Confirms all downtime.
   void record_reading(const PeerClockReading& reading);
 
  private:
+  // The downtime during the life of `epoch` that the header has counted, and that the peer has yet to confirm.
+  [[nodiscard]] Duration get_counted_downtime(const Epoch& epoch) const;
+  // Returns the downtime between record_ and `record`, or nothing if the peer cannot measure it.
+  [[nodiscard]] std::optional<Duration> measure_downtime(const PeerClockRecord& record,
+                                                         std::optional<Duration> local_offset) const;
   [[nodiscard]] PeerClockRecord make_record(const PeerClockReading& reading) const;
 
   StoreContext& context_;

@@ -55,8 +55,9 @@ bool PeerEndpoint::is_measuring_rate() {
   if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes / 2) measurement_timeout_ = kNever;
   if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes) return false;
   measurement_timeout_ = std::min(measurement_timeout_, context_.now + kMeasurementTimeout);
-  // A channel is measured only while it has output. Without any, a wait would throttle a fast link.
-  return context_.now < measurement_timeout_ && channel.output_bytes > 0;
+  // A channel is measured only while it has output, or gets some at the commit. Without any, a wait would throttle a
+  // fast link.
+  return context_.now < measurement_timeout_ && (channel.output_bytes > 0 || outbox_.has_appended_epochs());
 }
 
 void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {
@@ -74,13 +75,11 @@ void PeerEndpoint::reset_session() {
 
 void PeerEndpoint::update_store(std::size_t max_input_bytes) {
   const ChannelSnapshot channel = get_channel();
-  outbox_.complete_unacknowledged_ranges();
+  outbox_.complete_restored_epochs();
   update_session(channel);
   if (session_) {
     if (channel.is_input_congested) session_->receiver.reduce_window();
     const Result<> result = handle_input(max_input_bytes);
-    // The input may hold an Ack whose StartFrame is newer than `channel`.
-    outbox_.apply_peer_clock(get_channel().peer_clock);
     session_->sender.update_outbox();
     if (session_->receiver.is_resume_refused()) {
       reset_session();
@@ -137,7 +136,10 @@ void PeerEndpoint::update_session(const ChannelSnapshot& channel) {
 }
 
 Result<> PeerEndpoint::handle_input(std::size_t max_bytes) {
-  for (InputBlock& block : buffers_.take_input(*id_, session_->number, max_bytes, context_.now)) {
+  std::vector<InputBlock> blocks = buffers_.take_input(*id_, session_->number, max_bytes, context_.now);
+  // The reading is at least as new as the StartFrame of any Ack in `blocks`.
+  outbox_.apply_peer_clock(get_channel().peer_clock);
+  for (InputBlock& block : blocks) {
     while (const auto input = block.read_frame()) {
       const std::optional<BulkFrame> frame = decode_bulk_frame(input->first);
       if (!frame) return make_error("a frame of {} bytes is malformed", input->first.size());

@@ -117,6 +117,7 @@ bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::map<st
         is_replacement(record, *by_name->second, uses)) {
       // A spare node has taken the place of the one with this name.
       record.public_key = {};
+      merged_names_[record.storage_name] = by_name->second->storage_name;
       modified_names_.insert(record.storage_name);
       is_renamed = true;
     } else {
@@ -137,6 +138,10 @@ bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::map<st
 }
 
 void PeerNames::save_changes() {
+  for (const auto& [spare_name, storage_name] : std::exchange(merged_names_, {})) {
+    database_.execute_statement("UPDATE OR IGNORE idempotency_keys SET peer = ? WHERE peer = ?", storage_name,
+                                spare_name);
+  }
   for (const std::string& storage_name : std::exchange(modified_names_, {})) {
     save_peer_name(database_, records_.at(storage_name));
   }

@@ -46,6 +46,8 @@ class PeerNames {
   // names with epochs. Any other record whose name is taken gets a suffix. Returns whether a name or a key
   // has moved to another record.
   bool bind_peers(const std::vector<BulkPeer>& peers, const std::map<std::string, PeerUse>& uses);
+  // The storage names of the spares that bind_peers has merged, and of the records that take their epochs.
+  [[nodiscard]] const std::map<std::string, std::string>& get_merged_names() const { return merged_names_; }
   // Inside a transaction.
   void save_changes();
 
@@ -61,7 +63,8 @@ class PeerNames {
   Database& database_;
   std::map<std::string, PeerName> records_;           // By storage name.
   std::map<std::string, std::string> storage_names_;  // By name.
-  std::set<std::string> modified_names_;              // Storage names.
+  std::map<std::string, std::string> merged_names_;
+  std::set<std::string> modified_names_;  // Storage names.
   std::uint64_t next_key_ = 1;
 };
 

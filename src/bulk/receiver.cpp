@@ -186,6 +186,8 @@ bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
 
 StartFrame BulkReceiver::make_start_frame() {
   StartFrame frame{context_.boot_hash, static_cast<std::uint32_t>(context_.history.store_id)};
+  frame.boot_wall_time_s =
+      std::clamp<std::int64_t>((context_.wall_time - context_.now.time_since_epoch()) / 1s, 0, kMaxWallTimeSeconds);
   const CreditFrame credit = get_credit_update().value_or(CreditFrame{});
   if (credit.window_limit >= kMaxCreditWindowBytes && credit.space_limit / 2 >= kAmpleSpaceCredit) {
     frame.space_exponent = std::countr_zero(std::bit_floor(credit.space_limit));

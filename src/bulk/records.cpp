@@ -13,6 +13,7 @@ constexpr std::uint64_t kGapFlag = 1;
 constexpr std::uint64_t kForgottenSequenceFlag = 2;
 constexpr std::uint64_t kFormat2Flag = 4;
 constexpr std::uint64_t kCompleteRangesFlag = 8;
+constexpr std::uint64_t kWallOffsetFlag = 16;
 
 // Format 1 kept at least this many skipped ranges.
 constexpr std::size_t kFormat1RangeCount = 16;
@@ -114,14 +115,16 @@ std::uint64_t count_messages(const BulkUsage& usage) {
 Bytes encode_epoch(const Epoch& epoch) {
   const auto fields = list_integer_fields(epoch);
   Bytes bytes(
-      (fields.size() + 7 + 2 * (epoch.inbound.skipped_ranges.size() + epoch.outbound.unacknowledged_ranges.size())) *
+      (fields.size() + 8 + 2 * (epoch.inbound.skipped_ranges.size() + epoch.outbound.unacknowledged_ranges.size())) *
       get_varint_size(UINT64_MAX));
   ByteWriter writer(bytes);
   for (const std::uint64_t* field : fields) writer.write_varint(*field);
   writer.write_varint((epoch.inbound.marks.has_gap ? kGapFlag : 0) | kFormat2Flag |
                       (epoch.outbound.has_complete_ranges ? kCompleteRangesFlag : 0) |
+                      (epoch.outbound.wall_offset ? kWallOffsetFlag : 0) |
                       (epoch.inbound.is_format_1 ? 0 : kForgottenSequenceFlag));
   if (!epoch.inbound.is_format_1) writer.write_varint(epoch.inbound.forgotten_sequence);
+  if (epoch.outbound.wall_offset) writer.write_varint(encode_time(*epoch.outbound.wall_offset));
   writer.write_varint(epoch.outbound.acknowledged_sequence);
   writer.write_varint(epoch.inbound.lost_sequence);
   writer.write_varint(encode_time(epoch.outbound.start_downtime));
@@ -143,11 +146,12 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
   for (std::uint64_t* field : list_integer_fields(epoch)) *field = reader.read_varint();
   InboundProgress& inbound = epoch.inbound;
   const std::uint64_t flags =
-      reader.read_varint(kGapFlag | kForgottenSequenceFlag | kFormat2Flag | kCompleteRangesFlag);
+      reader.read_varint(kGapFlag | kForgottenSequenceFlag | kFormat2Flag | kCompleteRangesFlag | kWallOffsetFlag);
   epoch.outbound.has_complete_ranges = (flags & kCompleteRangesFlag) != 0;
   inbound.marks.has_gap = (flags & kGapFlag) != 0;
   inbound.is_format_1 = (flags & kForgottenSequenceFlag) == 0;
   if (!inbound.is_format_1) inbound.forgotten_sequence = reader.read_varint();
+  if ((flags & kWallOffsetFlag) != 0) epoch.outbound.wall_offset = decode_time(reader.read_varint());
   epoch.outbound.acknowledged_sequence = epoch.outbound.consumed_sequence;
   if ((flags & kFormat2Flag) != 0) {
     epoch.outbound.acknowledged_sequence = reader.read_varint();

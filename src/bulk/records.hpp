@@ -21,6 +21,9 @@ inline constexpr MessageId kLostPredecessor{UINT64_MAX, 1};
 // For this long after the loss of a sender's disk, a stream of which neither side has a record starts with a gap.
 inline constexpr Duration kUnknownStreamGapTime = std::chrono::hours(24);
 
+// No time counts as having passed since a commit at this wall time.
+inline constexpr Duration kUnknownWallTime = Duration::max();
+
 constexpr std::uint64_t encode_time(Duration time) { return static_cast<std::uint64_t>(time.count()); }
 constexpr Duration decode_time(std::uint64_t value) { return Duration{static_cast<Duration::rep>(value)}; }
 
@@ -86,12 +89,16 @@ struct OutboundProgress {
   MessageId predecessor;                    // The stream's last message before this epoch, or zero.
   Duration start_downtime{};                // StoreHeader::downtime when the epoch was created.
   Duration downtime_error{};                // By how much the wall clock has overstated the downtime since then.
+  // While the peer has not confirmed a downtime: the wall clock minus the uptime, before that downtime.
+  std::optional<Duration> wall_offset;
   // The ids that have not been acknowledged although they are consumed, or their rows are purged, retried or lost.
   std::vector<SequenceRange> unacknowledged_ranges;
   bool has_complete_ranges = false;  // An earlier version left out the ids of rows that the outbox holds.
 
   // Not stored.
-  bool is_copy_outdated = false;       // Its row in epoch_copies has other unacknowledged_ranges.
+  Duration deferred_downtime{};        // Added to each expiry time until the peer answers.
+  std::uint64_t revival_sequence = 0;  // Up to here a message may be in kOverdue because of a wrong wall clock.
+  bool is_copy_outdated = false;       // Its row in epoch_copies must be saved with it.
   bool is_current = false;             // Created since the store was opened, so it can take more messages.
   std::uint64_t sent_sequence = 0;     // The receiver cannot have seen a later one.
   std::uint64_t overdue_sequence = 0;  // Up to here no message is in kStored.
@@ -171,6 +178,15 @@ struct StoreHeader {
   StoreHistory history;
 };
 
+// Identifies the files in which the database was last written. See RunMarker.
+struct RunRecord {
+  std::uint64_t run_number = 0;
+  std::uint64_t birth_hash = 0;  // 0 if it is unknown.
+  // The wall clock has once put the start of a boot before the previous boot's last commit, as without a real-time
+  // clock.
+  bool has_clock_lagged = false;
+};
+
 // A retry that the peer has received and that the outbox has no record of, because this node's disk was an old copy.
 struct RollbackRecord {
   MessageId lost_retry;
@@ -182,6 +198,13 @@ struct PeerClockReading {
   std::uint64_t boot_hash = 0;  // Of the peer's boot id, or 0 if there is no reading.
   TimePoint peer_time{};
   TimePoint local_time{};
+  Duration boot_wall_time{};  // The peer's wall clock minus its monotonic clock, or 0 if that is unknown.
+};
+
+// Two wall clocks, each minus this store's uptime. A correct one grows only by this store's downtime.
+struct WallOffsets {
+  Duration local{};
+  Duration peer{};
 };
 
 // A PeerClockReading in the store's clocks.
@@ -190,6 +213,7 @@ struct PeerClockRecord {
   Duration peer_time{};
   Duration uptime{};
   Duration downtime{};
+  std::optional<WallOffsets> wall_offsets;
 };
 
 // What the peer said when its inbox last caught up, and since.

@@ -438,12 +438,12 @@ void BulkSender::select_epoch(const Epoch& epoch, Bytes& output) {
   if (std::exchange(selected_id_, epoch.id) != epoch.id) append_bulk_frame(output, SelectFrame{epoch.id});
 }
 
-// A row is in kDelivered here only in a read-only store, which cannot revoke the delivery.
+// A row is in kDelivered here only in a read-only store, which cannot revoke the delivery. One in kOverdue has
+// lifetime left if it waits for Outbox::revive_messages.
 bool BulkSender::is_sendable(const MessageRow& row) const {
   if (row.is_damaged) return false;
   if (row.state == RowState::kRetryPending) return true;
-  return (row.state == RowState::kStored || row.state == RowState::kDelivered) &&
-         row.expiry_time > context_.get_store_time();
+  return row.state != RowState::kExpired && row.expiry_time > context_.get_store_time();
 }
 
 bool BulkSender::has_space_credit(const Epoch& epoch, const MessageRow& row) const {

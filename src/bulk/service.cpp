@@ -21,6 +21,7 @@ namespace {
 // Bounds each wait, so that adding it to a clock reading cannot overflow.
 constexpr Duration kMaxWaitTime = 24h;
 constexpr Duration kRatePollInterval = 10ms;
+constexpr std::size_t kMinDeferredPostBytes = 16'384;
 // While one step takes longer than this, the status reports the store as unavailable.
 constexpr Duration kStallTime = 5s;
 
@@ -204,6 +205,8 @@ class BulkService::Worker {
   }
 
   std::optional<std::string> find_lock_conflict() {
+    // No daemon holds a directory that does not exist, and a frozen disk would block its creation.
+    if (std::error_code ignored; !std::filesystem::exists(volume_->get_path("."), ignored)) return std::nullopt;
     try {
       volume_->prepare_directory();
     } catch (const StoreError& error) {
@@ -302,7 +305,18 @@ void BulkService::update_settings(const BulkSettings& settings, std::vector<Bulk
 
 BulkResult<PostReceipt> BulkService::post_message(const StreamAddress& address, ByteView payload,
                                                   std::string_view idempotency_key) {
-  BulkResult<PostReceipt> receipt = worker_->call_core(&BulkCore::post_message, address, payload, idempotency_key);
+  // Parallel posts would all be stored before the first of them waits, so a large one also waits before its admission.
+  const auto post_unless_measuring = [&](BulkCore& core, TimePoint now) -> BulkResult<std::optional<PostReceipt>> {
+    if (payload.size() >= kMinDeferredPostBytes && core.is_measuring_rate(address.peer, now).value_or(false)) {
+      return std::nullopt;
+    }
+    return core.post_message(address, payload, idempotency_key, now);
+  };
+  BulkResult<std::optional<PostReceipt>> result = worker_->call_core(post_unless_measuring);
+  for (; result && !*result; result = worker_->call_core(post_unless_measuring)) {
+    std::this_thread::sleep_for(kRatePollInterval);
+  }
+  BulkResult<PostReceipt> receipt = result.map([](const std::optional<PostReceipt>& posted) { return posted.value(); });
   while (receipt && receipt->is_measuring_rate) {
     std::this_thread::sleep_for(kRatePollInterval);
     receipt->is_measuring_rate = worker_->call_core(&BulkCore::is_measuring_rate, address.peer).value_or(false);

@@ -33,10 +33,26 @@ std::uint64_t compute_header_checksum(const StoreHeader& header) {
                  encode_time(header.history.rollback_uptime)});
 }
 
-std::uint64_t compute_clock_checksum(const std::string& peer, const PeerClockRecord& record) {
-  return compute_checksum(compute_checksum(0, to_bytes(peer)),
-                          std::array{record.boot_hash, encode_time(record.peer_time), encode_time(record.uptime),
-                                     encode_time(record.downtime)});
+// The four integers of a row of peer_clocks. No peer's name has a slash, so other records use such names.
+using ClockColumns = std::array<std::uint64_t, 4>;
+constexpr const char* kWallOffsetsSuffix = "/wall";
+constexpr const char* kRunRecordName = "/run";
+
+std::uint64_t compute_clock_checksum(const std::string& name, const ClockColumns& columns) {
+  return compute_checksum(compute_checksum(0, to_bytes(name)), columns);
+}
+
+// A damaged row reads as zeros.
+ClockColumns load_clock_row(Database& database, const std::string& name) {
+  Query query = database.start_query("SELECT * FROM peer_clocks WHERE peer = ?", name);
+  if (!query.fetch_row()) return {};
+  const ClockColumns columns = get_integers<4>(query, 2);
+  return query.get_integer(6) == compute_clock_checksum(name, columns) ? columns : ClockColumns{};
+}
+
+void save_clock_row(Database& database, const std::string& name, const ClockColumns& columns) {
+  database.execute_statement("REPLACE INTO peer_clocks VALUES (NULL, ?, ?, ?, ?, ?, ?)", name, columns[0], columns[1],
+                             columns[2], columns[3], compute_clock_checksum(name, columns));
 }
 
 std::uint64_t compute_epoch_checksum(std::uint64_t key, const std::string& peer, std::uint64_t mailbox,
@@ -199,17 +215,33 @@ void Store::save_rollback(const std::string& peer, const RollbackRecord& record)
 }
 
 PeerClockRecord Store::load_peer_clock(const std::string& peer) {
-  Query query = database_.start_query("SELECT * FROM peer_clocks WHERE peer = ?", peer);
-  if (!query.fetch_row()) return {};
-  const auto [boot_hash, peer_time, uptime, downtime, checksum] = get_integers<5>(query, 2);
-  const PeerClockRecord record{boot_hash, decode_time(peer_time), decode_time(uptime), decode_time(downtime)};
-  return checksum == compute_clock_checksum(peer, record) ? record : PeerClockRecord{};
+  const auto [boot_hash, peer_time, uptime, downtime] = load_clock_row(database_, peer);
+  PeerClockRecord record{boot_hash, decode_time(peer_time), decode_time(uptime), decode_time(downtime)};
+  const auto [wall_boot_hash, wall_uptime, local_offset, peer_offset] =
+      load_clock_row(database_, peer + kWallOffsetsSuffix);
+  if (boot_hash != 0 && wall_boot_hash == boot_hash && wall_uptime == uptime) {
+    record.wall_offsets = {decode_time(local_offset), decode_time(peer_offset)};
+  }
+  return record;
 }
 
 void Store::save_peer_clock(const std::string& peer, const PeerClockRecord& record) {
-  database_.execute_statement("REPLACE INTO peer_clocks VALUES (NULL, ?, ?, ?, ?, ?, ?)", peer, record.boot_hash,
-                              encode_time(record.peer_time), encode_time(record.uptime), encode_time(record.downtime),
-                              compute_clock_checksum(peer, record));
+  const std::uint64_t uptime = encode_time(record.uptime);
+  save_clock_row(database_, peer,
+                 {record.boot_hash, encode_time(record.peer_time), uptime, encode_time(record.downtime)});
+  if (const std::optional<WallOffsets>& offsets = record.wall_offsets) {
+    save_clock_row(database_, peer + kWallOffsetsSuffix,
+                   {record.boot_hash, uptime, encode_time(offsets->local), encode_time(offsets->peer)});
+  }
+}
+
+RunRecord Store::load_run_record() {
+  const ClockColumns columns = load_clock_row(database_, kRunRecordName);
+  return {columns[0], columns[1], columns[2] != 0};
+}
+
+void Store::save_run_record(const RunRecord& record) {
+  save_clock_row(database_, kRunRecordName, {record.run_number, record.birth_hash, record.has_clock_lagged ? 1U : 0U});
 }
 
 std::optional<StoredEpoch> Store::find_next_epoch(std::uint64_t position) {

@@ -50,6 +50,8 @@ class Store {
   // A damaged record counts as missing.
   PeerClockRecord load_peer_clock(const std::string& peer);
   void save_peer_clock(const std::string& peer, const PeerClockRecord& record);
+  RunRecord load_run_record();
+  void save_run_record(const RunRecord& record);
 
   // Each returns the first epoch at or after `position`. That of an unfinished epoch is its key.
   std::optional<StoredEpoch> find_next_epoch(std::uint64_t position);

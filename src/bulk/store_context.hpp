@@ -30,14 +30,18 @@ struct StoreContext {
   std::uint64_t lost_count = 0;
   StoreHistory history;
   std::uint32_t boot_hash = 0;
-  // By how much the wall clock has been set back since it measured the downtime before this boot.
-  Duration boot_downtime_error{};
+  Duration wall_time{};  // At `now`.
+  // The wall clock minus the store time at the last commit before the store was opened, if that is known.
+  std::optional<Duration> initial_wall_offset;
   TimePoint start_time{};  // When this process first opened the store.
+  Duration start_wall_time{};
+  bool has_clock_lagged = false;  // As in RunRecord.
 
   std::size_t peer_count = 0;
   BulkUsage usage;
-  std::uint64_t partial_cost = 0;  // Of messages that are being received, at their full size.
-  std::uint64_t disk_budget = 0;   // The payload bytes that the file system can take in this transaction.
+  std::uint64_t partial_cost = 0;      // Of messages that are being received, at their full size.
+  std::uint64_t inbox_name_bytes = 0;  // Of the peer's and the stream's name, for each message of the inboxes.
+  std::uint64_t disk_budget = 0;       // The payload bytes that the file system can take in this transaction.
   std::uint64_t unwritten_bytes =
       0;  // The rest of the messages that are being received, to which disk_budget is promised.
   bool has_reserve = false;

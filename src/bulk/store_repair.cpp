@@ -16,9 +16,6 @@ namespace {
 const std::string kPartialName = "repairing.db";
 const std::string kCompleteName = "repaired.db";
 
-// No time counts as having passed since a commit at this time.
-constexpr Duration kUnknownWallTime = Duration::max();
-
 // Past a damaged row, this many positions are tried one by one, and then at doubling distances.
 constexpr std::uint64_t kLinearProbeCount = 4096;
 constexpr std::uint64_t kMaxPosition = std::uint64_t{1} << 62;
@@ -68,7 +65,10 @@ class StoreCopier {
       entry = copy_messages(entry->second.mailbox, entry->second.epoch) ? std::next(entry) : epochs.erase(entry);
     }
     for (auto& [key, stored] : epochs) {
-      if (!header) stored.epoch.outbound.downtime_error = {};
+      if (!header) {
+        stored.epoch.outbound.downtime_error = {};
+        stored.epoch.outbound.wall_offset.reset();
+      }
       target_.save_epoch(stored.peer, stored.mailbox, prepare_epoch(stored));
       if (stored.mailbox == Mailbox::kOutbox) target_.save_epoch_copy(stored.peer, stored.epoch);
     }
@@ -124,6 +124,7 @@ class StoreCopier {
     const bool are_copies_whole =
         scan_readable_rows(std::bind_front(&Store::find_next_epoch_copy, &source_), [&](StoredEpoch copy) {
           copy.epoch.usage = {};
+          copy.epoch.outbound.wall_offset.reset();
           copy.epoch.resolved_sequence = copy.epoch.outbound.consumed_sequence;
           if (epochs.emplace(copy.position, copy).second) has_rebuilt_epochs_ = true;
           return copy.position;

@@ -51,6 +51,8 @@ class Volume {
   // Describes the inode of `name`, which may be "." or "..". It lasts through a reboot, and changes if the file is
   // written, moved or replaced. It is empty if there is no such file.
   [[nodiscard]] virtual std::string get_change_stamp(const std::string& name) const = 0;
+  // Describes when the file `name` was created, which no write changes. It is empty if there is no such file.
+  [[nodiscard]] virtual std::string get_birth_stamp(const std::string& name) const = 0;
   // Both are durable when they return, and do nothing if there is no file `name`.
   virtual void rename_file(const std::string& name, const std::string& new_name) = 0;
   virtual void remove_file(const std::string& name) = 0;

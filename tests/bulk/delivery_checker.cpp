@@ -30,6 +30,8 @@ bool DeliveryChecker::is_post_pending(const Stream& stream) {
 
 // An old copy of the sender's disk can measure an earlier jump again.
 bool DeliveryChecker::may_have_expired(const Stream& stream, const Message& message) {
+  // Once its own clock has proved wrong, the sender measures a downtime with the peer's, and cannot divide it by boots.
+  if (stream.has_clock_lagged && message.boot_count != network_.get_node(stream.source).boot_count) return true;
   const Duration jump = stream.clock_advance - (message.has_sender_lost_disk ? Duration{} : message.clock_advance);
   return network_.get_elapsed_time() - message.post_time + jump >= network_.get_node(stream.source).settings.lifetime;
 }
@@ -45,8 +47,10 @@ void DeliveryChecker::post_message(std::size_t stream_index, std::size_t size) {
   if (!network_.get_node(stream.source).core) return;
   const bool is_repeated = is_post_pending(stream);
   if (!is_repeated) {
-    stream.messages.push_back(
-        {.size = size, .post_time = network_.get_elapsed_time(), .clock_advance = stream.clock_advance});
+    stream.messages.push_back({.size = size,
+                               .post_time = network_.get_elapsed_time(),
+                               .clock_advance = stream.clock_advance,
+                               .boot_count = network_.get_node(stream.source).boot_count});
   }
   const std::size_t index = stream.messages.size() - 1;
   Message& message = stream.messages.back();
@@ -264,12 +268,12 @@ void DeliveryChecker::damage_payload(std::size_t stream_index, std::size_t choic
   const Bytes prefix = make_message(index, kPrefixBytes);
   const std::size_t node = choice % 2 == 0 ? stream.source : stream.destination;
   network_.stop_node(node);
-  MemoryVolume::Snapshot disk = network_.get_node(node).volume.take_snapshot();
+  MemoryVolume::Image disk = network_.get_node(node).volume.take_image();
   for (const char* name : {kDatabaseName, kPayloadFileName}) {
-    const auto match = std::ranges::search(disk[name], prefix);
+    const auto match = std::ranges::search(disk.files[name], prefix);
     if (match.empty()) continue;
     match.back() ^= 1 << choice / 8 % 8;
-    network_.get_node(node).volume.restore_snapshot(disk);
+    network_.get_node(node).volume.restore_image(disk);
     // The messages of all streams with this index have the same prefix.
     for (Stream& other : streams_) {
       if (index >= other.messages.size() || (other.source != node && other.destination != node)) continue;
@@ -348,6 +352,7 @@ void DeliveryChecker::record_disk_loss(std::size_t node, bool is_wiped) {
 void DeliveryChecker::record_clock_jump(std::size_t node, Duration jump) {
   for (Stream& stream : streams_) {
     if (stream.source != node) continue;
+    stream.has_clock_lagged |= jump < Duration{};
     stream.clock_advance += std::max(jump, Duration{});
   }
 }

@@ -18,12 +18,12 @@ class BulkLogSpaceTest : public BulkTransferTest {
     network_.run_for(20s, 100ms);
   }
 
-  std::size_t drain_inbox() {
+  std::size_t drain_inbox(const std::string& stream = "log") {
     std::size_t count = 0;
     BulkCore& core = network_.get_core(1);
     for (int second = 0; second < 5; ++second, network_.run_for(1s, 100ms)) {
-      while (const auto message = core.read_inbox({"node-0", "log"}, network_.get_time(1)).value_or(std::nullopt)) {
-        if (!core.acknowledge_message({"node-0", "log"}, message->id, network_.get_time(1))) break;
+      while (const auto message = core.read_inbox({"node-0", stream}, network_.get_time(1)).value_or(std::nullopt)) {
+        if (!core.acknowledge_message({"node-0", stream}, message->id, network_.get_time(1))) break;
         ++count;
       }
     }
@@ -38,6 +38,24 @@ TEST_F(BulkLogSpaceTest, BackupWithoutTheReserveDrainsOnAFullDisk) {
   get_volume(1).set_capacity(0);
   network_.start_node(1);
   EXPECT_EQ(drain_inbox(), kMessageCount);
+}
+
+TEST_F(BulkLogSpaceTest, InboxOfSmallKeyedMessagesDrainsOnAFullDisk) {
+  constexpr std::size_t kCount = 1500;
+  for (const std::size_t name_size : {std::size_t{3}, kMaxStreamNameBytes}) {
+    const std::string stream(name_size, 's');
+    get_volume(1).set_capacity(1'000'000'000);
+    network_.set_connected(0, 1, false);
+    for (std::size_t index = 0; index < kCount; ++index) ASSERT_TRUE(try_post(0, stream, std::to_string(index)));
+    // A retried message adds its id too.
+    network_.run_for(602s, 1s);
+    while (retry_messages() > 0) {
+    }
+    network_.set_connected(0, 1, true);
+    network_.run_for(30s, 100ms);
+    get_volume(1).set_capacity(0);
+    EXPECT_EQ(drain_inbox(stream), kCount) << "name size " << name_size;
+  }
 }
 
 // The other program takes the space after the store has seen it as free, at each operation of the start in turn.

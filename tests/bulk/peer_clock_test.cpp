@@ -96,6 +96,95 @@ TEST_F(BulkPeerClockTest, WallClockThatIsCorrectedBeforeThePeerAnswersCounts) {
   }
 }
 
+// A host without a real-time clock boots with the time of its stop, and may get the correct time later.
+class BulkLaggingClockTest : public BulkPeerClockTest {
+ protected:
+  static constexpr Duration kCorrectOffset = 500'000h;
+
+  void reset_clocks() {
+    for (const std::size_t node : {0, 1}) {
+      network_.get_node(node).wall_offset = kCorrectOffset;
+      network_.restart_node(node);
+    }
+  }
+  void correct_sender_clock() {
+    network_.get_node(0).wall_offset = kCorrectOffset;
+    network_.run_for(6s, 100ms);
+  }
+  void check_arrival(MessageId id, Duration age) {
+    EXPECT_EQ(end_outage(), age < 600s ? std::vector{id} : std::vector<MessageId>{}) << "age " << age / 1s << " s";
+  }
+};
+
+TEST_F(BulkLaggingClockTest, PeersWallClockHasNoEffectUntilTheSendersHasLagged) {
+  for (const Duration step : {-24h, 24h}) {
+    for (const Duration downtime : {1s, 590s, 610s}) {
+      reset_clocks();
+      const MessageId id = post_during_outage();
+      network_.get_node(1).wall_offset += step;
+      reboot_sender(downtime, 0s);
+      reboot_node(1);
+      check_arrival(id, downtime);
+    }
+  }
+}
+
+TEST_F(BulkLaggingClockTest, EitherCorrectWallClockMeasuresTheDowntimeOfBothNodes) {
+  reset_clocks();
+  network_.run_for(1s);
+  reboot_sender(1h, -2h);
+  for (const std::size_t node : {0, 1}) {
+    for (const Duration lag : {1h, 24h, 490'000h}) {
+      for (const bool lags_before_reboot : {false, true}) {
+        for (const Duration downtime : {1s, 590s, 610s, 100'000s}) {
+          SCOPED_TRACE(fmt::format("node {}, lag {} h, before the reboot: {}", node, lag / 1h, lags_before_reboot));
+          reset_clocks();
+          network_.get_node(node).wall_offset = kCorrectOffset - (lags_before_reboot ? lag : Duration{});
+          const MessageId id = post_during_outage();
+          network_.cut_power(0);
+          network_.get_node(node).wall_offset = kCorrectOffset - (lags_before_reboot ? Duration{} : lag);
+          reboot_sender(downtime, 0s);
+          reboot_node(1);
+          check_arrival(id, downtime);
+        }
+      }
+    }
+  }
+}
+
+TEST_F(BulkLaggingClockTest, CorrectionAfterTheStartCountsAlsoInALaterBoot) {
+  for (const bool has_second_boot : {false, true}) {
+    for (const Duration downtime : {100s, 550s, 650s, 100'000s}) {
+      reset_clocks();
+      // Only a correction in the current boot needs the peer's confirmation.
+      if (has_second_boot) network_.get_node(1).wall_offset = {};
+      const MessageId id = post_during_outage();
+      reboot_sender(downtime, -downtime);
+      correct_sender_clock();
+      if (has_second_boot) reboot_sender(1s, 0s);
+      reboot_node(1);
+      check_arrival(id, downtime);
+    }
+  }
+}
+
+TEST_F(BulkLaggingClockTest, MessageThatIsPostedBetweenTwoRebootsKeepsItsAge) {
+  for (const bool is_corrected : {false, true}) {
+    for (const Duration downtime : {100s, 650s, 100'000s}) {
+      reset_clocks();
+      network_.run_for(2s, 100ms);
+      network_.set_connected(0, 1, false);
+      // Without a correction, the peer's sum of both downtimes is the only measure.
+      const Duration first_downtime = is_corrected ? 10h : 10s;
+      reboot_sender(first_downtime, -first_downtime);
+      if (is_corrected) correct_sender_clock();
+      const MessageId id = post_message(10);
+      reboot_sender(downtime, -downtime);
+      check_arrival(id, downtime);
+    }
+  }
+}
+
 TEST_F(BulkPeerClockTest, MessageExpiresWithoutThePeerOnceTheUptimeExceedsItsLifetime) {
   const MessageId id = post_during_outage();
   reboot_sender(1s, 1h);
@@ -105,6 +194,34 @@ TEST_F(BulkPeerClockTest, MessageExpiresWithoutThePeerOnceTheUptimeExceedsItsLif
   EXPECT_EQ(get_status(0).usage.expired.count, 1);
   EXPECT_EQ(retry_messages(), 1);
   EXPECT_THAT(end_outage(), ElementsAre(id));
+}
+
+TEST_F(BulkLaggingClockTest, RetryTakesAMessageWhoseLifetimeEndedWithoutPower) {
+  reset_clocks();
+  const MessageId id = post_during_outage();
+  reboot_sender(700s, 0s);
+  EXPECT_EQ(get_info(id).remaining_lifetime, 0s);
+  EXPECT_EQ(retry_messages(), 1);
+  EXPECT_THAT(end_outage(), ElementsAre(id));
+}
+
+TEST_F(BulkLaggingClockTest, BacklogThatAWrongClockExpiredIsStoredAgain) {
+  reset_clocks();
+  constexpr std::size_t kCount = 2500;
+  post_during_outage();
+  network_.run_for(400s, 1s);
+  for (std::size_t index = 1; index < kCount; ++index) post_message(10);
+  const MessageId id = post_message(10);
+  reboot_sender(300s, 1h);
+  ASSERT_TRUE(network_.get_core(0).retry_messages({.id = MessageId{1, 1}}, {}, network_.get_time(0)));
+  network_.run_for(1s, 100ms);
+  EXPECT_TRUE(get_info(id).may_have_arrived);
+  ASSERT_EQ(get_status(0).usage.expired.count, kCount + 1);
+  network_.update_settings(1, {.max_bytes = 0});
+  ASSERT_THAT(end_outage(), IsEmpty());
+  EXPECT_EQ(get_status(0).usage.stored.count, kCount);
+  network_.run_for(300s, 1s);
+  EXPECT_EQ(get_status(0).usage.stored.count, 0);
 }
 
 TEST_F(BulkPeerClockTest, ReadOnlyStoreCorrectsLifetimesToo) {

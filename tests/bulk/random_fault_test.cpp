@@ -35,6 +35,8 @@ class FaultSimulation {
       checker_.add_stream(source, destination, std::to_string(index));
     }
     for (std::size_t node = 0; node < faults_.size(); ++node) {
+      // A peer does not learn the time of a wall clock that is near 0.
+      if (seed % 13 < 10) network_.get_node(node).wall_offset = 500'000h;
       if (seed % 11 < 4) network_.get_node(node).volume.enable_copy_on_write();
       network_.get_node(node).volume.set_fault_injector([&fault = faults_[node], this](DiskOperation operation) {
         if (operation == DiskOperation::kRead && draw_chance(fault.read_error_ratio)) return DiskOutcome::kFail;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "bulk/disk_volume.hpp"
+#include "bulk/run_marker.hpp"
 #include "bulk/stop_record.hpp"
 #include "transfer_fixture.hpp"
 
@@ -155,6 +156,60 @@ TEST_F(BulkRebootTest, StreamThatThePeerNeverSawFollowsAGapAfterAWipeOrARestore)
     }
     network_.run_for(25h, 1min);
   }
+}
+
+TEST_F(BulkRebootTest, BackupThatIsRestoredAcrossARebootMarksTheGap) {
+  EXPECT_FALSE(consume_gap_mark("log"));
+  network_.stop_node(0);
+  const MemoryVolume::Snapshot backup = get_volume(0).take_snapshot();
+  network_.set_connected(0, 1, false);
+  network_.start_node(0);
+  for (const char* stream : {"log", "other"}) post_message(20, stream);
+  network_.cut_power(0);
+  network_.restart_node(0, backup);
+  network_.set_connected(0, 1, true);
+  for (const bool is_first : {true, false}) {
+    for (const char* stream : {"log", "other"}) EXPECT_EQ(consume_gap_mark(stream), is_first);
+    reboot_node(0);
+  }
+}
+
+TEST_F(BulkRebootTest, WipeBeforeTheFirstContactMarksTheGapWithinOneBoot) {
+  network_.set_connected(0, 1, false);
+  post_message(20);
+  network_.restart_node(0, {});
+  network_.set_connected(0, 1, true);
+  EXPECT_TRUE(consume_gap_mark("log"));
+  EXPECT_FALSE(consume_gap_mark("log"));
+}
+
+TEST(BulkRunMarkerTest, DetectsADatabaseThatIsOverwrittenInPlaceOrCopied) {
+  const std::filesystem::path root = fmt::format("{}/run-marker-{}", testing::TempDir(), getpid());
+  // Returns whether the store was restored.
+  const auto run_store = [&](const char* directory) {
+    DiskVolume volume(root / directory);
+    volume.prepare_directory();
+    Store store(volume, StoreAccess::kReadWrite);
+    RunMarker marker(volume, store);
+    const bool is_restored = marker.is_restored();
+    marker.create_file(false);
+    marker.remove_previous_file();
+    store.flush_log();
+    return is_restored;
+  };
+  const auto copy_database = [&](const char* source, const char* destination) {
+    std::filesystem::create_directory(root / destination);
+    std::filesystem::copy_file(root / source / kDatabaseName, root / destination / kDatabaseName,
+                               std::filesystem::copy_options::overwrite_existing);
+  };
+  for (int count = 0; count < 3; ++count) EXPECT_FALSE(run_store("store"));
+  copy_database("store", "backup");
+  EXPECT_FALSE(run_store("store"));
+  copy_database("backup", "store");
+  EXPECT_TRUE(run_store("store"));
+  EXPECT_FALSE(run_store("store"));
+  EXPECT_TRUE(run_store("backup"));
+  std::filesystem::remove_all(root);
 }
 
 TEST_F(BulkRebootTest, RepeatKeepsItsMarkWhenItsSenderIsWiped) {

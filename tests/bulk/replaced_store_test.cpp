@@ -9,24 +9,48 @@ namespace kestrel {
 namespace {
 
 // The parameter is the number of messages that are confirmed before the mount.
-class BulkLateMountTest : public BulkTransferTest, public testing::WithParamInterface<std::size_t> {};
+class BulkLateMountTest : public BulkTransferTest, public testing::WithParamInterface<std::size_t> {
+ protected:
+  void mount_disk(const MemoryVolume::Image& disk) {
+    // The errors close the store, as the change of its files does.
+    get_volume(0).set_fault_injector([](DiskOperation) { return DiskOutcome::kFail; });
+    ASSERT_FALSE(try_post(1));
+    network_.run_for(3s);
+    get_volume(0).restore_image(disk);
+    get_volume(0).set_fault_injector({});
+  }
+};
 
 TEST_P(BulkLateMountTest, CountsTheHiddenMessagesAndMarksTheirGap) {
   network_.set_connected(0, 1, false);
   for (int index = 0; index < 5; ++index) post_message(10);
   network_.stop_node(0);
-  const MemoryVolume::Snapshot disk = get_volume(0).take_snapshot();
+  const MemoryVolume::Image disk = get_volume(0).take_image();
   network_.cut_power(0);
   network_.restart_node(0, {});
   network_.run_for(1s);
   for (std::size_t index = 0; index < GetParam(); ++index) post_message(20);
 
-  // The errors close the store, as the change of its files does.
-  get_volume(0).set_fault_injector([](DiskOperation) { return DiskOutcome::kFail; });
-  ASSERT_FALSE(try_post(1));
-  network_.run_for(3s);
-  get_volume(0).restore_snapshot(disk);
-  get_volume(0).set_fault_injector({});
+  mount_disk(disk);
+  network_.set_connected(0, 1, true);
+  network_.run_for(5s);
+  EXPECT_EQ(get_status(0).lost_count, GetParam());
+  EXPECT_EQ(consume_inbox().size(), 5);
+  post_message(30);
+  network_.run_for(1s);
+  EXPECT_EQ(read_inbox().value().follows_gap, GetParam() > 0);
+}
+
+TEST_P(BulkLateMountTest, MessagesThatAnUnmountUncoversAreNotLost) {
+  network_.set_connected(0, 1, false);
+  for (int index = 0; index < 5; ++index) post_message(10);
+  const MemoryVolume::Image disk = get_volume(0).take_image();
+  mount_disk({});
+  network_.run_for(5s);
+  ASSERT_EQ(get_status(0).lost_count, 5);
+  for (std::size_t index = 0; index < GetParam(); ++index) post_message(20);
+
+  mount_disk(disk);
   network_.set_connected(0, 1, true);
   network_.run_for(5s);
   EXPECT_EQ(get_status(0).lost_count, GetParam());

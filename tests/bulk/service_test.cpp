@@ -107,6 +107,24 @@ TEST_F(BulkServiceTest, StatusReportsAStepThatDoesNotEnd) {
   EXPECT_TRUE(wait_until([&] { return service->get_status().is_available; }));
 }
 
+TEST_F(BulkServiceTest, ParallelPostsWaitForTheRateBeforeTheirAdmission) {
+  constexpr TimePoint kNow{1h};
+  BulkServiceOptions options = make_service_options(get_directory(0), 0, 2);
+  options.read_monotonic_time = [&] { return kNow; };
+  const auto service = BulkService::start(std::move(options)).value();
+  service->get_channel_handler().handle_channel_open(PeerId{1}, kNow);
+  std::vector<std::future<bool>> posts(8);
+  for (std::future<bool>& post : posts) {
+    post = std::async(std::launch::async,
+                      [&] { return service->post_message({"node-1", "log"}, Bytes(1'500'000)).has_value(); });
+  }
+  EXPECT_TRUE(wait_until([&] { return service->get_status().usage.stored.count >= 2; }));
+  // Each call takes a commit, in which the other posts could be stored.
+  for (int count = 0; count < 20; ++count) EXPECT_TRUE(service->list_streams());
+  service->get_channel_handler().handle_channel_state(PeerId{1}, {true, 8000}, kNow);
+  EXPECT_EQ(std::ranges::count_if(posts, [](std::future<bool>& post) { return post.get(); }), 2);
+}
+
 TEST_F(BulkServiceTest, ReloadAppliesBeforeTheNextCall) {
   const auto service = start_service(0);
   service->update_settings({.max_bytes = 1000}, {{PeerId{5}, "new"}});
@@ -118,9 +136,9 @@ TEST_F(BulkServiceTest, ReloadAppliesBeforeTheNextCall) {
 
 TEST_F(BulkServiceTest, SecondServiceCannotOpenTheStore) {
   auto service = start_service(0);
+  const MessageId id = service->post_message({"node-1", "log"}, {})->id;
   EXPECT_THAT(BulkService::start(make_service_options(get_directory(0), 0, 2)).error().message,
               HasSubstr("another daemon"));
-  const MessageId id = service->post_message({"node-1", "log"}, {})->id;
   service.reset();
   EXPECT_TRUE(start_service(0)->get_message_info({"node-1", "log"}, id));
 }

@@ -4,10 +4,12 @@ program takes all freed space".
 
 Fault: root fills an ext4 disk, including its reserved blocks, so no freed block is available to the daemon's user. The
 store has its reserve, and an inbox of keyed messages. Acknowledgements stop with 507. --control posts without keys.
+--btrfs uses a copy-on-write file system, and requires btrfs-progs.
 """
 
 import contextlib
 import os
+import sys
 import time
 
 from lib.load import run_command, wait_until
@@ -31,7 +33,7 @@ def run_scenario():
     post.command_prefix = get_unprivileged_prefix(USER_ID)
     image = post.directory / "disk.img"
     run_command("truncate", "--size", "1G", image)
-    run_command("mkfs.ext4", "-q", "-b", "4096", image)
+    run_command(*(["mkfs.btrfs"] if "--btrfs" in sys.argv else ["mkfs.ext4", "-b", "4096"]), "-q", image)
     run_command("mount", "-o", "loop", image, post.state_directory)
     try:
         post.directory.parent.chmod(0o755)
