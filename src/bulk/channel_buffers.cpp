@@ -283,8 +283,9 @@ void ChannelBuffers::start_session(PeerId peer, Channel& channel, std::uint64_t 
 void ChannelBuffers::handle_frame(PeerId peer, Channel& channel, ByteView frame, TimePoint peer_time, TimePoint now) {
   const std::optional<BulkFrame> decoded = decode_bulk_frame(frame);
   if (const auto* start = decoded ? std::get_if<StartFrame>(&*decoded) : nullptr) {
-    channel.peer_clock = {.boot_hash = start->boot_hash,
-                          .boot_wall_time = std::chrono::seconds(start->boot_wall_time_s)};
+    channel.peer_clock = {.boot_hash = start->boot_hash};
+  } else if (const auto* clock = decoded ? std::get_if<ClockFrame>(&*decoded) : nullptr) {
+    channel.peer_clock.boot_wall_time = std::chrono::seconds(clock->boot_wall_time_s);
   }
   channel.peer_clock.peer_time = peer_time;
   channel.peer_clock.local_time = now;

@@ -78,6 +78,7 @@ class BulkCore::Driver {
       operations();
       return {};
     }
+    retained_state_.wall_time = environment_.read_wall_time();
     const bool is_committed = (is_writable() || schedule_.check_timeout(now)) && run_writing_step(operations, now);
     if (!is_writable() && !schedule_.check_timeout(now)) run_read_only_step(now);
     if (is_committed) return {};

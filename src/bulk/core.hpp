@@ -23,6 +23,7 @@ struct BulkEnvironment {
   std::string boot_id;
   // Returns the time since 1970. It measures only the time that passes between boots.
   std::function<Duration()> read_wall_time = [] { return Duration{}; };
+  bool has_real_time_clock = true;
   // The number that save_commit_number last got during this boot. It must not be kept on the store's disk. Without it,
   // each inbox stays closed until its peer answers.
   std::optional<std::uint64_t> commit_number;

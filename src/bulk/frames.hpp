@@ -67,7 +67,7 @@ struct BeginFrame {
   std::uint64_t offset = 0;     // Not 0 when a transfer resumes.
   std::uint64_t expiry_ms = 0;  // On the sender's monotonic clock, or 0 if the message does not expire.
   MessageId origin;
-  std::uint64_t posting_number = 0;
+  std::uint64_t posting_number = 0;  // 0 if the sender may have lost an earlier use of `key`.
   MessageKey key;
   bool operator==(const BeginFrame&) const = default;
 };
@@ -83,7 +83,7 @@ struct DataFrame {
 // From the sender: the remaining messages up to `last_sequence` will not be sent.
 struct SkipFrame {
   std::uint64_t last_sequence = 0;
-  std::uint64_t delivered_count = 0;  // Those among them that were retries of a message which had arrived.
+  std::uint64_t delivered_count = 0;  // Those among them that were retries, and so have been counted or have arrived.
   bool operator==(const SkipFrame&) const = default;
 };
 
@@ -116,7 +116,6 @@ struct StartFrame {
   std::uint32_t store_id = 0;   // Changes if this side's store is wiped. A read-only store of format 1 has 0.
   // Unless 0, the window limit is kMaxCreditWindowBytes, and the space limit is 2 to this power.
   std::uint64_t space_exponent = 0;
-  std::uint64_t boot_wall_time_s = 0;  // This side's wall clock minus its monotonic clock, or 0 if that is negative.
 
   bool operator==(const StartFrame&) const = default;
   [[nodiscard]] CreditFrame get_credit() const {
@@ -124,9 +123,16 @@ struct StartFrame {
   }
 };
 
+// Follows the StartFrame of a side that doubts its wall clock, and the other side answers it.
+struct ClockFrame {
+  bool is_query = false;
+  std::uint64_t boot_wall_time_s = 0;  // This side's wall clock minus its monotonic clock, or 0 if that is negative.
+  bool operator==(const ClockFrame&) const = default;
+};
+
 // The index of an alternative is its type byte.
 using BulkFrame = std::variant<HelloFrame, SyncEndFrame, SyncReplyFrame, EpochFrame, ForgetFrame, SelectFrame,
-                               BeginFrame, DataFrame, SkipFrame, AckFrame, CreditFrame, StartFrame>;
+                               BeginFrame, DataFrame, SkipFrame, AckFrame, CreditFrame, StartFrame, ClockFrame>;
 
 void append_bulk_frame(Bytes& output, const BulkFrame& frame);
 // Returns the size of the frame that starts with `prefix`, or a lower bound above prefix.size() if the length field is

@@ -59,6 +59,10 @@ void IdentityTables::save_posted_key(const StreamAddress& address, std::string_v
                               key.body_hash);
 }
 
+void IdentityTables::move_posted_keys(const std::string& peer, const std::string& new_peer) {
+  database_.execute_statement("UPDATE OR IGNORE idempotency_keys SET peer = ? WHERE peer = ?", new_peer, peer);
+}
+
 bool IdentityTables::has_acknowledged_key(const StreamAddress& address, const MessageKey& key) {
   Query query = database_.start_query(
       "SELECT post_time_s FROM acknowledged_keys WHERE peer = ? AND stream = ? AND name_hash = ? AND body_hash = ?",

@@ -24,6 +24,8 @@ class IdentityTables {
 
   std::optional<PostedKey> find_posted_key(const StreamAddress& address, std::string_view name);
   void save_posted_key(const StreamAddress& address, std::string_view name, const PostedKey& key);
+  // Leaves each key that `new_peer` has too.
+  void move_posted_keys(const std::string& peer, const std::string& new_peer);
 
   // False if the sender may have deleted its own record of the key in between, because `key` is then a new message's.
   bool has_acknowledged_key(const StreamAddress& address, const MessageKey& key);

@@ -264,13 +264,15 @@ void Inbox::append_fragment(Epoch& epoch, ByteView bytes) {
 
 void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame) {
   const StreamMarks marks = take_marks(epoch);
+  // A wiped sender does not know that it has lost its keys.
+  const bool may_be_lost_key = frame.key.name_hash != 0 && context_.get_uptime() < record_.gap_timeout;
   const MessageRow row{.sequence = ++epoch.resolved_sequence,
                        .origin = frame.origin,
                        .key = frame.key,
                        .payload_key = epoch.inbound.partial.payload_key,
                        .size = epoch.inbound.partial.size,
                        .state = RowState::kReceived,
-                       .posting_number = frame.posting_number,
+                       .posting_number = may_be_lost_key ? 0 : frame.posting_number,
                        .expired_count = marks.expired_count,
                        .follows_gap = marks.has_gap};
   if (epoch.usage.inbox.count == 0) epoch.inbound.deleted_sequence = row.sequence - 1;
@@ -313,11 +315,6 @@ Result<> Inbox::skip_messages(Epoch& epoch, const SkipFrame& frame) {
   return {};
 }
 
-bool Inbox::has_first_copy(const std::string& stream, MessageId id) {
-  const FirstCopy copy = find_first_copy(stream, id);
-  return copy == FirstCopy::kHeld || copy == FirstCopy::kAcknowledged;
-}
-
 Inbox::FirstCopy Inbox::find_first_copy(const std::string& stream, MessageId id) {
   const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
   if (!epoch || epoch->stream != stream || id.sequence > epoch->resolved_sequence) return FirstCopy::kAbsent;
@@ -339,14 +336,15 @@ bool Inbox::is_duplicate(const Epoch& epoch, const MessageRow& row) {
 // A message that is posted again after a purge has a new posting number, so uncertain_number cannot be compared with
 // it.
 bool Inbox::may_have_lost_first_copy(const std::string& stream, MessageId id) {
-  if (record_.uncertain_number > 0 || record_.held_number > 0) return true;
+  if (may_have_lost_records()) return true;
   const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
   return !epoch || id.sequence <= epoch->inbound.lost_sequence || find_first_copy(stream, id) == FirstCopy::kForgotten;
 }
 
 bool Inbox::may_be_in_lost_disk(const MessageRow& row) const {
-  return !has_watermarks() || row.payload_key < context_.recovery_key ||
-         row.posting_number <= (row.payload_key < record_.held_key ? record_.held_number : record_.uncertain_number);
+  if (!has_watermarks() || row.payload_key < context_.recovery_key) return true;
+  if (row.posting_number == 0) return may_have_lost_records();
+  return row.posting_number <= (row.payload_key < record_.held_key ? record_.held_number : record_.uncertain_number);
 }
 
 std::optional<MessageLocation> Inbox::find_first_message(const std::string& stream) {

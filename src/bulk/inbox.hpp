@@ -55,8 +55,6 @@ class Inbox {
   void commit_message(Epoch& epoch, const BeginFrame& frame);
   void discard_partial_message(Epoch& epoch);
   Result<> skip_messages(Epoch& epoch, const SkipFrame& frame);
-  // Whether the message `id`, which may be zero, is held or acknowledged at its first position.
-  bool has_first_copy(const std::string& stream, MessageId id);
 
   // Discards the partial messages of `stream`, or of all if it is empty, whose timeout is at or before `time`.
   void discard_partial_messages(const std::string& stream, TimePoint time);
@@ -77,6 +75,8 @@ class Inbox {
   [[nodiscard]] bool has_watermarks() const { return record_.recovery_key == context_.recovery_key; }
   FirstCopy find_first_copy(const std::string& stream, MessageId id);
   bool may_have_lost_first_copy(const std::string& stream, MessageId id);
+  // Whether the peer had sent anything before a start of this node that may have followed the loss of a disk.
+  [[nodiscard]] bool may_have_lost_records() const { return record_.uncertain_number > 0 || record_.held_number > 0; }
   bool is_duplicate(const Epoch& epoch, const MessageRow& row);
   [[nodiscard]] bool may_be_in_lost_disk(const MessageRow& row) const;
   std::optional<MessageLocation> find_first_message(const std::string& stream);

@@ -87,11 +87,15 @@ bool OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
 
 void OpenStore::begin_step(TimePoint now) {
   context_.now = now;
-  context_.wall_time = environment_.read_wall_time();
+  context_.wall_time = retained_state_.wall_time;
   context_.batch_message_count = context_.batch_page_count = 0;
   if (!context_.is_read_only) disk_manager_.update_budget();
   store_.begin_transaction();
-  if (!context_.is_read_only) disk_manager_.spend_padding();
+  if (context_.is_read_only) return;
+  disk_manager_.spend_padding();
+  for (const auto& [spare_name, storage_name] : std::exchange(merged_names_, {})) {
+    store_.get_identities().move_posted_keys(spare_name, storage_name);
+  }
 }
 
 void OpenStore::commit_step() {
@@ -196,11 +200,11 @@ PeerEndpoint& OpenStore::open_peer(const std::string& name) {
 // disk the store opens many times before a commit.
 void OpenStore::restore_clock(const std::optional<StoreHeader>& header) {
   if (!retained_state_.first_clock_reading) {
-    retained_state_.first_clock_reading = {context_.now, environment_.read_wall_time()};
+    retained_state_.first_clock_reading = {context_.now, retained_state_.wall_time};
   }
   context_.start_time = retained_state_.first_clock_reading->monotonic_time;
   context_.start_wall_time = retained_state_.first_clock_reading->wall_time;
-  context_.has_clock_lagged = store_.load_run_record().has_clock_lagged;
+  context_.has_clock_lagged = !environment_.has_real_time_clock || store_.load_run_record().has_clock_lagged;
   const Duration monotonic_time = context_.now.time_since_epoch();
   context_.clock_offset = -monotonic_time;
   if (!header) return;
@@ -231,7 +235,8 @@ void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers) {
   std::map<std::string, PeerUse> uses;
   for (const StoredEpoch& stored : epochs) uses[stored.peer].add_epoch(stored.mailbox, stored.epoch);
   peer_names_.bind_peers(peers, uses);
-  for (const auto& [spare_name, storage_name] : peer_names_.get_merged_names()) {
+  merged_names_ = peer_names_.get_merged_names();
+  for (const auto& [spare_name, storage_name] : merged_names_) {
     merge_outboxes(epochs, spare_name, storage_name);
   }
   for (StoredEpoch& stored : epochs) {

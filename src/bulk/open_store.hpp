@@ -24,6 +24,7 @@ struct RetainedState {
   };
 
   std::optional<ClockReading> first_clock_reading;
+  Duration wall_time{};  // At the monotonic time of the current step. Opening the store can take long after it.
   std::optional<std::uint64_t> commit_number;  // Of the last commit during this boot.
   std::uint64_t stop_record = 0;               // From load_stop_record.
 
@@ -89,6 +90,7 @@ class OpenStore {
   std::unordered_map<const PeerEndpoint*, TimePoint> peer_timeouts_;
 
   std::vector<MissingMessages> missing_messages_ = retained_state_.missing_messages;
+  std::map<std::string, std::string> merged_names_;  // As in PeerNames, until the first step moves their keys.
   bool is_first_step_ = true;
   std::uint64_t commit_number_ = 0;
   // What limited credit at the end of the last step.

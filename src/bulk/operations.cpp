@@ -296,10 +296,6 @@ BulkResult<MessagePage> list_messages(OpenStore& store, const MessageFilter& fil
 }
 
 BulkResult<ScanProgress> retry_messages(OpenStore& store, const MessageFilter& filter, ScanCursor cursor) {
-  for (PeerEndpoint* peer : select_peers(store, filter.peer).value_or(std::vector<PeerEndpoint*>{})) {
-    store.mark_active(*peer);
-    peer->get_outbox().count_deferred_downtime(filter.stream);
-  }
   const auto scan = filter.id || filter.mailbox == Mailbox::kInbox ? scan_messages : scan_expired_messages;
   return scan(store, filter, cursor).and_then([&](const MatchPage& page) -> BulkResult<ScanProgress> {
     ScanProgress progress{.next = page.next};

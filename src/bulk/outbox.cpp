@@ -45,7 +45,6 @@ void Outbox::apply_peer_clock(const PeerClockReading& reading) {
         epoch->outbound.downtime_error += error;
         epoch->outbound.deferred_downtime = {};
         context_.store.set_expiry_offset(epoch->key, epoch->outbound.downtime_error);
-        if (error > Duration{}) epoch->outbound.revival_sequence = epoch->last_sequence;
         const bool has_changed = std::exchange(epoch->outbound.wall_offset, std::nullopt) || error != Duration{};
         if (has_changed && !context_.is_read_only) epochs_.mark_modified(*epoch);
       }
@@ -53,17 +52,6 @@ void Outbox::apply_peer_clock(const PeerClockReading& reading) {
     if (!context_.is_read_only) expiry_timeout_ = context_.now;
   }
   clock_.record_reading(reading);
-}
-
-void Outbox::count_deferred_downtime(const std::string& stream) {
-  for (const auto& [name, epochs] : epochs_.get_streams()) {
-    if (!stream.empty() && name != stream) continue;
-    for (Epoch* epoch : epochs) {
-      if (std::exchange(epoch->outbound.deferred_downtime, {}) == Duration{}) continue;
-      context_.store.set_expiry_offset(epoch->key, epoch->outbound.downtime_error);
-      expiry_timeout_ = context_.now;
-    }
-  }
 }
 
 std::optional<MessageId> Outbox::append_message(const std::string& stream, ByteView payload, const MessageKey& key,
@@ -235,7 +223,6 @@ void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arr
 void Outbox::mark_first_copy_delivered(Epoch& epoch, const MessageLocation& location) {
   if (get_row_usage(location.row).expired.count == 0) return mark_first_copy_uncertain(location);
   epochs_.detach_message(*location.epoch, location.row);
-  withdrawn_retries_.insert({location.epoch->id, location.row.sequence});
   MessageRow row = location.row;
   row.sequence = std::exchange(row.origin, {}).sequence;
   epochs_.insert_message(epoch, row);
@@ -281,30 +268,11 @@ MessageRow Outbox::expire_message(Epoch& epoch, const MessageRow& row) {
   return new_row;
 }
 
-// Expiry times ascend, so the messages whose lifetime has not ended are the last ones.
-bool Outbox::revive_messages(Epoch& epoch, std::size_t& budget) {
-  std::uint64_t& sequence = epoch.outbound.revival_sequence;
-  for (; sequence > epoch.resolved_sequence && epoch.usage.expired.count > 0; --sequence, --budget) {
-    if (budget == 0) return false;
-    const auto row = epochs_.find_message(epoch, sequence);
-    if (!row || row->state != RowState::kOverdue || row->is_damaged) continue;
-    if (row->expiry_time <= context_.get_store_time()) break;
-    MessageRow new_row = *row;
-    new_row.state = RowState::kStored;
-    epochs_.replace_message(epoch, *row, new_row);
-    epoch.outbound.overdue_sequence = std::min(epoch.outbound.overdue_sequence, sequence - 1);
-    if (context_.count_batch_message()) budget = 1;
-  }
-  sequence = 0;
-  return true;
-}
-
 bool Outbox::expire_messages() {
   TimePoint next_expiry = kNever;
   std::size_t budget = kMessageBatchCount;
   for (const auto& [stream, epochs] : epochs_.get_streams()) {
     for (Epoch* epoch : epochs) {
-      if (!revive_messages(*epoch, budget)) return false;
       std::uint64_t& sequence = epoch->outbound.overdue_sequence;
       sequence = std::max(sequence, epoch->resolved_sequence);
       for (; sequence < epoch->last_sequence && epoch->usage.stored.count > 0; ++sequence) {
@@ -335,10 +303,8 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
   }
   const std::optional<Epoch> previous = epochs_.load_last_epoch(stream);
   const StoreHistory& history = context_.history;
-  const bool is_rollback_recent =
-      history.rollback_key != 0 && context_.get_uptime() < history.rollback_uptime + kUnknownStreamGapTime;
   MessageId predecessor = previous ? MessageId{previous->id, previous->last_sequence} : MessageId{};
-  if (previous ? previous->key < history.rollback_key : context_.lost_count > 0 || is_rollback_recent) {
+  if (previous ? previous->key < history.rollback_key : context_.lost_count > 0 || context_.is_rollback_recent()) {
     predecessor = kLostPredecessor;
   }
 

@@ -24,8 +24,7 @@ class Outbox {
   void restore_epoch(Epoch epoch);
   // Corrects the lifetimes of messages from earlier boots. It must precede the sending of any of them.
   void apply_peer_clock(const PeerClockReading& reading);
-  // Lets the wall clock decide the lifetimes in `stream`, or in all if it is empty, until the peer answers.
-  void count_deferred_downtime(const std::string& stream);
+  [[nodiscard]] const PeerClock& get_clock() const { return clock_; }
 
   // Returns nothing if the message needs a new epoch and there are kMaxOutboundEpochCount. A nonzero `id` is that of a
   // discarded message which is posted again.
@@ -63,8 +62,6 @@ class Outbox {
   void mark_first_copy_uncertain(const MessageLocation& location);
   // Whether `row` is a retry whose first copy has been sent and not resolved.
   bool is_first_copy_pending(const MessageRow& row);
-  // Whether mark_first_copy_delivered has taken a retry from this position since the store was opened.
-  [[nodiscard]] bool is_retry_withdrawn(MessageId position) const { return withdrawn_retries_.contains(position); }
   // The receiver is past the message, and no longer knows whether it committed it.
   void mark_forgotten(Epoch& epoch, const MessageRow& row);
   // The receiver has lost the messages after `sequence`. They are stored again, and expire at their original time.
@@ -89,8 +86,6 @@ class Outbox {
   Epoch* open_current_epoch(const std::string& stream, std::size_t max_count);
   // Updates the unacknowledged ranges of the epoch of `id`, also if it is finished.
   void set_acknowledged(MessageId id, bool is_acknowledged);
-  // Stores the messages again that expired only by a wrong wall clock. Returns false if `budget` ends before them.
-  bool revive_messages(Epoch& epoch, std::size_t& budget);
   void append_row(Epoch& epoch, MessageRow row);
 
   StoreContext& context_;
@@ -101,7 +96,6 @@ class Outbox {
   std::uint64_t sent_number_ = 0;
   bool has_restored_epochs_ = false;
   std::set<std::uint64_t> appended_ids_;
-  std::set<MessageId> withdrawn_retries_;
   std::vector<std::uint64_t> evicted_ids_;
 };
 

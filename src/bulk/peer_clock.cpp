@@ -14,6 +14,10 @@ constexpr Duration kUnknownOffset = -kMaxPeerTime;
 
 Duration get_tolerance(Duration elapsed) { return 2 * kMaxReadingError + std::max(elapsed, {}) / kDriftDivisor; }
 
+bool has_peer_offset(const PeerClockRecord& record) {
+  return record.wall_offsets && record.wall_offsets->peer != kUnknownOffset;
+}
+
 }  // namespace
 
 Duration PeerClock::get_counted_downtime(const Epoch& epoch) const {
@@ -24,6 +28,11 @@ Duration PeerClock::get_deferred_downtime(const Epoch& epoch) const {
   const Duration downtime = get_counted_downtime(epoch);
   // Without a reading, only a step of the wall clock can correct it, which is worth a wait only if no message is left.
   return record_.boot_hash != 0 || downtime >= context_.settings.lifetime ? downtime : Duration{};
+}
+
+bool PeerClock::needs_wall_time() const {
+  return context_.has_clock_lagged ||
+         (has_unconfirmed_downtime() && context_.wall_time > get_unstepped_wall_time() + kMaxReadingError);
 }
 
 std::optional<Duration> PeerClock::find_wall_offset(const Epoch& epoch) const {
@@ -39,7 +48,7 @@ Duration PeerClock::measure_downtime_error(const Epoch& epoch, const PeerClockRe
   PeerClockRecord record = make_record(reading);
   // A forward step since the start counts only as far as the peer's wall clock confirms it.
   WallOffsets& offsets = record.wall_offsets.value();
-  const Duration start_offset = context_.start_wall_time + (context_.now - context_.start_time) - context_.get_uptime();
+  const Duration start_offset = get_unstepped_wall_time() - context_.get_uptime();
   offsets.local = std::min(offsets.local, std::max(start_offset, offsets.peer));
   const std::optional<Duration> epoch_offset = epoch.outbound.wall_offset;
   Duration downtime = epoch_offset ? offsets.local - *epoch_offset : counted_downtime;
@@ -70,7 +79,7 @@ std::optional<Duration> PeerClock::measure_downtime(const PeerClockRecord& recor
   Duration downtime = elapsed - (record.uptime - record_.uptime);
   // The peer has rebooted, or its monotonic clock has stopped for a time.
   if (record.boot_hash != record_.boot_hash || downtime < -get_tolerance(elapsed)) {
-    if (!context_.has_clock_lagged || !record.wall_offsets || !record_.wall_offsets) return std::nullopt;
+    if (!context_.has_clock_lagged || !has_peer_offset(record) || !has_peer_offset(record_)) return std::nullopt;
     // A host without a real-time clock falls behind, so the later wall clock counts at either end.
     downtime = std::max(record.wall_offsets->local, record.wall_offsets->peer) -
                std::max(local_offset.value_or(record_.wall_offsets->local), record_.wall_offsets->peer);
@@ -97,8 +106,8 @@ void PeerClock::record_reading(const PeerClockReading& reading) {
 PeerClockRecord PeerClock::make_record(const PeerClockReading& reading) const {
   const Duration peer_time = std::clamp(reading.peer_time.time_since_epoch(), -kMaxPeerTime, kMaxPeerTime);
   const Duration uptime = context_.get_uptime() - (context_.now - reading.local_time);
-  const Duration peer_offset =
-      reading.boot_wall_time == Duration{} ? kUnknownOffset : reading.boot_wall_time + peer_time - uptime;
+  const Duration boot_wall_time = reading.boot_wall_time.value_or(Duration{});
+  const Duration peer_offset = boot_wall_time == Duration{} ? kUnknownOffset : boot_wall_time + peer_time - uptime;
   return {reading.boot_hash, peer_time, uptime, context_.downtime,
           WallOffsets{context_.wall_time - context_.get_uptime(), peer_offset}};
 }

@@ -14,6 +14,8 @@ class PeerClock {
   [[nodiscard]] Duration get_deferred_downtime(const Epoch& epoch) const;
   // Whether this host has rebooted since the last reading.
   [[nodiscard]] bool has_unconfirmed_downtime() const { return record_.downtime != context_.downtime; }
+  // Whether a reading must include the peer's wall clock.
+  [[nodiscard]] bool needs_wall_time() const;
   // Returns OutboundProgress::wall_offset for an epoch that has just been loaded.
   [[nodiscard]] std::optional<Duration> find_wall_offset(const Epoch& epoch) const;
   // By how much the header has overstated the unconfirmed downtime of `epoch`, according to `reading` and to the wall
@@ -28,6 +30,10 @@ class PeerClock {
   // Returns the downtime between record_ and `record`, or nothing if the peer cannot measure it.
   [[nodiscard]] std::optional<Duration> measure_downtime(const PeerClockRecord& record,
                                                          std::optional<Duration> local_offset) const;
+  // Returns what the wall clock would read without its steps since the start.
+  [[nodiscard]] Duration get_unstepped_wall_time() const {
+    return context_.start_wall_time + (context_.now - context_.start_time);
+  }
   [[nodiscard]] PeerClockRecord make_record(const PeerClockReading& reading) const;
 
   StoreContext& context_;

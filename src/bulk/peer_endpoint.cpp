@@ -138,7 +138,8 @@ void PeerEndpoint::update_session(const ChannelSnapshot& channel) {
 Result<> PeerEndpoint::handle_input(std::size_t max_bytes) {
   std::vector<InputBlock> blocks = buffers_.take_input(*id_, session_->number, max_bytes, context_.now);
   // The reading is at least as new as the StartFrame of any Ack in `blocks`.
-  outbox_.apply_peer_clock(get_channel().peer_clock);
+  const PeerClockReading reading = get_channel().peer_clock;
+  if (reading.boot_wall_time || !session_->needs_wall_time) outbox_.apply_peer_clock(reading);
   for (InputBlock& block : blocks) {
     while (const auto input = block.read_frame()) {
       const std::optional<BulkFrame> frame = decode_bulk_frame(input->first);
@@ -161,6 +162,8 @@ Result<> PeerEndpoint::handle_frame(const BulkFrame& frame, TimePoint peer_time)
         } else if constexpr (std::is_same_v<Frame, StartFrame>) {
           if (!context_.is_read_only) inbox_.record_store_id(fields.store_id);
           return session.sender.handle_frame(fields.get_credit());
+        } else if constexpr (std::is_same_v<Frame, ClockFrame>) {
+          session.has_received_clock_query |= fields.is_query;
         } else if constexpr (std::is_same_v<Frame, AckFrame> || std::is_same_v<Frame, CreditFrame>) {
           return session.sender.handle_frame(fields);
         } else if (context_.is_read_only) {
@@ -205,6 +208,11 @@ void PeerEndpoint::write_output() {
   Bytes reports;
   const bool has_acks =
       session.receiver.write_control_frames(reports, subtract_saturating(target, channel.report_bytes));
+  if ((session.needs_wall_time || session.has_received_clock_query) && !std::exchange(session.has_sent_clock, true)) {
+    const std::int64_t boot_wall_time_s = (context_.wall_time - context_.now.time_since_epoch()) / 1s;
+    append_bulk_frame(reports, ClockFrame{session.needs_wall_time, static_cast<std::uint64_t>(std::clamp<std::int64_t>(
+                                                                       boot_wall_time_s, 0, kMaxWallTimeSeconds))});
+  }
   bool has_more = has_announcements || has_acks;
   if (!has_more && !std::exchange(session.has_sent_sync_end, true)) append_bulk_frame(output, inbox_.make_sync_end());
   if (!has_announcements) {
@@ -212,7 +220,9 @@ void PeerEndpoint::write_output() {
       append_bulk_frame(output, session.sender.get_sync_reply());
     }
     const std::size_t fragment_size = std::clamp(target / 2, kMinFragmentBytes, kMaxChunkBytes);
-    has_more |= session.sender.write_message_frames(output, max_size, fragment_size, channel.recent_rate);
+    if (!session.needs_wall_time || !outbox_.get_clock().has_unconfirmed_downtime()) {
+      has_more |= session.sender.write_message_frames(output, max_size, fragment_size, channel.recent_rate);
+    }
   }
   if (buffers_.append_output(*id_, session.number, std::move(output), has_more, context_.now, std::move(reports))) {
     environment_.notify_channel_readable(*id_);

@@ -41,11 +41,17 @@ class PeerEndpoint {
  private:
   struct Session {
     Session(std::uint64_t session_number, StoreContext& context, Outbox& outbox, Inbox& inbox)
-        : number(session_number), sender(context, outbox), receiver(context, inbox) {}
+        : number(session_number),
+          sender(context, outbox),
+          receiver(context, inbox),
+          needs_wall_time(outbox.get_clock().needs_wall_time()) {}
 
     std::uint64_t number;
     BulkSender sender;
     BulkReceiver receiver;
+    bool needs_wall_time;  // The peer's.
+    bool has_received_clock_query = false;
+    bool has_sent_clock = false;
     bool has_sent_sync_end = false;
     bool has_received_sync_end = false;
     bool has_sent_sync_reply = false;

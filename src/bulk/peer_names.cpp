@@ -97,6 +97,7 @@ bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::map<st
   bool is_renamed = false;
   std::set<const PeerName*> bound_records;
   storage_names_.clear();
+  merged_names_.clear();
   const auto bind_record = [&](PeerName& record, const std::string& name, const Key& public_key) {
     if (storage_names_.contains(name) || !bound_records.insert(&record).second) return;
     storage_names_[name] = record.storage_name;
@@ -138,10 +139,6 @@ bool PeerNames::bind_peers(const std::vector<BulkPeer>& peers, const std::map<st
 }
 
 void PeerNames::save_changes() {
-  for (const auto& [spare_name, storage_name] : std::exchange(merged_names_, {})) {
-    database_.execute_statement("UPDATE OR IGNORE idempotency_keys SET peer = ? WHERE peer = ?", storage_name,
-                                spare_name);
-  }
   for (const std::string& storage_name : std::exchange(modified_names_, {})) {
     save_peer_name(database_, records_.at(storage_name));
   }

@@ -46,7 +46,7 @@ class PeerNames {
   // names with epochs. Any other record whose name is taken gets a suffix. Returns whether a name or a key
   // has moved to another record.
   bool bind_peers(const std::vector<BulkPeer>& peers, const std::map<std::string, PeerUse>& uses);
-  // The storage names of the spares that bind_peers has merged, and of the records that take their epochs.
+  // The storage names of the spares that the last bind_peers has merged, and of the records that take their epochs.
   [[nodiscard]] const std::map<std::string, std::string>& get_merged_names() const { return merged_names_; }
   // Inside a transaction.
   void save_changes();

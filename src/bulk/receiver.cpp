@@ -109,8 +109,7 @@ Result<> BulkReceiver::handle_frame(const DataFrame& frame, TimePoint peer_time)
     unacknowledged_ids_.insert(epoch->id);
     if (is_discarded ||
         (complete.expiry_ms != 0 && peer_time.time_since_epoch() >= std::chrono::milliseconds(complete.expiry_ms))) {
-      return inbox_.skip_messages(*epoch,
-                                  {complete.sequence, inbox_.has_first_copy(epoch->stream, complete.origin) ? 1U : 0U});
+      return inbox_.skip_messages(*epoch, {complete.sequence, complete.origin.epoch != 0 ? 1U : 0U});
     }
     inbox_.commit_message(*epoch, complete);
     return {};
@@ -186,8 +185,6 @@ bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
 
 StartFrame BulkReceiver::make_start_frame() {
   StartFrame frame{context_.boot_hash, static_cast<std::uint32_t>(context_.history.store_id)};
-  frame.boot_wall_time_s =
-      std::clamp<std::int64_t>((context_.wall_time - context_.now.time_since_epoch()) / 1s, 0, kMaxWallTimeSeconds);
   const CreditFrame credit = get_credit_update().value_or(CreditFrame{});
   if (credit.window_limit >= kMaxCreditWindowBytes && credit.space_limit / 2 >= kAmpleSpaceCredit) {
     frame.space_exponent = std::countr_zero(std::bit_floor(credit.space_limit));

@@ -97,7 +97,6 @@ struct OutboundProgress {
 
   // Not stored.
   Duration deferred_downtime{};        // Added to each expiry time until the peer answers.
-  std::uint64_t revival_sequence = 0;  // Up to here a message may be in kOverdue because of a wrong wall clock.
   bool is_copy_outdated = false;       // Its row in epoch_copies must be saved with it.
   bool is_current = false;             // Created since the store was opened, so it can take more messages.
   std::uint64_t sent_sequence = 0;     // The receiver cannot have seen a later one.
@@ -182,8 +181,7 @@ struct StoreHeader {
 struct RunRecord {
   std::uint64_t run_number = 0;
   std::uint64_t birth_hash = 0;  // 0 if it is unknown.
-  // The wall clock has once put the start of a boot before the previous boot's last commit, as without a real-time
-  // clock.
+  // The host has no real-time clock, or its wall clock has once put a boot before the previous boot's last commit.
   bool has_clock_lagged = false;
 };
 
@@ -198,7 +196,7 @@ struct PeerClockReading {
   std::uint64_t boot_hash = 0;  // Of the peer's boot id, or 0 if there is no reading.
   TimePoint peer_time{};
   TimePoint local_time{};
-  Duration boot_wall_time{};  // The peer's wall clock minus its monotonic clock, or 0 if that is unknown.
+  std::optional<Duration> boot_wall_time;  // From its ClockFrame.
 };
 
 // Two wall clocks, each minus this store's uptime. A correct one grows only by this store's downtime.

@@ -27,6 +27,12 @@ constexpr double kMaxSkippedFraction = 0.5;
 constexpr Duration kOverloadCheckInterval = 250ms;
 constexpr std::size_t kMaxLateBatchCount = 32;
 
+// Whether the missing row at `sequence`, which has not been consumed, was a retry. Any other has its id in the ranges.
+bool was_retry(const OutboundProgress& progress, std::uint64_t sequence) {
+  return progress.has_complete_ranges && sequence > progress.purged_sequence &&
+         !contains_sequence(progress.unacknowledged_ranges, sequence);
+}
+
 }  // namespace
 
 BulkSender::BulkSender(StoreContext& context, Outbox& outbox)
@@ -390,8 +396,9 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
     }
     transfer.in_flight_cost += get_message_cost(row->size);
     select_epoch(epoch, output);
+    const bool may_be_lost_key = row->key.name_hash != 0 && (context_.is_rollback_recent() || context_.lost_count > 0);
     append_bulk_frame(output, BeginFrame{row->sequence, row->size, transfer.offset, expiry_ms, row->origin,
-                                         row->payload_key, row->key});
+                                         may_be_lost_key ? 0 : row->payload_key, row->key});
     outbox_.record_sent_message(*row);
     used_window_ += kBeginWindowBytes;
     transfer.has_begun = true;
@@ -419,14 +426,8 @@ BulkSender::SendResult BulkSender::write_skip_frame(Epoch& epoch, Transfer& tran
     const std::uint64_t next_sequence = frame.last_sequence + 1;
     const auto row = outbox_.get_epochs().find_message(epoch, next_sequence);
     if (row && next_sequence > sequence && is_sendable(*row)) break;
-    // The receiver must not count a retry as expired if its first copy has arrived, which the next Ack tells.
-    if (row && !context_.is_read_only && transfers_.contains(row->origin.epoch) &&
-        outbox_.is_first_copy_pending(*row)) {
-      break;
-    }
-    if (outbox_.is_retry_withdrawn({epoch.id, next_sequence})) ++frame.delivered_count;
+    if (row ? row->origin.epoch != 0 : was_retry(epoch.outbound, next_sequence)) ++frame.delivered_count;
   }
-  if (frame.last_sequence < transfer.sequence) return SendResult::kBlocked;
   select_epoch(epoch, output);
   append_bulk_frame(output, frame);
   epoch.outbound.sent_sequence = std::max(epoch.outbound.sent_sequence, frame.last_sequence);
@@ -438,12 +439,12 @@ void BulkSender::select_epoch(const Epoch& epoch, Bytes& output) {
   if (std::exchange(selected_id_, epoch.id) != epoch.id) append_bulk_frame(output, SelectFrame{epoch.id});
 }
 
-// A row is in kDelivered here only in a read-only store, which cannot revoke the delivery. One in kOverdue has
-// lifetime left if it waits for Outbox::revive_messages.
+// A row is in kDelivered here only in a read-only store, which cannot revoke the delivery.
 bool BulkSender::is_sendable(const MessageRow& row) const {
   if (row.is_damaged) return false;
   if (row.state == RowState::kRetryPending) return true;
-  return row.state != RowState::kExpired && row.expiry_time > context_.get_store_time();
+  return (row.state == RowState::kStored || row.state == RowState::kDelivered) &&
+         row.expiry_time > context_.get_store_time();
 }
 
 bool BulkSender::has_space_credit(const Epoch& epoch, const MessageRow& row) const {

@@ -1,6 +1,7 @@
 #include "bulk/service.hpp"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <condition_variable>
 #include <fstream>
@@ -153,6 +154,7 @@ class BulkService::Worker {
         .boot_id = read_boot_id(),
         .read_wall_time =
             [] { return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()); },
+        .has_real_time_clock = access("/sys/class/rtc/rtc0", F_OK) == 0,
         .commit_number = commit_counter_.load_number(),
         .save_commit_number = [this](std::uint64_t number) { commit_counter_.save_number(number); },
         .notify_channel_readable = options_.notify_channel_readable,

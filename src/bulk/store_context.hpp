@@ -54,6 +54,10 @@ struct StoreContext {
   [[nodiscard]] Duration get_uptime() const { return get_store_time() - downtime; }
   [[nodiscard]] TimePoint to_monotonic_time(Duration store_time) const { return TimePoint{store_time - clock_offset}; }
 
+  [[nodiscard]] bool is_rollback_recent() const {
+    return history.rollback_key != 0 && get_uptime() < history.rollback_uptime + kUnknownStreamGapTime;
+  }
+
   [[nodiscard]] std::uint64_t get_used_bytes() const {
     return get_outbox_cost(usage) + get_total_cost(usage.inbox) + partial_cost;
   }

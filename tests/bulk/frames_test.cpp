@@ -28,7 +28,8 @@ TEST(BulkFrameTest, EveryTypeRoundTrips) {
                                          SkipFrame{5},
                                          AckFrame{4, 10, 2, 512, {{1, 2}, {5, 10}}, 3},
                                          CreditFrame{1 << 24, UINT64_MAX},
-                                         StartFrame{UINT32_MAX, 1, 63}};
+                                         StartFrame{UINT32_MAX, 1, 63},
+                                         ClockFrame{true, kMaxWallTimeSeconds}};
   for (const BulkFrame& frame : frames) {
     const Bytes bytes = encode_frame(frame);
     EXPECT_EQ(get_bulk_frame_size(bytes), bytes.size());

@@ -196,32 +196,25 @@ TEST_F(BulkPeerClockTest, MessageExpiresWithoutThePeerOnceTheUptimeExceedsItsLif
   EXPECT_THAT(end_outage(), ElementsAre(id));
 }
 
-TEST_F(BulkLaggingClockTest, RetryTakesAMessageWhoseLifetimeEndedWithoutPower) {
-  reset_clocks();
-  const MessageId id = post_during_outage();
-  reboot_sender(700s, 0s);
-  EXPECT_EQ(get_info(id).remaining_lifetime, 0s);
-  EXPECT_EQ(retry_messages(), 1);
-  EXPECT_THAT(end_outage(), ElementsAre(id));
+TEST_F(BulkPeerClockTest, RemainingLifetimeCountsADowntimeThatThePeerHasNotConfirmed) {
+  for (const Duration downtime : {100s, 700s}) {
+    const MessageId id = post_during_outage();
+    reboot_sender(downtime, 0s);
+    EXPECT_EQ(get_info(id).remaining_lifetime, std::max<Duration>(599s - downtime, 0s));
+    end_outage();
+  }
 }
 
-TEST_F(BulkLaggingClockTest, BacklogThatAWrongClockExpiredIsStoredAgain) {
-  reset_clocks();
-  constexpr std::size_t kCount = 2500;
-  post_during_outage();
-  network_.run_for(400s, 1s);
-  for (std::size_t index = 1; index < kCount; ++index) post_message(10);
-  const MessageId id = post_message(10);
-  reboot_sender(300s, 1h);
-  ASSERT_TRUE(network_.get_core(0).retry_messages({.id = MessageId{1, 1}}, {}, network_.get_time(0)));
-  network_.run_for(1s, 100ms);
-  EXPECT_TRUE(get_info(id).may_have_arrived);
-  ASSERT_EQ(get_status(0).usage.expired.count, kCount + 1);
-  network_.update_settings(1, {.max_bytes = 0});
-  ASSERT_THAT(end_outage(), IsEmpty());
-  EXPECT_EQ(get_status(0).usage.stored.count, kCount);
-  network_.run_for(300s, 1s);
-  EXPECT_EQ(get_status(0).usage.stored.count, 0);
+TEST_F(BulkPeerClockTest, TimeToOpenTheStoreCountsOnce) {
+  const MessageId id = post_during_outage();
+  network_.cut_power(0);
+  // The wall clock advances during the step that opens the store, whose monotonic time was read before it.
+  get_volume(0).set_fault_injector([&](DiskOperation) {
+    network_.get_node(0).wall_offset = 500ms;
+    return DiskOutcome::kSucceed;
+  });
+  network_.start_node(0);
+  EXPECT_EQ(get_info(id).remaining_lifetime, 600s);
 }
 
 TEST_F(BulkPeerClockTest, ReadOnlyStoreCorrectsLifetimesToo) {

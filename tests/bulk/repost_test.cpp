@@ -184,6 +184,48 @@ TEST_F(BulkRepostTest, ReceiverDecidesIfTheEpochOfAKeyIsLost) {
   EXPECT_THAT(consume_inbox(), testing::ElementsAre(purged_id));
 }
 
+TEST_F(BulkRepostTest, RepeatIsMarkedIfBothNodesHaveLostItsKey) {
+  std::size_t index = 0;
+  for (const bool is_wiped : {false, true}) {
+    network_.run_for(25h, 1min);
+    const MemoryVolume::Snapshot sender_backup = get_volume(0).take_snapshot();
+    const MemoryVolume::Snapshot receiver_backup = get_volume(1).take_snapshot();
+    post_keyed_message(++index);
+    network_.run_for(1s);
+    ASSERT_EQ(consume_inbox().size(), 1);
+    network_.run_for(1s);
+    network_.restart_node(1, receiver_backup);
+    network_.run_for(2s);
+    network_.cut_power(0);
+    network_.restart_node(0, is_wiped ? MemoryVolume::Snapshot{} : sender_backup);
+    post_keyed_message(index);
+    network_.run_for(2s);
+    EXPECT_TRUE(read_inbox().value().is_possible_repeat) << "is_wiped " << is_wiped;
+    consume_inbox();
+  }
+}
+
+TEST_F(BulkRepostTest, MessageCountsAsExpiredOnceHoweverOftenItIsRetried) {
+  for (int retry_count = 0; retry_count < 4; ++retry_count) {
+    network_.set_connected(0, 1, false);
+    for (int count = 0; count < 3; ++count) post_message(10);
+    network_.run_for(602s, 1s);
+    for (int count = 0; count < retry_count; ++count) {
+      if (count == 1) network_.restart_node(0);
+      ASSERT_EQ(retry_messages(), 3);
+      network_.run_for(602s, 1s);
+    }
+    ASSERT_TRUE(retry_count != 2 || network_.get_core(0).purge_messages({}, {}, network_.get_time(0)));
+    network_.set_connected(0, 1, true);
+    post_message(20);
+    network_.run_for(3s);
+    EXPECT_EQ(read_inbox().value().expired_count, 3) << "retry_count " << retry_count;
+    consume_inbox();
+    network_.run_for(1s);
+    ASSERT_TRUE(network_.get_core(0).purge_messages({}, {}, network_.get_time(0)));
+  }
+}
+
 TEST_F(BulkRepostTest, RepeatIsMarkedAlthoughTheSenderPurgedTheMessageAndRestarted) {
   network_.run_for(1s);
   network_.get_channel(1, 0).is_up = false;
