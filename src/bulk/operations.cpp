@@ -228,7 +228,10 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
 }
 
 BulkResult<bool> is_measuring_rate(OpenStore& store, const std::string& peer_name) {
-  return find_peer(store, peer_name).map(&PeerEndpoint::is_measuring_rate);
+  // The posts of one commit must not all pass before the first has been queued.
+  return find_peer(store, peer_name).map([](PeerEndpoint* peer) {
+    return peer->is_measuring_rate(peer->get_outbox().has_appended_epochs());
+  });
 }
 
 BulkResult<MessageInfo> get_message_info(OpenStore& store, const StreamAddress& address, MessageId id) {

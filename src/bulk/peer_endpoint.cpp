@@ -48,7 +48,7 @@ ChannelSnapshot PeerEndpoint::get_channel() const {
   return id_ ? buffers_.get_snapshot(*id_, context_.now) : ChannelSnapshot{};
 }
 
-bool PeerEndpoint::is_measuring_rate() {
+bool PeerEndpoint::is_measuring_rate(bool has_new_output) {
   const ChannelSnapshot channel = get_channel();
   const std::uint64_t backlog_bytes = get_total_cost(outbox_.get_epochs().get_usage().stored);
   const bool is_unmeasured = channel.is_reachable && (channel.recent_rate <= 0 || channel.is_contention_unconfirmed);
@@ -57,7 +57,7 @@ bool PeerEndpoint::is_measuring_rate() {
   measurement_timeout_ = std::min(measurement_timeout_, context_.now + kMeasurementTimeout);
   // A channel is measured only while it has output, or gets some at the commit. Without any, a wait would throttle a
   // fast link.
-  return context_.now < measurement_timeout_ && (channel.output_bytes > 0 || outbox_.has_appended_epochs());
+  return context_.now < measurement_timeout_ && (channel.output_bytes > 0 || has_new_output);
 }
 
 void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {

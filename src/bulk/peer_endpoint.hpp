@@ -24,7 +24,8 @@ class PeerEndpoint {
   [[nodiscard]] BulkPeerStatus get_status() const;
   [[nodiscard]] ChannelSnapshot get_channel() const;
   // As BulkCore::is_measuring_rate. The first true result starts the timeout of the measurement.
-  bool is_measuring_rate();
+  // `has_new_output` says that the commit will queue output.
+  bool is_measuring_rate(bool has_new_output = false);
 
   void restore_epoch(Mailbox mailbox, Epoch epoch);
 
