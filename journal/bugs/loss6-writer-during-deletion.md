@@ -11,7 +11,8 @@ name back if it has changed.
 **Second fix.** Before the deletion, the entry moves to a new directory, a hard link takes its place, and the entry and that
 directory are deleted. An unfinished `open` references the entry, and the entry its directory, so the directory's inotify watch ends only
 after the last such call. The link keeps the data until then. A reader looks the same, so such a file no longer reserves its name or
-counts for `kestrel wait --bulk`. Its space would not be free anyway.
+counts for `kestrel wait --bulk`. Its space would not be free anyway. A reviewer (a model) showed that it counted again after a restart, until the
+peer answered, so its name now records the release.
 
 **Left.** Only the 1 s protects a file that the daemon cannot link: another user's that it may not write (the packaged daemon lacks
 `CAP_FOWNER`), or one on FAT or a full disk. The same holds if the daemon restarts during the suspension, which ends the watch.

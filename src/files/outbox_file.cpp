@@ -42,7 +42,9 @@ bool is_same_file(const struct stat& status, const FileVersion& version) {
 bool has_sent_content(const FileDescriptor& file, const std::string& staged_name, const SentFile& sent,
                       const std::stop_token& stop_token) {
   const struct stat status = read_file_status(file);
-  if (!parse_staged_name(staged_name)) return staged_name.ends_with(hash_file_identity(status));
+  if (!parse_staged_name(staged_name) && !staged_name.starts_with(kReleasedFilePrefix)) {
+    return staged_name.ends_with(hash_file_identity(status));
+  }
   return (sent.version && is_same_file(status, *sent.version)) ||
          staged_name.ends_with(format_short_hash(compute_file_hash(file, status.st_size, stop_token)));
 }
@@ -144,6 +146,11 @@ std::optional<FileIds> parse_staged_name(std::string_view staged_name) {
   if (staged_name.size() != kStagedFilePrefix.size() + 3 * kIdDigitCount) return std::nullopt;
   staged_name.remove_prefix(kStagedFilePrefix.size());
   return FileIds{parse_file_id(staged_name), parse_file_id(staged_name.substr(kIdDigitCount))};
+}
+
+std::string mark_released_file(const FileDescriptor& directory, const std::string& staged_name) {
+  const std::string name = std::string(kReleasedFilePrefix) + staged_name.substr(kStagedFilePrefix.size());
+  return rename_entry(directory, staged_name, name) == 0 ? name : staged_name;
 }
 
 bool stage_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version,

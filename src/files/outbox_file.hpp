@@ -12,6 +12,8 @@ using WallTime = std::chrono::system_clock::time_point;
 
 // A sent file has this prefix between its rename and its deletion.
 inline constexpr std::string_view kStagedFilePrefix = ".kestrel-sent-";
+// Replaces it on a file that stays after its release.
+inline constexpr std::string_view kReleasedFilePrefix = ".kestrel-sent-released-";
 
 // Whether everyone who can add an entry to `directory` can also read `file`, as the modes and owners show. If not, a
 // user could have the daemon send a file by linking or renaming it.
@@ -40,8 +42,11 @@ void check_addressee(const FileDescriptor& root, const FileDescriptor& directory
 
 // The name holds all that the deletion needs after a restart.
 std::string format_staged_name(const FileIds& ids, const FileHash& hash);
-// Returns nothing for a name of version 0.1.
+// Returns nothing for a name of version 0.1, or of a released file.
 std::optional<FileIds> parse_staged_name(std::string_view staged_name);
+
+// Records in the entry's name that the receiver has released the file, if the disk allows. Returns its name.
+std::string mark_released_file(const FileDescriptor& directory, const std::string& staged_name);
 
 // Renames the entry to `staged_name` if it still has `version` and no writer, and returns false otherwise. On a disk
 // that is too full for the rename, deletes it.

@@ -208,7 +208,9 @@ void PeerOutbox::scan_file(const FileDescriptor& directory, const std::string& e
 void PeerOutbox::recover_removal(const FileDescriptor& directory, const std::string& entry_name,
                                  const std::string& name) {
   const std::optional<FileIds> ids = parse_staged_name(entry_name);
-  if (!ids) {
+  if (entry_name.starts_with(kReleasedFilePrefix)) {
+    retain_file(name, {});
+  } else if (!ids) {
     SentFile sent;
     if (!finish_removal(directory, entry_name, sent, context_.reference_tracker, context_.stop_token)) {
       ++unsettled_count_;
@@ -298,11 +300,23 @@ void PeerOutbox::unlink_staged_files() {
     const FileIds ids = released_ids_.front();
     released_ids_.pop_front();
     if (Removal& removal = removals_.at(ids); !try_finish_removal(removal.staged_name, removal.sent)) {
-      retained_files_.emplace(removal.staged_name, removal.sent);
-      retained_check_time_ = std::min(retained_check_time_, context_.read_time() + kRemovalDelay);
+      retain_file(removal.staged_name, removal.sent);
     }
     end_removal(ids);
   }
+}
+
+// After a restart, a file without the mark would count as undelivered until the peer has released it again.
+void PeerOutbox::retain_file(std::string staged_name, SentFile sent) try {
+  if (const std::string entry_name = split_last_component(staged_name).second;
+      !entry_name.starts_with(kReleasedFilePrefix)) {
+    staged_name =
+        replace_last_component(staged_name, mark_released_file(open_parent_directory(staged_name), entry_name));
+  }
+  retained_files_.emplace(std::move(staged_name), std::move(sent));
+  retained_check_time_ = std::min(retained_check_time_, context_.read_time() + kRemovalDelay);
+} catch (const FileError& error) {
+  skip_until_retry(staged_name, error);
 }
 
 void PeerOutbox::unlink_retained_files() {

@@ -77,6 +77,7 @@ class PeerOutbox {
   void start_removal(const FileIds& ids, Removal removal);
   void release_staged_files();
   void unlink_staged_files();
+  void retain_file(std::string staged_name, SentFile sent);
   void unlink_retained_files();
   [[nodiscard]] bool try_finish_removal(const std::string& staged_name, SentFile& sent);
   void end_removal(const FileIds& ids);

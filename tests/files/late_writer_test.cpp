@@ -79,6 +79,23 @@ TEST_F(LateWriterTest, ReaderDelaysNeitherTheWaitNorTheNextFileOfThatName) {
   }
 }
 
+TEST_F(LateWriterTest, FileThatAReaderHasKeptNeedsNoPeerAfterARestart) {
+  for (const bool is_changed : {false, true}) {
+    write_test_file(source / "log", "first");
+    FileDescriptor reader = open_path(source / "log", O_RDONLY);
+    run_for(5s);
+    if (is_changed) append_text(std::move(reader), " second");
+    reader = {};
+    restart_sender();
+    for (int step = 0; step < 3; ++step) advance_sender();
+    outbox->refresh_status();
+    EXPECT_EQ(outbox->get_status().file_count, is_changed ? 1U : 0U);
+    EXPECT_EQ(fs::is_empty(source), !is_changed);
+    ASSERT_TRUE(drain_outbox());
+    EXPECT_EQ(consume_files().size(), is_changed ? 2U : 1U);
+  }
+}
+
 TEST_F(LateWriterTest, RestartCompletesAnInterruptedReplacementOfTheEntry) {
   const fs::path child = source / ReferenceTracker::kDirectoryName;
   for (int step_count = 0; step_count < 4; ++step_count) {
