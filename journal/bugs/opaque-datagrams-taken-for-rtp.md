@@ -4,8 +4,11 @@
 
 **Cause.** On a media port or DSCP, any one datagram with a valid RTP header decided for good, and one random datagram in ten has such a header.
 
-**Fix.** One header counts only at the start of a flow, where RTCP, STUN and DTLS may precede it, and only until another datagram contradicts it or eight have not continued
-its stream. Later it takes two packets of one source with rising sequence numbers. After the first datagram, the start of a transport stream must likewise occur twice.
+**Fix.** One header counts only at the start of a flow, where RTCP, STUN and DTLS may precede it, and only until another datagram contradicts it or eight of its source have not
+advanced. Later it takes two packets of one source with rising sequence numbers. After the first datagram, the start of a transport stream must likewise occur twice.
+
+The first version compared a packet with the last eight headers, and a reviewer (a model) showed that nine talkers on one socket never matched. A new source is now hardly
+evidence against RTP (`KeepsTheClassOfRtpWhoseSourcesTakeTurns`).
 
 **Cost.** One opaque flow in ten still has its first datagram in a media class, and rarely the next few. RTP after other datagrams has its first packet in `default`.
 

@@ -8,6 +8,8 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t kSrtHeaderSize = 16;
+constexpr std::size_t kMaxSourceCount = 64;
+constexpr int kMaxDoubt = 1024;
 
 bool is_audio_payload_type(std::uint8_t payload_type) {
   constexpr std::uint8_t kLastStaticAudioType = 23;
@@ -57,14 +59,22 @@ bool MediaDetector::detect_transport_stream(ByteView datagram, bool expects_medi
 void MediaDetector::verify_rtp_stream(ByteView datagram) {
   constexpr std::uint16_t kMaxSequenceStep = 64;
   if (is_session_control(datagram)) return;
-  const std::optional<RtpPacket> rtp = parse_rtp_packet(datagram);
-  has_rtp_stream_ = rtp && std::ranges::any_of(recent_rtp_, [&](const std::optional<Header>& header) {
-                      return header && header->stream_id == rtp->ssrc &&
-                             static_cast<std::uint16_t>(rtp->sequence - header->sequence - 1) < kMaxSequenceStep;
-                    });
-  if (rtp) recent_rtp_[next_rtp_index_++ % recent_rtp_.size()] = {rtp->ssrc, rtp->sequence};
-  unmatched_count_ = std::min<std::size_t>(recent_rtp_.size(), rtp ? unmatched_count_ + 1 : recent_rtp_.size());
-  if (!has_rtp_stream_ && unmatched_count_ == recent_rtp_.size()) kind_ = MediaKind::kUnknown;
+  has_rtp_stream_ = false;
+  int doubt = kMaxDoubt;
+  if (const std::optional<RtpPacket> rtp = parse_rtp_packet(datagram)) {
+    auto source = std::ranges::find(rtp_sources_, rtp->ssrc, &Header::stream_id);
+    const bool is_known = source != rtp_sources_.end();
+    has_rtp_stream_ = is_known && static_cast<std::uint16_t>(rtp->sequence - source->sequence - 1) < kMaxSequenceStep;
+    doubt = is_known ? kMaxDoubt / 8 : 1;
+    if (!is_known) {
+      // The first half stays, so that any number of sources that take turns is found.
+      if (rtp_sources_.size() == kMaxSourceCount) rtp_sources_.erase(rtp_sources_.begin() + kMaxSourceCount / 2);
+      source = rtp_sources_.emplace(rtp_sources_.end());
+    }
+    *source = {rtp->ssrc, rtp->sequence};
+  }
+  doubt_ = std::min(kMaxDoubt, doubt_ + doubt);
+  if (!has_rtp_stream_ && doubt_ == kMaxDoubt) kind_ = MediaKind::kUnknown;
   is_provisional_ &= !has_rtp_stream_ && kind_ != MediaKind::kUnknown;
 }
 
@@ -103,7 +113,7 @@ MediaKind MediaDetector::detect_rtp(ByteView datagram, bool expects_media) {
   // A datagram from the middle of a transport stream can start like an RTP header.
   if (find_transport_packet(datagram)) return MediaKind::kTransportStream;
   if (expects_media) {
-    if (!has_rtp_stream_ && unmatched_count_ == recent_rtp_.size()) return MediaKind::kUnknown;
+    if (!has_rtp_stream_ && doubt_ == kMaxDoubt) return MediaKind::kUnknown;
     is_provisional_ = !has_rtp_stream_;
     return is_audio_payload_type(rtp->payload_type) ? MediaKind::kRtpAudio : MediaKind::kRtpVideo;
   }

@@ -1,8 +1,8 @@
 // Recognizes audio and video flows by their content.
 #pragma once
 
-#include <array>
 #include <optional>
+#include <vector>
 
 #include "traffic/ip_packet.hpp"
 
@@ -35,12 +35,12 @@ class MediaDetector {
   MediaKind kind_ = MediaKind::kUnknown;
   bool is_first_datagram_ = true;
   bool is_provisional_ = false;  // kind_ rests on one RTP header.
-  bool has_rtp_stream_ = false;  // The last datagram continued one of recent_rtp_.
-  std::uint8_t unmatched_count_ =
-      0;  // Of RTP headers, up to the size of recent_rtp_. Any other datagram sets that size.
-  std::uint8_t next_rtp_index_ = 0;
+  bool has_rtp_stream_ = false;  // The last datagram continued one of rtp_sources_.
+  // Against RTP. A datagram without its header sets the maximum, a known source that does not advance adds an eighth
+  // of that, and a new source adds 1.
+  int doubt_ = 0;
   std::uint8_t remaining_start_distance_ = 0;  // In datagrams, within which a second start confirms a transport stream.
-  std::array<std::optional<Header>, 8> recent_rtp_;
+  std::vector<Header> rtp_sources_;            // The last header of each.
   bool has_split_frame_ = false;
   bool was_large_ = false;
   std::optional<Header> previous_rtp_;

@@ -52,8 +52,19 @@ TEST_F(MediaDetectorTest, TakesNoOpaqueFlowForMediaBeyondItsStart) {
         Bytes record = flow % 2 == 0 ? draw_bytes(size) : Bytes(size);
         if (flow % 2 != 0) record[0] = 2 * flow + index;  // A little-endian counter.
         const TrafficClass traffic_class = classify_udp("10.0.0.2:1234", record).traffic_class;
-        ASSERT_TRUE(traffic_class == kDefault || index < 8) << "size=" << size << " flow=" << flow;
+        ASSERT_TRUE(traffic_class == kDefault || index <= 8) << "size=" << size << " flow=" << flow;
       }
+    }
+  }
+}
+
+TEST_F(MediaDetectorTest, KeepsTheClassOfRtpWhoseSourcesTakeTurns) {
+  for (const int source_count : {1, 8, 9, 64, 65, 250}) {
+    expire_flows();
+    for (int index = 0; index < 1500; ++index) {
+      Bytes packet = make_rtp_packet(0, false, {1}, 0, index / source_count);
+      packet[11] = index % source_count;
+      ASSERT_EQ(classify_udp("10.0.0.2:5004", packet).traffic_class, kVoice) << source_count << " index=" << index;
     }
   }
 }
