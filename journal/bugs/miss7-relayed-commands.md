@@ -19,4 +19,9 @@ The mean is now 99.98%, and 1 seed fails.
 `relay-serial-hop` has 99.93% as the mean of 12 seeds, and 99.64% in the worst, which is 2 of 560 commands. The route was alive at the miss that was
 examined.
 
+**The half-duplex radio.** `command-half-duplex-radio` misses 0.53% in the worse direction (16 seeds). Each end has 10 of every 20 ms, and a command's window holds two or three of its
+turns. What is written during the other end's turn leaves as one air packet and is lost together, so a turn gives about two independent attempts, and one of them is needed for that cycle's new
+command. Three attempts at 10% loss miss 0.1% before any is shared, so the bound needs frames that are timed to the turns, whose phase the sender does not know. That was not tried; see
+[radio-delay.md](../radio-delay.md).
+
 **Test.** `AckGapTest`. The scenario `relay-fleet` shows what is open.

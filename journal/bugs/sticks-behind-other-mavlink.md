@@ -28,6 +28,21 @@ it split the flow of a ground station that only its heartbeat identifies. The fl
 **Signed routed telemetry.** A receiver keeps one signature timestamp for each sender, so other senders' signed datagrams leave the command class too. They stay
 once one has shared a datagram with the controller's, which would overtake them (`KeepsSignedRoutedTelemetryOutOfTheCommandClassUnlessItCouldBeOvertaken`).
 
+**Signed sticks beside an upload.** Most of their misses were a fault of the receiver. Its wait for a gap ended by the deadlines of the first and the last waiting packet. When the
+first was a mission item, which may wait, the sticks between them expired. It now ends by the first command with the short deadline
+(`SignedStickInputDoesNotExpireBehindAMissionItemAndAGap`).
+
+| Signed 50 Hz sticks on time on the radio, in virtual time | 10% loss, before | After | 20% loss, before | After |
+| --- | --- | --- | --- | --- |
+| Alone | 100% | 100% | 99.8% | 99.8% |
+| Beside ten mission items a second | 95.8% | 99.6% | 91.9% | 97.9% |
+| Beside 20 requests every 5 s | 86.7% | 97.2% | 91.1% | 97.0% |
+| Beside three RTCM messages a second | 85.4% | 93.3% | 81.8% | 92.2% |
+
+**What is left is the radio's capacity.** Sticks and items take 3,400 of its 7,900 bytes a second. The rest is 56 parity symbols of an item's size, or 2.5 in a stick's window
+of 45 ms, in which 2.7 packets need repair at 20% loss. A burst of 20 requests takes 150 ms, and a signed stick cannot overtake it without having the requests rejected, so about six are lost even
+without loss.
+
 **Test.** `MavlinkFlowTest.KeepsOnlyCommandsAndHeartbeatsInTheClassOfStickInput`,
 `MavlinkDeadlineTest.RequestsDelayNoStickInputAndKeepTheirOrderOnAFastLink`; the cases
 `deadline-sticks-lost-during-mission-upload` and `deadline-sticks-lost-beside-routed-telemetry`.

@@ -94,6 +94,18 @@ TEST_F(MavlinkDeadlineTest, RequestsDelayNoStickInputAndKeepTheirOrderOnAFastLin
   }
 }
 
+TEST_F(MavlinkDeadlineTest, SignedStickInputDoesNotExpireBehindAMissionItemAndAGap) {
+  constexpr MavlinkSender kSignedStation{255, 190, true};
+  start_network({make_radio(0.1)});
+  for (std::size_t step = 0; step < 6000; ++step, network_->run_for(20ms)) {
+    send_message(kMavlinkPort, kManualControl, kSignedStation, 11);
+    if (step % 5 == 0) send_message(kMavlinkPort, kMissionItemInt, kSignedStation, 35);
+  }
+  network_->run_for(2s);
+  EXPECT_GE(std::ranges::count_if(ages_[kManualControl], [](Duration age) { return age <= 80ms; }), 6000 * 0.99);
+  EXPECT_GE(ages_[kMissionItemInt].size(), 1200 * 0.97);
+}
+
 TEST_F(MavlinkDeadlineTest, NoMessageOfAGroundStationIsLateBesideAFastLink) {
   for (const std::uint16_t port : {kMavlinkPort, get_class_port(kCommand)}) {
     expect_deadline(port, kGroundStation, {kHeartbeat, kUnknownMessage, kMissionItemInt, kAttitude}, kCommand);

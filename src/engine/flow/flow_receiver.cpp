@@ -254,7 +254,14 @@ TimePoint FlowReceiver::get_gap_timeout() {
     timeout = slots_[first].arrival_time + state_.node.get_class(traffic_class_).deadline +
               state_.compute_inbound_delay_spread();
   }
-  for (const Slot* slot : {&slots_[first], &slots_.back()}) {
+  // A command behind a deferrable packet expires before it. In the other classes, only the newest packet may end the
+  // wait for a gap in a transfer.
+  std::uint64_t other = traffic_class_ == TrafficClass::kCommand ? first : slots_.get_end() - 1;
+  const auto has_short_deadline = [](const Slot& slot) {
+    return slot.missing_units == 0 && !slot.is_delivered && !slot.is_deferrable;
+  };
+  for (; other + 1 < slots_.get_end() && !has_short_deadline(slots_[other]); ++other) ++scanned_slot_count_;
+  for (const Slot* slot : {&slots_[first], &slots_[other]}) {
     if (slot->missing_units != 0 || slot->is_delivered) continue;
     const std::optional<DeliveryWindow> window = get_window(*slot);
     timeout = std::min(timeout, window ? window->expiry_time - kGapMargin
