@@ -313,7 +313,11 @@ BulkResult<PostReceipt> BulkCore::post_message(const StreamAddress& address, Byt
 }
 
 BulkResult<bool> BulkCore::is_measuring_rate(const std::string& peer, TimePoint now) {
-  return driver_->run_operation(now, bulk_operations::is_measuring_rate, peer);
+  return driver_->run_operation(now, bulk_operations::is_measuring_rate, peer, false);
+}
+
+BulkResult<bool> BulkCore::must_defer_post(const std::string& peer, TimePoint now) {
+  return driver_->run_operation(now, bulk_operations::is_measuring_rate, peer, true);
 }
 
 BulkResult<MessageInfo> BulkCore::get_message_info(const StreamAddress& address, MessageId id, TimePoint now) {

@@ -72,6 +72,8 @@ class BulkCore {
   // Whether the peer has a large backlog whose rate will be known shortly. Admission cannot judge a post until then, so
   // the caller should wait before it makes another.
   BulkResult<bool> is_measuring_rate(const std::string& peer, TimePoint now);
+  // The same, but also while the output queue waits for its refill, when parallel posts would all be admitted.
+  BulkResult<bool> must_defer_post(const std::string& peer, TimePoint now);
   BulkResult<MessageInfo> get_message_info(const StreamAddress& address, MessageId id, TimePoint now);
   BulkResult<std::optional<InboxMessage>> read_inbox(const StreamAddress& address, TimePoint now,
                                                      std::size_t max_size = kMaxMessageBytes,

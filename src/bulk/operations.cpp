@@ -224,14 +224,11 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
     identities.save_posted_key(storage_address, idempotency_key, {*id, key.body_hash, context.get_uptime()});
   }
   return PostReceipt{*id, purged_id.epoch != 0, backlog.stream_messages.bytes + payload.size(),
-                     peer.is_measuring_rate()};
+                     peer.is_measuring_rate(false)};
 }
 
-BulkResult<bool> is_measuring_rate(OpenStore& store, const std::string& peer_name) {
-  // The posts of one commit must not all pass before the first has been queued.
-  return find_peer(store, peer_name).map([](PeerEndpoint* peer) {
-    return peer->is_measuring_rate(peer->get_outbox().has_appended_epochs());
-  });
+BulkResult<bool> is_measuring_rate(OpenStore& store, const std::string& peer_name, bool is_before_post) {
+  return find_peer(store, peer_name).map([&](PeerEndpoint* peer) { return peer->is_measuring_rate(is_before_post); });
 }
 
 BulkResult<MessageInfo> get_message_info(OpenStore& store, const StreamAddress& address, MessageId id) {

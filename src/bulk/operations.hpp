@@ -7,7 +7,7 @@ namespace kestrel::bulk_operations {
 
 BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& address, ByteView payload,
                                      std::string_view idempotency_key);
-BulkResult<bool> is_measuring_rate(OpenStore& store, const std::string& peer_name);
+BulkResult<bool> is_measuring_rate(OpenStore& store, const std::string& peer_name, bool is_before_post);
 BulkResult<MessageInfo> get_message_info(OpenStore& store, const StreamAddress& address, MessageId id);
 BulkResult<std::optional<InboxMessage>> read_inbox(OpenStore& store, const StreamAddress& address, std::size_t max_size,
                                                    InboxAccess access);

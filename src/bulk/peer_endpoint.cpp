@@ -48,16 +48,18 @@ ChannelSnapshot PeerEndpoint::get_channel() const {
   return id_ ? buffers_.get_snapshot(*id_, context_.now) : ChannelSnapshot{};
 }
 
-bool PeerEndpoint::is_measuring_rate(bool has_new_output) {
+bool PeerEndpoint::is_measuring_rate(bool counts_unqueued_messages) {
   const ChannelSnapshot channel = get_channel();
   const std::uint64_t backlog_bytes = get_total_cost(outbox_.get_epochs().get_usage().stored);
   const bool is_unmeasured = channel.is_reachable && (channel.recent_rate <= 0 || channel.is_contention_unconfirmed);
   if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes / 2) measurement_timeout_ = kNever;
   if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes) return false;
   measurement_timeout_ = std::min(measurement_timeout_, context_.now + kMeasurementTimeout);
-  // A channel is measured only while it has output, or gets some at the commit. Without any, a wait would throttle a
+  // A channel is measured only while it has output. Without any, a wait would throttle a
   // fast link.
-  return context_.now < measurement_timeout_ && (channel.output_bytes > 0 || has_new_output);
+  const bool has_unqueued_messages = outbox_.has_appended_epochs() || (session_ && session_->has_more_output);
+  return context_.now < measurement_timeout_ &&
+         (channel.output_bytes > 0 || (counts_unqueued_messages && has_unqueued_messages));
 }
 
 void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {
@@ -224,6 +226,7 @@ void PeerEndpoint::write_output() {
       has_more |= session.sender.write_message_frames(output, max_size, fragment_size, channel.recent_rate);
     }
   }
+  session.has_more_output = has_more;
   if (buffers_.append_output(*id_, session.number, std::move(output), has_more, context_.now, std::move(reports))) {
     environment_.notify_channel_readable(*id_);
   }

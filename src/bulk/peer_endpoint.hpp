@@ -24,8 +24,7 @@ class PeerEndpoint {
   [[nodiscard]] BulkPeerStatus get_status() const;
   [[nodiscard]] ChannelSnapshot get_channel() const;
   // As BulkCore::is_measuring_rate. The first true result starts the timeout of the measurement.
-  // `has_new_output` says that the commit will queue output.
-  bool is_measuring_rate(bool has_new_output = false);
+  bool is_measuring_rate(bool counts_unqueued_messages);
 
   void restore_epoch(Mailbox mailbox, Epoch epoch);
 
@@ -56,6 +55,7 @@ class PeerEndpoint {
     bool has_sent_sync_end = false;
     bool has_received_sync_end = false;
     bool has_sent_sync_reply = false;
+    bool has_more_output = false;
     TimePoint refill_time{};  // When the output queue last had room.
   };
 

@@ -309,7 +309,7 @@ BulkResult<PostReceipt> BulkService::post_message(const StreamAddress& address, 
                                                   std::string_view idempotency_key) {
   // Parallel posts would all be stored before the first of them waits, so a large one also waits before its admission.
   const auto post_unless_measuring = [&](BulkCore& core, TimePoint now) -> BulkResult<std::optional<PostReceipt>> {
-    if (payload.size() >= kMinDeferredPostBytes && core.is_measuring_rate(address.peer, now).value_or(false)) {
+    if (payload.size() >= kMinDeferredPostBytes && core.must_defer_post(address.peer, now).value_or(false)) {
       return std::nullopt;
     }
     return core.post_message(address, payload, idempotency_key, now);
