@@ -17,7 +17,7 @@ std::uint64_t read_number(ByteReader& reader) {
 // Braces evaluate their elements in order.
 BulkFrame read_frame(ByteReader& reader, std::uint64_t local_epoch, Bytes& storage) {
   const auto number = [&] { return read_number(reader); };
-  switch (reader.read_byte() % 12) {
+  switch (reader.read_byte() % 13) {
     case 0:
       return HelloFrame{number()};
     case 1:
@@ -48,6 +48,8 @@ BulkFrame read_frame(ByteReader& reader, std::uint64_t local_epoch, Bytes& stora
     }
     case 10:
       return CreditFrame{number(), number()};
+    case 11:
+      return ClockFrame{reader.read_byte() % 2 == 0, number()};
     default:
       return StartFrame{reader.read_byte(), reader.read_byte(), number()};
   }

@@ -48,6 +48,7 @@ void Inbox::record_store_id(std::uint64_t store_id) {
   if (store_id == 0 || store_id == record_.store_id) return;
   if (std::exchange(record_.store_id, store_id) != 0) {
     record_.gap_timeout = context_.get_uptime() + kUnknownStreamGapTime;
+    has_peer_store_changed_ = true;
   }
   context_.store.save_peer(epochs_.get_peer(), record_);
 }
@@ -56,8 +57,10 @@ void Inbox::finish_catch_up(const SyncReplyFrame& frame) {
   PeerRecord record = record_;
   record.recovery_key = context_.recovery_key;
   // The number falls if the sender has lost its own disk, and would then cover its new messages.
+  // Another store has numbers of its own, and can be a backup that has sent to an earlier disk of this node.
+  const bool is_same_store = !std::exchange(has_peer_store_changed_, false);
   record.uncertain_number =
-      has_watermarks() ? std::min(record_.uncertain_number, frame.sent_number) : frame.sent_number;
+      has_watermarks() && is_same_store ? std::min(record_.uncertain_number, frame.sent_number) : frame.sent_number;
   if (has_watermarks() && record.uncertain_number < record_.uncertain_number) {
     record.held_key = context_.next_key;
     record.held_number = std::max(record_.held_number, record_.uncertain_number);

@@ -121,6 +121,7 @@ void DeliveryChecker::check_delivery(Stream& stream, const InboxMessage& receive
     add_violation(stream, index, "the id changed");
   }
   if (received.follows_gap && stream.is_expired_count_exact) add_violation(stream, index, "a false gap was reported");
+  for (Message& other : stream.messages) other.needs_gap_mark &= !received.follows_gap;
   if (message.received_id) {
     check_repeat(stream, index, received, access);
   } else {
@@ -135,8 +136,9 @@ void DeliveryChecker::check_repeat(const Stream& stream, std::size_t index, cons
                                    InboxAccess access) {
   const Message& message = stream.messages[index];
   // With both disks lost, nothing can tell a repeated post from a new one.
-  if (message.is_acknowledgement_lost && message.has_sender_lost_disk) return;
-  const bool has_cause = message.is_repeat_requested || message.is_acknowledgement_unrecorded ||
+  const bool are_both_disks_lost = message.is_acknowledgement_lost && message.has_sender_lost_disk;
+  if (are_both_disks_lost && received.id != message.received_id) return;
+  const bool has_cause = are_both_disks_lost || message.is_repeat_requested || message.is_acknowledgement_unrecorded ||
                          (message.is_acknowledgement_lost && access == InboxAccess::kAllowRepeats);
   if (!has_cause) add_violation(stream, index, "the message arrived twice");
   if (!received.is_possible_repeat) add_violation(stream, index, "a repeat was not marked");
@@ -150,12 +152,16 @@ void DeliveryChecker::check_order(Stream& stream, std::size_t index, const Inbox
   }
   if (index < stream.next_index) {
     const bool may_be_late =
-        message.is_retried || message.has_sender_lost_disk ||
+        message.is_retried || message.was_lost_by_sender ||
+        (message.has_sender_lost_disk && (message.was_purged_by_sender || message.has_receiver_lost_disk)) ||
         (access == InboxAccess::kAllowRepeats && message.has_receiver_lost_disk && received.is_possible_repeat);
     if (!may_be_late) add_violation(stream, index, "the message arrived out of order");
     return;
   }
   const auto missing = std::span(stream.messages).first(index).subspan(stream.next_index);
+  if (!message.has_sender_lost_disk && std::ranges::any_of(missing, &Message::needs_gap_mark)) {
+    add_violation(stream, index, "a lost message left no mark");
+  }
   const std::size_t expired_count = std::ranges::count(missing, false, &Message::is_refused);
   if (stream.is_expired_count_exact && received.expired_count != expired_count) {
     add_violation(stream, index,
@@ -327,13 +333,21 @@ void DeliveryChecker::record_snapshot(std::size_t node) {
   }
 }
 
-void DeliveryChecker::record_disk_loss(std::size_t node, bool is_wiped) {
+void DeliveryChecker::record_disk_loss(std::size_t node, bool is_wiped, bool is_detectable) {
   for (Stream& stream : streams_) {
     stream.is_expired_count_exact &= stream.source != node && stream.destination != node;
+    const bool has_evidence =
+        is_detectable || std::ranges::any_of(stream.messages, [](const Message& message) {
+          return message.received_id && !message.has_receiver_lost_disk && !message.has_sender_lost_disk;
+        });
     for (Message& message : stream.messages) {
+      message.needs_gap_mark &= stream.destination != node;
       if (stream.source == node) {
+        message.needs_gap_mark = has_evidence && message.id && !message.is_lost_by_sender && !message.received_id &&
+                                 (is_wiped || !message.is_in_snapshot) && !message.is_purged_by_sender;
         message.has_sender_lost_disk = true;
         message.is_lost_by_sender |= is_wiped || !message.is_in_snapshot;
+        message.was_lost_by_sender |= message.is_lost_by_sender;
         message.is_reported_acknowledged = false;
       }
       if (stream.destination != node) continue;

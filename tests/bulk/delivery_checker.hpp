@@ -1,12 +1,12 @@
 // Acts as the writer and the reader of streams in a TestNetwork, and records every violation of the guarantees.
 //
 // A confirmed message may be missing only if its sender returned with a disk that lacks it, or if it was purged
-// from the outbox and not posted again. A message may repeat only
-// if the reader is told so with is_possible_repeat, and in one of these cases:
+// from the outbox and not posted again. The reader is told of the first kind, unless no disk has evidence of it. A
+// message may repeat only if the reader is told so with is_possible_repeat, and in one of these cases:
 // - The reader asked for messages before the inbox had caught up.
 // - The writer retried it although it was reported as possibly arrived, after a disk was lost.
 // - No disk has a record of the acknowledgement: the receiver lost its disk, and the sender had not yet recorded the
-//   acknowledgement or lost its own disk too.
+//   acknowledgement or lost its own disk too. If both have lost theirs, a repost under a new id may lack the mark.
 // Order is checked from the last acknowledgement that a disk records.
 #pragma once
 
@@ -43,7 +43,8 @@ class DeliveryChecker {
   // A copy of the node's disk has replaced the previous copy.
   void record_snapshot(std::size_t node);
   // The node has been wiped, or rolled back to its last copy. Its messages' states must have been checked just before.
-  void record_disk_loss(std::size_t node, bool is_wiped);
+  // `is_detectable` says that the node itself can tell.
+  void record_disk_loss(std::size_t node, bool is_wiped, bool is_detectable);
   // The node's wall clock has advanced by `jump` more than the real time. Lifetimes may end that much earlier.
   void record_clock_jump(std::size_t node, Duration jump);
 
@@ -63,6 +64,8 @@ class DeliveryChecker {
 
     bool is_in_snapshot = false;     // The sender's copy was taken after the confirmation.
     bool is_lost_by_sender = false;  // The sender has returned with a disk that may lack the message.
+    bool was_lost_by_sender = false;
+    bool needs_gap_mark = false;  // A disk that remains shows its loss, and the reader has not been told.
     bool has_sender_lost_disk = false;
     bool has_receiver_lost_disk = false;
     bool is_reported_acknowledged = false;

@@ -91,6 +91,7 @@ class FaultSimulation {
     bool fails_reads = false;
     double read_error_ratio = 0;
     MemoryVolume::Snapshot snapshot;
+    bool is_snapshot_used = false;  // The store was available when the snapshot was taken.
   };
 
   std::size_t draw_index(std::size_t count) { return static_cast<std::size_t>(random_.draw_uniform() * count); }
@@ -136,6 +137,7 @@ class FaultSimulation {
         return checker_.retry_expired_messages(stream);
       case 11:
         faults_[index].snapshot = node.volume.take_snapshot();
+        faults_[index].is_snapshot_used = node.core && node.core->get_status().is_available;
         checker_.record_snapshot(index);
         return;
       case 12:
@@ -176,7 +178,8 @@ class FaultSimulation {
     for (std::size_t stream = 0; stream < checker_.get_stream_count(); ++stream) checker_.check_states(stream);
     if (draw_chance(0.5)) cut_power(index);
     network_.restart_node(index, is_wiped ? MemoryVolume::Snapshot{} : faults_[index].snapshot);
-    checker_.record_disk_loss(index, is_wiped);
+    // A backup from before the first commit is as an empty disk.
+    checker_.record_disk_loss(index, is_wiped, !is_wiped && faults_[index].is_snapshot_used);
   }
 
   // A failing disk is followed by a power loss, a kill, or the disk's recovery.

@@ -205,6 +205,20 @@ TEST_F(BulkRepostTest, RepeatIsMarkedIfBothNodesHaveLostItsKey) {
   }
 }
 
+TEST_F(BulkRepostTest, RepeatIsMarkedIfItsSenderIsWipedAndThenRestored) {
+  network_.set_connected(0, 1, false);
+  post_message(10);
+  const MemoryVolume::Snapshot backup = get_volume(0).take_snapshot();
+  network_.set_connected(0, 1, true);
+  network_.run_for(2s);
+  ASSERT_EQ(consume_inbox().size(), 1);
+  for (const std::size_t node : {0, 1}) network_.restart_node(node, {});
+  network_.run_for(2s);
+  network_.restart_node(0, backup);
+  network_.run_for(2s);
+  EXPECT_TRUE(read_inbox().value().is_possible_repeat);
+}
+
 TEST_F(BulkRepostTest, MessageCountsAsExpiredOnceHoweverOftenItIsRetried) {
   for (int retry_count = 0; retry_count < 4; ++retry_count) {
     network_.set_connected(0, 1, false);
