@@ -24,7 +24,8 @@ A gap now starts and ends between frames: the first dropped datagram still sends
 frame goes before the datagram that ends the gap. Video went to 573 of 600 frames in the case. The cost is two short datagrams for each gap that the
 application did not send as such.
 
-**Left.** An unaligned download in datagrams above the tunnel's MTU is not limited, because a later fragment may hold a heartbeat.
+**Left.** An unaligned download in datagrams above the tunnel's MTU is not limited, because a later fragment may hold a heartbeat
+(`overload-fragmented-log-download-stops-video`).
 
 **Test.** `MavlinkFlowTest.ServesOnlyAFastDownloadAfterVideo`; `ClientTrafficTest.SignedDownloadYieldsOnlyToVideoThatDoesNotFitBesideIt`;
 `ClientTrafficTest.UnalignedDownloadYieldsToVideoAndDamagesNoFrame`; the cases `overload-unaligned-log-download-stops-video`, `overload-mavlink-log-download-stops-video` and `overload-signed-log-download-stops-video`.

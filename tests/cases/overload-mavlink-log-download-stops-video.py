@@ -3,7 +3,7 @@
 
 2 Mbit/s of RTP video crosses a lossless 5 Mbit/s LTE link. After 5 s the autopilot sends LOG_DATA at 3.5 Mbit/s, as on
 USB or Ethernet. At least 90% of the later frames must be decodable. --control sends the same datagrams to port 9999.
---unaligned cuts the log's frames into datagrams of 500 bytes.
+--unaligned cuts the log's frames into datagrams of 500 bytes, and --fragmented into 1,472.
 """
 
 import sys
@@ -35,7 +35,8 @@ def check_video():
             if tick % 30 == 0:
                 autopilot.sendto(build_mavlink_frame(HEARTBEAT, b"\1" * 9), (post.address, log_port))
             frame = build_mavlink_frame(LOG_DATA, b"\1" * 97)
-            log, size = frame * (LOG_RATE_HZ // 30 * (tick >= 150)), 500 if "--unaligned" in sys.argv else len(frame)
+            log = frame * (LOG_RATE_HZ // 30 * (tick >= 150))
+            size = 1472 if "--fragmented" in sys.argv else 500 if "--unaligned" in sys.argv else len(frame)
             for offset in range(0, len(log), size):
                 autopilot.sendto(log[offset : offset + size], (post.address, log_port))
         time.sleep(1)
