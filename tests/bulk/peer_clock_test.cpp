@@ -206,6 +206,7 @@ TEST_F(BulkPeerClockTest, RemainingLifetimeCountsADowntimeThatThePeerHasNotConfi
 }
 
 TEST_F(BulkPeerClockTest, TimeToOpenTheStoreCountsOnce) {
+  network_.update_settings(1, {.max_bytes = 0});
   const MessageId id = post_during_outage();
   network_.cut_power(0);
   // The wall clock advances during the step that opens the store, whose monotonic time was read before it.
@@ -214,7 +215,8 @@ TEST_F(BulkPeerClockTest, TimeToOpenTheStoreCountsOnce) {
     return DiskOutcome::kSucceed;
   });
   network_.start_node(0);
-  EXPECT_EQ(get_info(id).remaining_lifetime, 600s);
+  end_outage();
+  EXPECT_EQ(get_info(id).remaining_lifetime, 598s);
 }
 
 TEST_F(BulkPeerClockTest, ReadOnlyStoreCorrectsLifetimesToo) {
