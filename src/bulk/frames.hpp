@@ -123,7 +123,8 @@ struct StartFrame {
   }
 };
 
-// Follows the StartFrame of a side that doubts its wall clock, and the other side answers it.
+// Follows the StartFrame of a side that doubts its wall clock, and the other side answers it. Either side also
+// sends one after a step of its wall clock.
 struct ClockFrame {
   bool is_query = false;
   std::uint64_t boot_wall_time_s = 0;  // This side's wall clock minus its monotonic clock, or 0 if that is negative.

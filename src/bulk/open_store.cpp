@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kStepInputBytes = std::size_t{4} << 20;
 // Freed space is offered to the peers that wait for it after this delay.
 constexpr Duration kCreditDelay = 250ms;
+// Nothing reports a step of the wall clock, so the peers that use it are active at each multiple of this.
+constexpr Duration kClockCheckInterval = 10s;
 
 // Gives the spare's outbox epochs to the peer that it replaces, and links each shared stream's epochs in order of key.
 void merge_outboxes(std::vector<StoredEpoch>& epochs, const std::string& spare_name, const std::string& storage_name) {
@@ -160,6 +162,10 @@ std::vector<BulkPeerStatus> OpenStore::publish_step() {
     TimePoint& timeout = peer_timeouts_[peer];
     timers_.erase({timeout, name});
     timeout = peer->get_next_timeout();
+    if (peer->get_channel().peer_clock.boot_wall_time) {
+      const Duration tick_age = context_.now.time_since_epoch() % kClockCheckInterval;
+      timeout = std::min(timeout, context_.now - tick_age + kClockCheckInterval);
+    }
     timers_.emplace(std::pair(timeout, name), peer);
   }
 
@@ -203,7 +209,6 @@ void OpenStore::restore_clock(const std::optional<StoreHeader>& header) {
     retained_state_.first_clock_reading = {context_.now, retained_state_.wall_time};
   }
   context_.start_time = retained_state_.first_clock_reading->monotonic_time;
-  context_.start_wall_time = retained_state_.first_clock_reading->wall_time;
   context_.has_clock_lagged = !environment_.has_real_time_clock || store_.load_run_record().has_clock_lagged;
   const Duration monotonic_time = context_.now.time_since_epoch();
   context_.clock_offset = -monotonic_time;

@@ -11,12 +11,10 @@ constexpr Duration kRecordInterval = 1h;
 constexpr Duration kMaxPeerTime = 100 * 365 * 24h;
 // Below that of any wall clock.
 constexpr Duration kUnknownOffset = -kMaxPeerTime;
+// Two wall clocks that are this close count as both correct.
+constexpr Duration kMaxWallClockSkew = 1min;
 
 Duration get_tolerance(Duration elapsed) { return 2 * kMaxReadingError + std::max(elapsed, {}) / kDriftDivisor; }
-
-bool has_peer_offset(const PeerClockRecord& record) {
-  return record.wall_offsets && record.wall_offsets->peer != kUnknownOffset;
-}
 
 }  // namespace
 
@@ -30,11 +28,6 @@ Duration PeerClock::get_deferred_downtime(const Epoch& epoch) const {
   return record_.boot_hash != 0 || downtime >= context_.settings.lifetime ? downtime : Duration{};
 }
 
-bool PeerClock::needs_wall_time() const {
-  return context_.has_clock_lagged ||
-         (has_unconfirmed_downtime() && context_.wall_time > get_unstepped_wall_time() + kMaxReadingError);
-}
-
 std::optional<Duration> PeerClock::find_wall_offset(const Epoch& epoch) const {
   const Duration downtime = get_counted_downtime(epoch);
   if (downtime == Duration{} || epoch.usage.stored.count + epoch.usage.delivered.count == 0) return std::nullopt;
@@ -45,47 +38,38 @@ std::optional<Duration> PeerClock::find_wall_offset(const Epoch& epoch) const {
 Duration PeerClock::measure_downtime_error(const Epoch& epoch, const PeerClockReading& reading) const {
   const Duration counted_downtime = get_counted_downtime(epoch);
   if (counted_downtime == Duration{}) return {};
-  PeerClockRecord record = make_record(reading);
-  // A forward step since the start counts only as far as the peer's wall clock confirms it.
-  WallOffsets& offsets = record.wall_offsets.value();
-  const Duration start_offset = get_unstepped_wall_time() - context_.get_uptime();
-  offsets.local = std::min(offsets.local, std::max(start_offset, offsets.peer));
-  const std::optional<Duration> epoch_offset = epoch.outbound.wall_offset;
-  Duration downtime = epoch_offset ? offsets.local - *epoch_offset : counted_downtime;
-  // A step to before the stop is no correction.
-  if (downtime < -kMaxReadingError || std::chrono::abs(downtime - counted_downtime) <= kMaxReadingError) {
-    downtime = counted_downtime;
-  }
-
-  const bool is_later_boot = epoch.outbound.start_downtime > record_.downtime;
-  if (const auto total_downtime = measure_downtime(record, is_later_boot ? std::nullopt : epoch_offset)) {
-    // Of several downtimes the peer measures only the sum. What the wall clock has missed counts toward this epoch's.
-    Duration earlier_downtime = std::max(epoch.outbound.start_downtime - record_.downtime, {});
-    if (is_later_boot && epoch_offset && record_.wall_offsets) {
-      earlier_downtime = std::max(*epoch_offset - record_.wall_offsets->local, {});
-    }
-    const Duration measured_downtime = std::clamp(downtime, *total_downtime - earlier_downtime, *total_downtime);
-    if (std::chrono::abs(measured_downtime - downtime) >
-        get_tolerance(record.uptime - record_.uptime + *total_downtime)) {
-      downtime = measured_downtime;
-    }
+  const PeerClockRecord record = make_record(reading);
+  Duration downtime = read_wall_clocks(epoch, record.wall_offsets.value());
+  const Duration elapsed = record.peer_time - record_.peer_time;
+  const Duration total_downtime = elapsed - (record.uptime - record_.uptime);
+  const Duration tolerance = get_tolerance(elapsed);
+  // Otherwise the peer has rebooted, or its monotonic clock has stopped for a time.
+  if (record.boot_hash == record_.boot_hash && total_downtime >= -tolerance) {
+    // For an epoch of a later boot than the last reading, the total is only an upper bound.
+    const bool is_understated = downtime < total_downtime - tolerance && !is_from_later_boot(epoch);
+    if (is_understated || downtime > total_downtime + tolerance) downtime = total_downtime;
   }
   return counted_downtime - std::max(downtime, {});
 }
 
-std::optional<Duration> PeerClock::measure_downtime(const PeerClockRecord& record,
-                                                    std::optional<Duration> local_offset) const {
-  const Duration elapsed = record.peer_time - record_.peer_time;
-  Duration downtime = elapsed - (record.uptime - record_.uptime);
-  // The peer has rebooted, or its monotonic clock has stopped for a time.
-  if (record.boot_hash != record_.boot_hash || downtime < -get_tolerance(elapsed)) {
-    if (!context_.has_clock_lagged || !has_peer_offset(record) || !has_peer_offset(record_)) return std::nullopt;
-    // A host without a real-time clock falls behind, so the later wall clock counts at either end.
-    downtime = std::max(record.wall_offsets->local, record.wall_offsets->peer) -
-               std::max(local_offset.value_or(record_.wall_offsets->local), record_.wall_offsets->peer);
-    if (downtime < -get_tolerance({})) return std::nullopt;
-  }
-  return std::max(downtime, {});
+Duration PeerClock::read_wall_clocks(const Epoch& epoch, const WallOffsets& offsets) const {
+  const Duration counted_downtime = get_counted_downtime(epoch);
+  if (!epoch.outbound.wall_offset) return counted_downtime;
+  const Duration start_offset = *epoch.outbound.wall_offset;
+  // A step backward is a correction, unless it leads to before the stop.
+  const Duration stepped_downtime = offsets.local - start_offset;
+  const bool is_set_back = stepped_downtime >= Duration{} && stepped_downtime < counted_downtime - kMaxReadingError;
+  const Duration downtime = is_set_back ? stepped_downtime : counted_downtime;
+  if (!context_.has_clock_lagged || record_.boot_hash == 0) return downtime;
+
+  // A clock without a battery misses the downtime. Its later setting shows that, less any lag that it had before, and
+  // so does a peer's clock that agreed with it.
+  const WallOffsets recorded = record_.wall_offsets.value_or(WallOffsets{.peer = kUnknownOffset});
+  const bool is_peer_credible =
+      std::chrono::abs(recorded.peer - recorded.local) <= kMaxWallClockSkew && !is_from_later_boot(epoch);
+  const Duration missed_downtime =
+      std::max(offsets.local, is_peer_credible ? offsets.peer : kUnknownOffset) - std::max(start_offset, recorded.peer);
+  return missed_downtime > downtime + get_tolerance({}) ? missed_downtime : downtime;
 }
 
 void PeerClock::record_reading(const PeerClockReading& reading) {

@@ -15,7 +15,7 @@ class PeerClock {
   // Whether this host has rebooted since the last reading.
   [[nodiscard]] bool has_unconfirmed_downtime() const { return record_.downtime != context_.downtime; }
   // Whether a reading must include the peer's wall clock.
-  [[nodiscard]] bool needs_wall_time() const;
+  [[nodiscard]] bool needs_wall_time() const { return context_.has_clock_lagged; }
   // Returns OutboundProgress::wall_offset for an epoch that has just been loaded.
   [[nodiscard]] std::optional<Duration> find_wall_offset(const Epoch& epoch) const;
   // By how much the header has overstated the unconfirmed downtime of `epoch`, according to `reading` and to the wall
@@ -27,13 +27,11 @@ class PeerClock {
  private:
   // The downtime during the life of `epoch` that the header has counted, and that the peer has yet to confirm.
   [[nodiscard]] Duration get_counted_downtime(const Epoch& epoch) const;
-  // Returns the downtime between record_ and `record`, or nothing if the peer cannot measure it.
-  [[nodiscard]] std::optional<Duration> measure_downtime(const PeerClockRecord& record,
-                                                         std::optional<Duration> local_offset) const;
-  // Returns what the wall clock would read without its steps since the start.
-  [[nodiscard]] Duration get_unstepped_wall_time() const {
-    return context_.start_wall_time + (context_.now - context_.start_time);
+  [[nodiscard]] bool is_from_later_boot(const Epoch& epoch) const {
+    return epoch.outbound.start_downtime > record_.downtime;
   }
+  // Returns the unconfirmed downtime of `epoch` according to the wall clocks, which now have `offsets`.
+  [[nodiscard]] Duration read_wall_clocks(const Epoch& epoch, const WallOffsets& offsets) const;
   [[nodiscard]] PeerClockRecord make_record(const PeerClockReading& reading) const;
 
   StoreContext& context_;

@@ -14,6 +14,8 @@ constexpr std::size_t kKeptEpochCount = 512;
 // channel's fragments are written after this time.
 constexpr Duration kMaxBufferTime = 2s;
 constexpr std::size_t kMaxBufferedBytes = 4 * kMaxChunkBytes;
+// The peer is told of a larger step of the wall clock.
+constexpr Duration kMinClockStep = 2s;
 
 }  // namespace
 
@@ -145,6 +147,11 @@ void BulkReceiver::reduce_window() { window_ = kMinCreditWindowBytes; }
 
 bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
   if (!std::exchange(has_sent_start_, true)) append_bulk_frame(output, make_start_frame());
+  if (std::chrono::abs(context_.get_boot_wall_time() - boot_wall_time_) > kMinClockStep) {
+    boot_wall_time_ = context_.get_boot_wall_time();
+    append_bulk_frame(output, ClockFrame{false, static_cast<std::uint64_t>(std::clamp<std::int64_t>(
+                                                    boot_wall_time_ / 1s, 0, kMaxWallTimeSeconds))});
+  }
   unacknowledged_ids_.merge(inbox_.take_consumed_epochs());
   for (const auto& [id, sequence] : inbox_.take_purged_sequences()) {
     std::uint64_t& reported_sequence = receptions_[id].reported_sequence;

@@ -57,6 +57,7 @@ class BulkReceiver {
   std::uint64_t last_acknowledged_id_ = 0;
   std::uint64_t selected_id_ = 0;
   std::size_t buffered_bytes_ = 0;
+  Duration boot_wall_time_ = context_.get_boot_wall_time();  // As of the start of the session, or of the last step.
   bool has_sent_start_ = false;
   bool has_evicted_epochs_ = false;
   bool is_resume_refused_ = false;

@@ -33,8 +33,7 @@ struct StoreContext {
   Duration wall_time{};  // At `now`.
   // The wall clock minus the store time at the last commit before the store was opened, if that is known.
   std::optional<Duration> initial_wall_offset;
-  TimePoint start_time{};  // When this process first opened the store.
-  Duration start_wall_time{};
+  TimePoint start_time{};         // When this process first opened the store.
   bool has_clock_lagged = false;  // As in RunRecord.
 
   std::size_t peer_count = 0;
@@ -54,6 +53,8 @@ struct StoreContext {
   [[nodiscard]] Duration get_uptime() const { return get_store_time() - downtime; }
   [[nodiscard]] TimePoint to_monotonic_time(Duration store_time) const { return TimePoint{store_time - clock_offset}; }
 
+  // It changes only by a step of the wall clock.
+  [[nodiscard]] Duration get_boot_wall_time() const { return wall_time - now.time_since_epoch(); }
   [[nodiscard]] bool is_rollback_recent() const {
     return history.rollback_key != 0 && get_uptime() < history.rollback_uptime + kUnknownStreamGapTime;
   }

@@ -30,9 +30,9 @@ bool DeliveryChecker::is_post_pending(const Stream& stream) {
 
 // An old copy of the sender's disk can measure an earlier jump again.
 bool DeliveryChecker::may_have_expired(const Stream& stream, const Message& message) {
-  // Once its own clock has proved wrong, the sender measures a downtime with the peer's, and cannot divide it by boots.
-  if (stream.has_clock_lagged && message.boot_count != network_.get_node(stream.source).boot_count) return true;
-  const Duration jump = stream.clock_advance - (message.has_sender_lost_disk ? Duration{} : message.clock_advance);
+  Duration jump = stream.clock_advance - (message.has_sender_lost_disk ? Duration{} : message.clock_advance);
+  // Once its own clock has lagged, the sender also reads a downtime on the receiver's.
+  if (stream.has_clock_lagged) jump += stream.receiver_clock_advance;
   return network_.get_elapsed_time() - message.post_time + jump >= network_.get_node(stream.source).settings.lifetime;
 }
 
@@ -47,10 +47,8 @@ void DeliveryChecker::post_message(std::size_t stream_index, std::size_t size) {
   if (!network_.get_node(stream.source).core) return;
   const bool is_repeated = is_post_pending(stream);
   if (!is_repeated) {
-    stream.messages.push_back({.size = size,
-                               .post_time = network_.get_elapsed_time(),
-                               .clock_advance = stream.clock_advance,
-                               .boot_count = network_.get_node(stream.source).boot_count});
+    stream.messages.push_back(
+        {.size = size, .post_time = network_.get_elapsed_time(), .clock_advance = stream.clock_advance});
   }
   const std::size_t index = stream.messages.size() - 1;
   Message& message = stream.messages.back();
@@ -365,6 +363,7 @@ void DeliveryChecker::record_disk_loss(std::size_t node, bool is_wiped, bool is_
 
 void DeliveryChecker::record_clock_jump(std::size_t node, Duration jump) {
   for (Stream& stream : streams_) {
+    if (stream.destination == node) stream.receiver_clock_advance += std::max(jump, Duration{});
     if (stream.source != node) continue;
     stream.has_clock_lagged |= jump < Duration{};
     stream.clock_advance += std::max(jump, Duration{});

@@ -56,7 +56,6 @@ class DeliveryChecker {
     std::size_t size = 0;
     Duration post_time{};
     Duration clock_advance{};  // The stream's, at post_time.
-    int boot_count = 0;        // The sender's, at post_time.
     bool is_post_pending = true;
     bool is_refused = false;
     std::optional<MessageId> id;  // The last one confirmed.
@@ -95,6 +94,7 @@ class DeliveryChecker {
     std::size_t retry_count = 0;
     Duration clock_advance{};       // The sum of the forward jumps of the sender's wall clock.
     bool has_clock_lagged = false;  // The sender's wall clock has jumped backward.
+    Duration receiver_clock_advance{};
     std::map<std::size_t, std::size_t> last_retried_indexes;  // Of the last message received, by retry number.
   };
 

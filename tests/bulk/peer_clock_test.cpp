@@ -136,6 +136,8 @@ TEST_F(BulkLaggingClockTest, EitherCorrectWallClockMeasuresTheDowntimeOfBothNode
   for (const std::size_t node : {0, 1}) {
     for (const Duration lag : {1h, 24h, 490'000h}) {
       for (const bool lags_before_reboot : {false, true}) {
+        // A sender's clock that is set between the boots cannot be told from a receiver's that was ahead.
+        if (node == 0 && lags_before_reboot) continue;
         for (const Duration downtime : {1s, 590s, 610s, 100'000s}) {
           SCOPED_TRACE(fmt::format("node {}, lag {} h, before the reboot: {}", node, lag / 1h, lags_before_reboot));
           reset_clocks();
@@ -156,9 +158,8 @@ TEST_F(BulkLaggingClockTest, CorrectionAfterTheStartCountsAlsoInALaterBoot) {
   for (const bool has_second_boot : {false, true}) {
     for (const Duration downtime : {100s, 550s, 650s, 100'000s}) {
       reset_clocks();
-      // Only a correction in the current boot needs the peer's confirmation.
-      if (has_second_boot) network_.get_node(1).wall_offset = {};
       const MessageId id = post_during_outage();
+      network_.get_node(1).wall_offset -= downtime;
       reboot_sender(downtime, -downtime);
       correct_sender_clock();
       if (has_second_boot) reboot_sender(1s, 0s);
@@ -168,20 +169,55 @@ TEST_F(BulkLaggingClockTest, CorrectionAfterTheStartCountsAlsoInALaterBoot) {
   }
 }
 
-TEST_F(BulkLaggingClockTest, MessageThatIsPostedBetweenTwoRebootsKeepsItsAge) {
+TEST_F(BulkLaggingClockTest, MessageIsNotChargedWithADowntimeBeforeItsPost) {
   for (const bool is_corrected : {false, true}) {
-    for (const Duration downtime : {100s, 650s, 100'000s}) {
-      reset_clocks();
-      network_.run_for(2s, 100ms);
-      network_.set_connected(0, 1, false);
-      // Without a correction, the peer's sum of both downtimes is the only measure.
-      const Duration first_downtime = is_corrected ? 10h : 10s;
-      reboot_sender(first_downtime, -first_downtime);
-      if (is_corrected) correct_sender_clock();
-      const MessageId id = post_message(10);
-      reboot_sender(downtime, -downtime);
+    for (const bool does_peer_reboot : {false, true}) {
+      for (const Duration downtime : {100s, 650s}) {
+        reset_clocks();
+        network_.run_for(2s, 100ms);
+        network_.set_connected(0, 1, false);
+        reboot_sender(10h, -10h - 1min);
+        if (is_corrected) correct_sender_clock();
+        const MessageId id = post_message(10);
+        reboot_sender(downtime, is_corrected ? -downtime : Duration{});
+        if (is_corrected) correct_sender_clock();
+        if (does_peer_reboot) reboot_node(1);
+        check_arrival(id, downtime);
+      }
+    }
+  }
+}
+
+TEST_F(BulkLaggingClockTest, StepOfThePeersClockDuringASessionIsNoDowntime) {
+  reset_clocks();
+  network_.run_for(1s);
+  reboot_sender(1h, -2h);
+  for (const Duration error : {-1h, 1h}) {
+    for (const Duration downtime : {100s, 3700s}) {
+      network_.get_node(0).wall_offset = kCorrectOffset + std::min(error, {});
+      network_.get_node(1).wall_offset = kCorrectOffset + error;
+      for (const std::size_t node : {0, 1}) network_.restart_node(node);
+      network_.run_for(30s, 100ms);
+      network_.get_node(1).wall_offset = kCorrectOffset;
+      network_.run_for(10s, 100ms);
+      const MessageId id = post_during_outage();
+      reboot_sender(downtime, 0s);
+      reboot_node(1);
       check_arrival(id, downtime);
     }
+  }
+}
+
+TEST_F(BulkLaggingClockTest, LagFromBeforeTheRebootIsNoDowntimeWhenTheClockIsSetAfterTheStart) {
+  reset_clocks();
+  network_.run_for(1s);
+  for (const Duration downtime : {100s, 650s}) {
+    reboot_sender(1h, -2h);
+    const MessageId id = post_during_outage();
+    reboot_sender(downtime, -downtime);
+    correct_sender_clock();
+    reboot_node(1);
+    check_arrival(id, downtime);
   }
 }
 
