@@ -14,5 +14,9 @@ output by resetting the session.
 **Attempts and cost.** **Partly open.** The bytes that the engine had in flight on the failed link still come first: the case
 took 73 s, and allows 45. That needs a channel that the engine can abandon.
 
+**How to finish it.** The branch `store-hang16` has such a channel, not yet reviewed. The engine replaces the channel if a path has died since its oldest unacknowledged
+byte was read, that byte is 2 s old, the live paths need over 3 s for the rest, and a stream has started since. The new flow's context carries a generation, which the peer adopts,
+and both sides resume as after a restart. With it the case takes 1 to 2 s.
+
 **Test.** `BulkSpaceTest.UnreadStreamsOfAllPeersLeaveRoomForAStreamThatIsRead`, `RaisedQuotaResumesAnUnreadStream`,
 `ShortMessageDoesNotWaitForWhatAFasterLinkLeftInTheQueue`. The case `store-mesh-failure-blocks-streams` still fails.

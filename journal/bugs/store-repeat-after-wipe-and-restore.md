@@ -6,7 +6,7 @@
 
 **Cause.** The posting number up to which messages are marked could only fall, and the empty store had set it to 0.
 
-**Fix.** A change of the peer's store id takes that store's number. The cost is the mark on messages that a restored sender held.
+**Fix.** A change of the peer's store id takes that store's number. The id is saved with that number; noting the change only in memory lost it to a restart, at 3 of 10,000 seeds. The cost is the mark on messages that a restored sender held.
 
 **The checker.** It now requires the mark on any repeat under the same id, a gap mark for each loss of which a remaining disk has evidence, and the order of messages that a
 restored sender still holds. What it still allows:

@@ -45,10 +45,13 @@ void Inbox::update_catch_up_timeout(bool is_peer_reachable) {
 }
 
 void Inbox::record_store_id(std::uint64_t store_id) {
+  new_store_id_ = 0;
   if (store_id == 0 || store_id == record_.store_id) return;
-  if (std::exchange(record_.store_id, store_id) != 0) {
+  if (record_.store_id == 0) {
+    record_.store_id = store_id;
+  } else {
     record_.gap_timeout = context_.get_uptime() + kUnknownStreamGapTime;
-    has_peer_store_changed_ = true;
+    new_store_id_ = store_id;
   }
   context_.store.save_peer(epochs_.get_peer(), record_);
 }
@@ -58,7 +61,8 @@ void Inbox::finish_catch_up(const SyncReplyFrame& frame) {
   record.recovery_key = context_.recovery_key;
   // The number falls if the sender has lost its own disk, and would then cover its new messages.
   // Another store has numbers of its own, and can be a backup that has sent to an earlier disk of this node.
-  const bool is_same_store = !std::exchange(has_peer_store_changed_, false);
+  const bool is_same_store = new_store_id_ == 0;
+  if (!is_same_store) record.store_id = std::exchange(new_store_id_, 0);
   record.uncertain_number =
       has_watermarks() && is_same_store ? std::min(record_.uncertain_number, frame.sent_number) : frame.sent_number;
   if (has_watermarks() && record.uncertain_number < record_.uncertain_number) {

@@ -95,7 +95,7 @@ class Inbox {
   PeerRecord record_;
   TimePoint catch_up_timeout_ = kNever;
   bool has_timed_out_ = false;
-  bool has_peer_store_changed_ = false;  // Since its last SyncReplyFrame.
+  std::uint64_t new_store_id_ = 0;  // The peer's, if it has changed. It is saved with that store's posting number.
   std::uint64_t partial_cost_ = 0;
   TimePoint partial_timeout_ = kNever;  // No partial message has an earlier one.
   std::map<std::uint64_t, std::uint64_t> purged_sequences_;
