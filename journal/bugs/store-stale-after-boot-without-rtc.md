@@ -10,22 +10,25 @@ used only as an upper bound.
 
 **Fix.** An epoch keeps the wall clock's offset from before its unconfirmed downtime, so a later step counts, also in a later boot. A sender without a real-time clock, or
 whose clock has once put a boot before the previous boot's last commit, asks for the peer's wall time. It counts its own steps forward, less the lag that it had at the last
-contact, and the peer's wall clock if the two agreed then. Both can only lengthen the downtime.
+contact. That can only lengthen the downtime.
 
 **Attempts.** Sending the wall time in every greeting charged all pairs of a fleet for it, and changed which seeds of two marginal scenarios fail. Using the peer's wall clock
 always let its jumps expire the messages of a sender whose clock was right. The peer's uptime is no lower bound, because a time namespace offsets it. New columns would not fit
-the schema's page, so the offsets are further rows of `peer_clocks`. An independent reviewer (a model) found four faults in the first version:
+the schema's page, so the offsets are further rows of `peer_clocks`. An independent reviewer (a model) found five faults in earlier versions:
 
 | Case | Fault | Now |
 | --- | --- | --- |
 | `store-early-expiry-after-peer-clock-is-set` | The peer's wall time was sent once in a session. | It is repeated within 10 s of a step. |
 | `store-stale-after-peer-clock-was-ahead` | The later of the two clocks counted at both ends, which could shorten the downtime. | Undone. It had prevented the early expiry when a lagging clock is set between boots, which looks the same. |
 | `store-early-expiry-after-second-offline-boot` | Of two downtimes, all that the wall clock missed counted toward the later one. | Undone. A peer measures only the sum, and no rule can divide it. |
+| `store-early-expiry-after-peer-clock-is-set-offline` | The peer's wall clock measured the downtime if the two had agreed, although both may have been behind. | Undone. |
 | `store-stale-when-only-sender-clock-is-set` | A step forward needed the peer's confirmation. | It counts. |
 
 **Cost.** For such a sender, 8 bytes each way in each session, a round trip after a reboot, and a wake-up of the peer's store every 10 s. A message expires early if its
-clock is set after a reboot and had a lag at the post that no peer had seen, or if the peer reboots with its clock ahead; the random test's checker allows the second.
+clock is set after a reboot and had a lag at the post that no peer had seen.
 
-**What remains.** If the sender's clock is never set, a message from between two reboots out of range, or for a peer that was never met or has no correct time, can arrive stale.
+**What remains.** If the sender's clock is not set before the contact, a message can arrive stale when the peer has rebooted too, or when it was posted between two reboots
+(`store-stale-when-sender-clock-stays-behind`). So can one for a peer that was never met. That case and `store-early-expiry-after-peer-clock-is-set-offline` give the sender the same
+readings, and require opposite results.
 
-**Test.** `BulkLaggingClockTest`; the case of this name, also with `--second-boot`, and the four above.
+**Test.** `BulkLaggingClockTest`; the case of this name, also with `--second-boot`, and the five above.

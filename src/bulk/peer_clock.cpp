@@ -11,8 +11,6 @@ constexpr Duration kRecordInterval = 1h;
 constexpr Duration kMaxPeerTime = 100 * 365 * 24h;
 // Below that of any wall clock.
 constexpr Duration kUnknownOffset = -kMaxPeerTime;
-// Two wall clocks that are this close count as both correct.
-constexpr Duration kMaxWallClockSkew = 1min;
 
 Duration get_tolerance(Duration elapsed) { return 2 * kMaxReadingError + std::max(elapsed, {}) / kDriftDivisor; }
 
@@ -62,13 +60,9 @@ Duration PeerClock::read_wall_clocks(const Epoch& epoch, const WallOffsets& offs
   const Duration downtime = is_set_back ? stepped_downtime : counted_downtime;
   if (!context_.has_clock_lagged || record_.boot_hash == 0) return downtime;
 
-  // A clock without a battery misses the downtime. Its later setting shows that, less any lag that it had before, and
-  // so does a peer's clock that agreed with it.
-  const WallOffsets recorded = record_.wall_offsets.value_or(WallOffsets{.peer = kUnknownOffset});
-  const bool is_peer_credible =
-      std::chrono::abs(recorded.peer - recorded.local) <= kMaxWallClockSkew && !is_from_later_boot(epoch);
-  const Duration missed_downtime =
-      std::max(offsets.local, is_peer_credible ? offsets.peer : kUnknownOffset) - std::max(start_offset, recorded.peer);
+  // A clock without a battery misses the downtime. Its later setting shows that, less any lag that it had before.
+  const Duration peer_offset = record_.wall_offsets ? record_.wall_offsets->peer : kUnknownOffset;
+  const Duration missed_downtime = offsets.local - std::max(start_offset, peer_offset);
   return missed_downtime > downtime + get_tolerance({}) ? missed_downtime : downtime;
 }
 

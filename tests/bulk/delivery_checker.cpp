@@ -30,9 +30,7 @@ bool DeliveryChecker::is_post_pending(const Stream& stream) {
 
 // An old copy of the sender's disk can measure an earlier jump again.
 bool DeliveryChecker::may_have_expired(const Stream& stream, const Message& message) {
-  Duration jump = stream.clock_advance - (message.has_sender_lost_disk ? Duration{} : message.clock_advance);
-  // Once its own clock has lagged, the sender also reads a downtime on the receiver's.
-  if (stream.has_clock_lagged) jump += stream.receiver_clock_advance;
+  const Duration jump = stream.clock_advance - (message.has_sender_lost_disk ? Duration{} : message.clock_advance);
   return network_.get_elapsed_time() - message.post_time + jump >= network_.get_node(stream.source).settings.lifetime;
 }
 
@@ -363,9 +361,7 @@ void DeliveryChecker::record_disk_loss(std::size_t node, bool is_wiped, bool is_
 
 void DeliveryChecker::record_clock_jump(std::size_t node, Duration jump) {
   for (Stream& stream : streams_) {
-    if (stream.destination == node) stream.receiver_clock_advance += std::max(jump, Duration{});
     if (stream.source != node) continue;
-    stream.has_clock_lagged |= jump < Duration{};
     stream.clock_advance += std::max(jump, Duration{});
   }
 }

@@ -92,9 +92,7 @@ class DeliveryChecker {
     std::size_t next_index = 0;  // After the newest message received.
     bool is_expired_count_exact = true;
     std::size_t retry_count = 0;
-    Duration clock_advance{};       // The sum of the forward jumps of the sender's wall clock.
-    bool has_clock_lagged = false;  // The sender's wall clock has jumped backward.
-    Duration receiver_clock_advance{};
+    Duration clock_advance{};  // The sum of the forward jumps of the sender's wall clock.
     std::map<std::size_t, std::size_t> last_retried_indexes;  // Of the last message received, by retry number.
   };
 

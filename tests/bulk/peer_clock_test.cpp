@@ -116,8 +116,11 @@ class BulkLaggingClockTest : public BulkPeerClockTest {
   }
 };
 
-TEST_F(BulkLaggingClockTest, PeersWallClockHasNoEffectUntilTheSendersHasLagged) {
-  for (const Duration step : {-24h, 24h}) {
+TEST_F(BulkLaggingClockTest, JumpOfThePeersWallClockIsNoDowntime) {
+  reset_clocks();
+  network_.run_for(1s);
+  reboot_sender(1h, -2h);
+  for (const Duration step : {-490'000h, -1h, 1h, 24h}) {
     for (const Duration downtime : {1s, 590s, 610s}) {
       reset_clocks();
       const MessageId id = post_during_outage();
@@ -125,31 +128,6 @@ TEST_F(BulkLaggingClockTest, PeersWallClockHasNoEffectUntilTheSendersHasLagged) 
       reboot_sender(downtime, 0s);
       reboot_node(1);
       check_arrival(id, downtime);
-    }
-  }
-}
-
-TEST_F(BulkLaggingClockTest, EitherCorrectWallClockMeasuresTheDowntimeOfBothNodes) {
-  reset_clocks();
-  network_.run_for(1s);
-  reboot_sender(1h, -2h);
-  for (const std::size_t node : {0, 1}) {
-    for (const Duration lag : {1h, 24h, 490'000h}) {
-      for (const bool lags_before_reboot : {false, true}) {
-        // A sender's clock that is set between the boots cannot be told from a receiver's that was ahead.
-        if (node == 0 && lags_before_reboot) continue;
-        for (const Duration downtime : {1s, 590s, 610s, 100'000s}) {
-          SCOPED_TRACE(fmt::format("node {}, lag {} h, before the reboot: {}", node, lag / 1h, lags_before_reboot));
-          reset_clocks();
-          network_.get_node(node).wall_offset = kCorrectOffset - (lags_before_reboot ? lag : Duration{});
-          const MessageId id = post_during_outage();
-          network_.cut_power(0);
-          network_.get_node(node).wall_offset = kCorrectOffset - (lags_before_reboot ? Duration{} : lag);
-          reboot_sender(downtime, 0s);
-          reboot_node(1);
-          check_arrival(id, downtime);
-        }
-      }
     }
   }
 }
@@ -201,7 +179,8 @@ TEST_F(BulkLaggingClockTest, StepOfThePeersClockDuringASessionIsNoDowntime) {
       network_.get_node(1).wall_offset = kCorrectOffset;
       network_.run_for(10s, 100ms);
       const MessageId id = post_during_outage();
-      reboot_sender(downtime, 0s);
+      reboot_sender(downtime, -downtime);
+      correct_sender_clock();
       reboot_node(1);
       check_arrival(id, downtime);
     }

@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""A message must not be delivered after its lifetime because the sender's wall clock missed the time without power.
+
+Both nodes are off for two lifetimes. The sender boots with the time of its shutdown, and its clock is never set.
+--control boots it with the correct time.
+"""
+
+import time
+
+from lib.harness import run_test, start_pair
+from lib_record import stop_daemon
+from lib_store import IS_CONTROL, post_confirmed
+
+LIFETIME_S, DOWNTIME_S = 8, 16
+
+
+def check_lifetime():
+    with start_pair(lifetime_s=LIFETIME_S) as (fleet, sender, receiver):
+        post_confirmed(sender, receiver, "orders", b"first")
+        assert receiver.drain_inbox(sender, "orders", timeout_s=1), "the first message did not arrive"
+        fleet.set_link("mesh", sender, receiver, is_cut=True)
+        post_confirmed(sender, receiver, "orders", b"drop water")
+        assert all(stop_daemon(node) == 0 for node in (sender, receiver))
+        time.sleep(DOWNTIME_S)
+        sender.set_wall_clock_offset(0 if IS_CONTROL else -DOWNTIME_S)
+        fleet.set_link("mesh", sender, receiver, is_cut=False)
+        assert all(node.start_daemon(is_new_boot=True) for node in (sender, receiver))
+        sender.wait_for_peer(receiver)
+        is_read = bool(receiver.drain_inbox(sender, "orders", timeout_s=3))
+        return [f"with lifetime_s = {LIFETIME_S}, the message arrived after over {DOWNTIME_S} s"] * is_read
+
+
+run_test(check_lifetime)
