@@ -16,7 +16,7 @@ The correction is kept with each epoch, so no row is rewritten and later message
 messages to another. The ids replace the first Credit frame of a store with ample space, and cost a smaller one 11 bytes
 for each session. Adding 18 bytes to every session changed which seeds of several marginal scenarios fail. After a long stop with the peer away, an expiry is reported up to one lifetime late.
 
-**Test.** `BulkPeerClockTest`; the case `store-clock-jump-expires-early`. [The wall clocks](store-stale-after-boot-without-rtc.md) also lengthen the downtime
+**Test.** `BulkPeerClockTest`; the case `store-clock-jump-expires-early`. [A later step forward](store-stale-after-boot-without-rtc.md) lengthens the downtime
 of a sender without a real-time clock. Letting the peer's wall clock shorten it delivered stale messages, and was undone.
 
 **Why the rest cannot be fixed** (`store-clock-jump-both-reboot`). Both nodes reboot, so no monotonic clock spans the downtime. Compare two histories:
