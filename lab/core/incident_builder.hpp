@@ -10,6 +10,11 @@
 
 namespace kestrel::lab {
 
+// A value that is already in TOML, such as an array of tables.
+struct RawToml {
+  std::string_view text;
+};
+
 // "key = value" in TOML. Braced lists of these are evaluated in order, so the draws in them are reproducible.
 struct TomlEntry {
   TomlEntry(std::string_view key, std::string_view value) : text(fmt::format("{} = \"{}\"", key, value)) {}
@@ -17,6 +22,7 @@ struct TomlEntry {
       : text(fmt::format("{} = [\"{}\"]", key, fmt::join(values, "\", \""))) {}
   TomlEntry(std::string_view key, std::integral auto value) : text(fmt::format("{} = {}", key, value)) {}
   TomlEntry(std::string_view key, double value) : text(fmt::format("{} = {}", key, std::round(value * 1e4) / 1e4)) {}
+  TomlEntry(std::string_view key, RawToml value) : text(fmt::format("{} = {}", key, value.text)) {}
 
   std::string text;
 };
@@ -80,5 +86,8 @@ void draw_elastic(IncidentBuilder& builder);
 void draw_carriers(IncidentBuilder& builder);
 void draw_mesh_fleet(IncidentBuilder& builder);
 void draw_all_peers(IncidentBuilder& builder);
+
+// In spare_capacity_incidents.cpp.
+void draw_spare_capacity(IncidentBuilder& builder);
 
 }  // namespace kestrel::lab

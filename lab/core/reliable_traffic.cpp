@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kDrainTimeout = 20s;
 
+Duration get_final_duration(const Topology& topology) { return topology.scenario.duration / 3; }
+
 }  // namespace
 
 ReliableTraffic::ReliableTraffic(const Topology& topology, EventQueue& queue, Testbed& testbed, Recorder& recorder)
@@ -36,7 +38,9 @@ void ReliableTraffic::start_sending() {
 }
 
 void ReliableTraffic::record_goodput(StreamState& state, std::size_t byte_count) {
-  if (queue_.get_time() < topology_.scenario.duration) state.received_bytes += byte_count;
+  const Duration remaining_time = topology_.scenario.duration - queue_.get_time();
+  if (remaining_time > 0us) state.received_bytes += byte_count;
+  if (remaining_time > 0us && remaining_time <= get_final_duration(topology_)) state.final_bytes += byte_count;
   state.goodput_series->add_sample(queue_.get_time(), static_cast<double>(byte_count));
 }
 
@@ -85,6 +89,8 @@ void ReliableTraffic::add_metrics(Metrics& metrics) {
       const std::string prefix = scope + '.';
       for (const auto& [name, count] : counts) metrics[prefix + name] += count;
       metrics[prefix + "goodput_kbit"] += goodput_kbit;
+      double& worst_kbit = metrics.try_emplace(prefix + "worst_final_goodput_kbit", HUGE_VAL).first->second;
+      worst_kbit = std::min(worst_kbit, compute_rate_kbit(state.final_bytes, get_final_duration(topology_)));
       shares[scope].push_back(goodput_kbit / state.stream->rate_factor);
     }
   }

@@ -26,6 +26,7 @@ class ReliableTraffic {
     SeriesBuilder* goodput_series = nullptr;
     std::unique_ptr<BulkStream> bulk;  // Null for TCP.
     std::uint64_t received_bytes = 0;
+    std::uint64_t final_bytes = 0;  // Of those, in the last third of the traffic period.
     std::uint64_t corrupt_read_count = 0;
   };
 
