@@ -8,8 +8,40 @@
 
 **Failed attempt.** A pause only before the pings. The video behind them arrived with the second ping and replaced it in the acknowledgement, so most measurements saw no gap.
 
-**A second form, still open.** After a peer's restart, bulk on a steady relayed route stops in about one simulated run in six (the case `overload-bulk-starves-after-restart-beside-video`). The new path's first capacity is far too low, so 10 ms of transfer time instead of 0.5 is taken off one of its first ten samples, and the jitter comes out as 0. The pings cannot find it, because a relay puts both into one frame. Ignoring such a sample, and letting a sender that is starved beside video correct the jitter from its samples, left 0 or 1 of 32 runs starved. It is not in the product: together with two other changes to estimates, it took the scenario `relay-serial-only` below its floor of decodable video on one seed, and the cause was not found.
-
-**Left.** When the jitter of several video senders rises together, their receiver can take it for a full medium, and its lease then holds bulk back.
-
 **Test.** The scenario `link-jitter-rise-video`: 7.9 Mbit/s against 0.4.
+
+## Relays, restarts and several senders (LOSS38, LOSS39)
+
+**Found by** the same tester, and by the family `spare-capacity`, which was written for it. In 51 of its first 200 draws an upload got under a tenth of its
+share of the spare capacity, and in 36 under 3%.
+
+| Cause | Fix |
+| --- | --- |
+| An acknowledgement names only the newest frame, so most pairs of pings gave no gap. Beside commands, a pair has a gap one time in six. | The probe is a train of six, and the receiver's `TrainSpanMeter` reports how long the trains took. |
+| A relay put both pings into one frame. | Frames without data that follow each other on one route stay separate. |
+| A new path's first capacity was far too low, so 10 ms of transfer time was taken off one of its first ten samples, and the jitter came out as 0. | Such a sample leaves the mean alone. |
+| A rise of the delay by a few milliseconds was neither jitter nor a longer route. | A range that the trains explain is accepted with its minimum. |
+| The range contained the clock offset, which drifts by up to 12 ms in its lifetime. | It is relative to the base delay. |
+| The receiver took the jitter of several video senders for a full medium, and its lease shrank without end. | Video that keeps seeming to wait under a lease sends trains. The receiver uses their jitter, and ends a lease that assumed far less. |
+| After a dip of the rate, a lease grew by 1% a second unless a stream waited. | Bulk that is starved below a measured rate counts as waiting. |
+| Parity in advance for frames of one full and one tiny packet took four times the stream's rate, and the whole link. | It stops for 20 s once it displaces waiting elastic traffic. |
+
+The correction of the jitter from the differences of a starved sender's samples is deleted. It took other senders' queue for jitter, and the trains replace it.
+
+**Failed attempts.**
+
+- Accepting a starved sender's range on trial, and keeping it if its share then grew. That left 10 of 200 draws under 3%. On a full medium the others yield, so the trial succeeds too: the commands of `air-fairness` fell to 94%.
+- The same only below 32 kbit/s. It did no harm, and left 25 of 200.
+- Telling a queue from jitter by the distribution of the delays. Their quantiles are the same.
+- Exact gaps of pairs, measured by the receiver: 21 of 200.
+
+**Cost.** A new record in the wire protocol. Where each packet is expensive (`air-packet-cost`), the trains of starved senders cost up to 13% of the bulk.
+
+**Tests.** `DelayEnvelopeTest`, `InitialJitterTest`, and four scenarios. The slowest upload's mean over 16 seeds, in kbit/s:
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `relay-jitter-rise` | 6 | 984 |
+| `relay-restart-uploads` | 349, and 40 on the worst seed | 591, and 580 |
+| `link-jitter-rise-streams` | 594, and 0 on the worst seed | 795, and 787 |
+| `video-parity-beside-bulk` | 10 | 414 |

@@ -10,8 +10,8 @@ confirmed lost 1,811 of 6,985 messages to expiry, and real daemons 1,470 of 6,58
 3. A node that had been alone held 300 s of the whole medium when the others began.
 4. The simulator's clients did not wait for the first rate, as the daemon's do. Without that, 433 messages expired.
 
-**Fix, in part.** The engine tells the store when its paths are contended, and the store then admits a sixteenth of the lifetime. It remembers lasting contention
-for 10 minutes, because a sender cannot see those that it starves. Causes 2 and 3 remain.
+**Fix of the admission.** The engine tells the store when its paths are contended, and the store then admits a sixteenth of the lifetime. It remembers lasting contention
+for 10 minutes, because a sender cannot see those that it starves.
 
 **Attempts.** Simulated means of 4 to 24 seeds.
 
@@ -26,8 +26,11 @@ for 10 minutes, because a sender cannot see those that it starves. Causes 2 and 
 
 **Cost.** Beside other senders, and on some thin lone links, 429 comes at 37 s of backlog instead of 300 s.
 
-**Still open.** In uploads that outlast the lifetime, a starved sender's backlog expires, as the case `long-uploads-expire` shows. A change of `ElasticPacer` was
-tried and is not merged: after 60 s of backlog, a sender whose reductions mostly come below 80% of the bandwidth waits 8 clear rounds before a fast recovery, unless
-its backlog needs over half of the time until its oldest message expires. An earlier form of it had no expiry in that case on 8 seeds, and a few on a 2 Mbit/s mesh.
+**Fix of the starvation.** The small senders do not lose by their reductions. They see a contention of 4 ms, at which no rate grows, while the largest
+takes the queue for its own. The store now tells the engine when its backlog needs over half of the time until the first expiry. Such a sender grows at that
+contention too, and its least reduction is halved. The advantage ends at 8 ms. On four seeds, `long-uploads-expire` went from 64 expiries to 0, for 2% of the goodput.
+With 20 vehicles that return from an outage together, expiries fell from 303 to 42, and commands and video beside them did not change.
 
-**Tests.** `BulkContentionTest`, and the cases `shared-uploads-expire` and `late-uploads-expire`.
+**Not merged.** Even shares for all long transfers. A node that has admitted 300 s of the whole medium needs its large share.
+
+**Tests.** `BulkContentionTest`, `UrgentBacklogTest`, and the cases `shared-uploads-expire`, `late-uploads-expire` and `long-uploads-expire`.

@@ -43,6 +43,9 @@ class ChannelHandler {
 
   // Called when a path dies or reachability changes, and about once a second while the channel is backlogged.
   virtual void handle_channel_state(PeerId peer, const ChannelState& state, TimePoint now) = 0;
+
+  // Whether messages are at risk of expiring at the present rate. Called after handle_channel_state.
+  [[nodiscard]] virtual bool has_urgent_backlog(PeerId /*peer*/) const { return false; }
 };
 
 }  // namespace kestrel

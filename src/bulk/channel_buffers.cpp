@@ -182,6 +182,17 @@ bool ChannelBuffers::Channel::has_contended_rates() const {
          kMaxLoneContendedFraction * (current_rates.rate_sum + previous_rates.rate_sum);
 }
 
+bool ChannelBuffers::has_urgent_backlog(PeerId peer) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = channels_.find(peer);
+  return entry != channels_.end() && entry->second.get_recent_rate() < entry->second.required_rate;
+}
+
+void ChannelBuffers::set_required_rate(PeerId peer, double rate) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = channels_.find(peer); entry != channels_.end()) entry->second.required_rate = rate;
+}
+
 TimePoint ChannelBuffers::get_next_timeout() const {
   const std::lock_guard lock(mutex_);
   return next_timeout_;

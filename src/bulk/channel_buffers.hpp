@@ -53,6 +53,7 @@ class ChannelBuffers final : public ChannelHandler {
   std::size_t read_channel_bytes(PeerId peer, MutableByteView output, TimePoint now) override;
   void write_channel_bytes(PeerId peer, ByteView bytes, TimePoint peer_time, TimePoint now) override;
   void handle_channel_state(PeerId peer, const ChannelState& state, TimePoint now) override;
+  [[nodiscard]] bool has_urgent_backlog(PeerId peer) const override;
 
   // When take_pending_peers should next be called.
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -71,6 +72,8 @@ class ChannelBuffers final : public ChannelHandler {
                      Bytes reports = {});
   void reset_session(PeerId peer, std::uint64_t session, TimePoint now);
 
+  // Below `rate`, in bytes per second, the backlog is urgent.
+  void set_required_rate(PeerId peer, double rate);
   void remove_channel(PeerId peer);
 
  private:
@@ -129,6 +132,7 @@ class ChannelBuffers final : public ChannelHandler {
     TimePoint rate_period_start{};
     int contended_run_length = 0;  // Of the latest samples.
     TimePoint contention_end_time = kDistantPast;
+    double required_rate = 0;
   };
 
   // Holds the mutex, and calls notify_timeout_changed_ after releasing it if the timeout became earlier.

@@ -1,5 +1,7 @@
 #include "bulk/peer_endpoint.hpp"
 
+#include "bulk/admission.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -17,6 +19,9 @@ constexpr std::size_t kStalledOutputFactor = 8;
 // longer than the timeout, since a channel that stalls is never measured.
 constexpr std::uint64_t kMaxUnmeasuredBacklogBytes = std::uint64_t{2} << 20;
 constexpr Duration kMeasurementTimeout = 3s;
+// The backlog is urgent if it needs more than this fraction of the time until its first expiry.
+constexpr double kMaxUnurgentTimeFraction = 0.5;
+constexpr Duration kRequiredRateInterval = 1s;
 
 }  // namespace
 
@@ -117,9 +122,30 @@ void PeerEndpoint::copy_watermarks(OutboxWatermarks& watermarks) {
 void PeerEndpoint::publish_changes() {
   stall_timeout_ = kNever;
   if (outbox_.get_epochs().get_usage().stored.count == 0) measurement_timeout_ = kNever;
+  if (session_ && context_.now >= required_rate_time_) update_required_rate();
   if (session_) write_output();
   if (context_.is_read_only || !inbox_.is_caught_up()) return;
   for (const std::string& stream : inbox_.take_readable_streams()) environment_.notify_inbox_readable({name_, stream});
+}
+
+// The rate matters only beside other senders.
+void PeerEndpoint::update_required_rate() {
+  required_rate_time_ = context_.now + kRequiredRateInterval;
+  const EpochSet& epochs = outbox_.get_epochs();
+  const double backlog_bytes = get_channel_bytes(epochs.get_usage().stored);
+  if (backlog_bytes == 0 || !get_channel().is_contended) return buffers_.set_required_rate(*id_, 0);
+  Duration remaining_time = context_.settings.lifetime;
+  for (const auto& [stream, stream_epochs] : epochs.get_streams()) {
+    for (const Epoch* epoch : stream_epochs) {
+      if (epoch->usage.stored.count == 0) continue;
+      const std::uint64_t sequence = std::max(epoch->resolved_sequence, epoch->outbound.overdue_sequence) + 1;
+      if (const auto row = context_.store.find_message(epoch->key, sequence)) {
+        remaining_time = std::min(remaining_time, row->expiry_time - context_.get_store_time());
+      }
+    }
+  }
+  buffers_.set_required_rate(
+      *id_, backlog_bytes / (kMaxUnurgentTimeFraction * to_seconds(std::max<Duration>(remaining_time, 1s))));
 }
 
 TimePoint PeerEndpoint::get_next_timeout() const {

@@ -63,6 +63,7 @@ class PeerEndpoint {
   void reset_session();
   Result<> handle_input(std::size_t max_bytes);
   Result<> handle_frame(const BulkFrame& frame, TimePoint peer_time);
+  void update_required_rate();
   void write_output();
 
   StoreContext& context_;
@@ -77,6 +78,7 @@ class PeerEndpoint {
   bool is_session_delayed_ = false;
   TimePoint stall_timeout_ = kNever;
   TimePoint measurement_timeout_ = kNever;
+  TimePoint required_rate_time_ = kDistantPast;  // Of its next update.
   TimePoint next_session_time_ = kDistantPast;
   TimePoint next_log_time_ = kDistantPast;
 };

@@ -17,6 +17,10 @@ constexpr double kMinMeasuredBytes = 2 * kLargeFrameBytes;
 // On a thin link, so many bytes are never queued.
 constexpr double kMinThinMeasuredBytes = 400;
 constexpr Duration kDelayFloorDuration = 150ms;
+// Beyond the jitter, the growth of the delay in that time, or the queue, that shows an overload by sparse traffic.
+constexpr Duration kMinSparseGrowth = 20ms;
+constexpr Duration kMinSparseQueue = 40ms;
+constexpr Duration kFullPathMemory = 1s;
 constexpr Duration kMinSpan = 15ms;
 constexpr Duration kHistoryDuration = 200ms;
 constexpr std::size_t kMaxPointCount = 2048;
@@ -59,11 +63,14 @@ void BandwidthEstimator::add_sample(const Sample& sample) {
   while (departures_.size() > kMaxPointCount || (departures_.size() > 1 && is_distant(departures_[1]))) {
     departures_.pop_front();
   }
+  peak_sparse_rate_ = std::min(bandwidth_, std::max(peak_sparse_rate_, sample.sparse_rate));
   const BurstDelay burst_delay{get_burst_bytes(sample), sample.excess_delay};
   update_base_bytes(burst_delay, sample.jitter);
   apply_serialization_bound(burst_delay, sample.jitter);
-  const Duration delay_floor = update_delay_floor(sample);
-  if (!departures_.empty()) apply_bounds(sample, delay_floor);
+  // A delay that stood while the sender had room, such as a longer route, is no proof of a backlog.
+  const Duration delay_floor = unlimited_delays_.update_minimum(sample, !sample.is_limited);
+  const Duration delay_growth = sample.excess_delay - delays_.update_minimum(sample, true);
+  if (!departures_.empty()) apply_bounds(sample, delay_floor, delay_growth);
   departures_.push_back(departure);
   while (bursts_.size() > 1 && bursts_[1].cumulative_bytes <= departures_.front().cumulative_bytes &&
          sample.send_time - bursts_.front().time > kHistoryDuration) {
@@ -120,18 +127,13 @@ void BandwidthEstimator::update_base_bytes(const BurstDelay& burst, Duration jit
   if (burst.excess_delay <= jitter + kTimingError) base_bytes_ = std::min(base_bytes_, burst.byte_count);
 }
 
-// Returns the recent delay that stood while the sender had room, such as a longer route. It is no proof of a backlog.
-Duration BandwidthEstimator::update_delay_floor(const Sample& sample) {
-  if (!sample.is_limited) {
-    while (!unlimited_delays_.empty() && unlimited_delays_.back().second >= sample.excess_delay) {
-      unlimited_delays_.pop_back();
-    }
-    unlimited_delays_.emplace_back(sample.send_time, sample.excess_delay);
+Duration BandwidthEstimator::RecentMinimum::update_minimum(const Sample& sample, bool is_counted) {
+  if (is_counted) {
+    while (!delays_.empty() && delays_.back().second >= sample.excess_delay) delays_.pop_back();
+    delays_.emplace_back(sample.send_time, sample.excess_delay);
   }
-  while (!unlimited_delays_.empty() && sample.send_time - unlimited_delays_.front().first > kDelayFloorDuration) {
-    unlimited_delays_.pop_front();
-  }
-  return unlimited_delays_.empty() ? 0us : std::min(sample.excess_delay, unlimited_delays_.front().second);
+  while (!delays_.empty() && sample.send_time - delays_.front().first > kDelayFloorDuration) delays_.pop_front();
+  return delays_.empty() ? 0us : std::min(sample.excess_delay, delays_.front().second);
 }
 
 // Without a backlog, only the sizes of bursts bound the rate. Other senders' queue delays all sizes alike, so if every
@@ -162,7 +164,7 @@ void BandwidthEstimator::apply_serialization_bound(const BurstDelay& burst, Dura
 
 // The bytes since any earlier burst or departure took no longer than until this frame left. They took no less than that
 // only if the queue was never empty, which a few frames behind other senders' queue do not show.
-void BandwidthEstimator::apply_bounds(const Sample& sample, Duration delay_floor) {
+void BandwidthEstimator::apply_bounds(const Sample& sample, Duration delay_floor, Duration delay_growth) {
   const TimePoint latest = sample.send_time + sample.excess_delay + kTimingError;
   const TimePoint earliest = latest - std::max(sample.jitter, delay_floor) - 2 * kTimingError;
   const Point& anchor = departures_.front();
@@ -171,10 +173,15 @@ void BandwidthEstimator::apply_bounds(const Sample& sample, Duration delay_floor
   const double upper = compute_rate(anchor_bytes, latest - kTimingError - anchor.time - uncertainty);
   double lower = compute_rate(anchor_bytes, latest - kTimingError - anchor.time + uncertainty);
   bool is_backlogged = anchor_bytes >= get_min_measured_bytes();
+  // On a full path no frame has the lowest delay, so the base is too high, and a quick frame would overstate the rate.
+  const bool is_full = sample.send_time - backlog_time_ < kFullPathMemory;
+  const Duration base_error =
+      sample.is_overestimate_costly && is_full ? scale_duration(sample.jitter, tuning.base_error_jitter_share) : 0us;
   for (const Point& burst : bursts_) {
     if (burst.cumulative_bytes >= sample.cumulative_bytes) break;
     const auto byte_count = static_cast<double>(sample.cumulative_bytes - burst.cumulative_bytes);
-    lower = std::max(lower, compute_rate(byte_count - std::max(base_bytes_, kSmallFrameBytes), latest - burst.time));
+    lower = std::max(
+        lower, compute_rate(byte_count - std::max(base_bytes_, kSmallFrameBytes), latest - burst.time + base_error));
     is_backlogged &=
         burst.cumulative_bytes < anchor.cumulative_bytes || compute_rate(byte_count, earliest - burst.time) <= upper;
   }
@@ -182,9 +189,14 @@ void BandwidthEstimator::apply_bounds(const Sample& sample, Duration delay_floor
   // The jitter is known only within about half, and a delay within that must not make an untested path a thin one.
   is_backlogged &= capacity_ > 0 || sample.excess_delay > 2 * sample.jitter;
   if (is_backlogged && !sample.is_behind_other_load) {
+    backlog_time_ = sample.send_time;
     // One stall delays many bytes at once, so the estimate falls only as further bytes confirm it.
     const auto new_bytes = static_cast<double>(sample.cumulative_bytes - departures_.back().cumulative_bytes);
-    lower_bandwidth(std::max(upper, previous_bandwidth * std::exp(-std::min(1.0, new_bytes / kMinMeasuredBytes))));
+    // Each fall lowers the rate of repeats, which a delay that only stands or varies would turn into the next fall.
+    const bool is_certain = sample.sparse_rate == 0 || delay_growth > sample.jitter + kMinSparseGrowth ||
+                            sample.excess_delay > sample.jitter + kMinSparseQueue;
+    lower_bandwidth(std::max({upper, previous_bandwidth * std::exp(-std::min(1.0, new_bytes / kMinMeasuredBytes)),
+                              is_certain ? 0 : peak_sparse_rate_}));
   }
   const double seconds = std::max(0.0, to_seconds(latest - kTimingError - departures_.back().time));
   const auto follow_peak = [&](double peak, double time_constant) {

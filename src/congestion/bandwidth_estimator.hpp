@@ -22,8 +22,11 @@ class BandwidthEstimator {
     std::uint64_t cumulative_bytes = 0;  // With this frame. Lost frames count too, because they used airtime.
     Duration excess_delay{};             // Above the path's base delay.
     Duration jitter{};
-    bool is_limited = false;            // The sender kept its own queue near the limit.
-    bool is_behind_other_load = false;  // Other peers' load may explain its delay.
+    bool is_limited = false;              // The sender kept its own queue near the limit.
+    bool is_behind_other_load = false;    // Other peers' load may explain its delay.
+    bool is_overestimate_costly = false;  // Video would then queue ahead of commands.
+    // The send rate if the path has only small urgent frames, which cannot raise a low estimate, and otherwise 0.
+    double sparse_rate = 0;
   };
 
   void add_frame(std::size_t wire_size, TimePoint now);
@@ -69,27 +72,39 @@ class BandwidthEstimator {
     Duration excess_delay{};
   };
 
+  // The lowest excess delay of the newest samples.
+  class RecentMinimum {
+   public:
+    // Returns that minimum, at most the delay of `sample`, or 0 without samples. `sample` joins them if `is_counted`.
+    Duration update_minimum(const Sample& sample, bool is_counted);
+
+   private:
+    std::deque<std::pair<TimePoint, Duration>> delays_;  // Rising, so the first is the minimum.
+  };
+
   [[nodiscard]] double get_min_measured_bytes() const;
   [[nodiscard]] double get_burst_bytes(const Sample& sample) const;
   void lower_bandwidth(double upper);
   void update_base_bytes(const BurstDelay& burst, Duration jitter);
-  Duration update_delay_floor(const Sample& sample);
-  void apply_bounds(const Sample& sample, Duration delay_floor);
+  void apply_bounds(const Sample& sample, Duration delay_floor, Duration delay_growth);
   void apply_serialization_bound(const BurstDelay& burst, Duration jitter);
 
   std::deque<Point> bursts_;      // The send time, and the bytes before it.
   std::deque<Point> departures_;  // The latest time at which an acknowledged frame left the queue.
   std::vector<BurstDelay> burst_delays_;
-  std::deque<std::pair<TimePoint, Duration>> unlimited_delays_;  // Rising, so the first is the recent minimum.
+  RecentMinimum unlimited_delays_;
+  RecentMinimum delays_;
   // Their transfer time is part of the path's base delay.
   double base_bytes_ = kSmallFrameBytes;
   std::uint64_t cumulative_bytes_ = 0;
   std::uint64_t first_burst_end_ = UINT64_MAX;
   double bandwidth_ = 50'000;
   double capacity_ = 0;
+  double peak_sparse_rate_ = 0;  // At most the bandwidth.
   double peak_bandwidth_ = bandwidth_;
   double transmission_rate_ = bandwidth_;
-  double probe_round_count_ = 100;  // Since the estimate last fell. The first estimate is only a guess.
+  double probe_round_count_ = 100;         // Since the estimate last fell. The first estimate is only a guess.
+  TimePoint backlog_time_ = kDistantPast;  // Of the last frame that bounded the rate from above.
   TimePoint probe_time_ = kDistantPast;
   TimePoint retraction_time_ = kDistantPast;
   TimePoint drain_time_ = kDistantPast;

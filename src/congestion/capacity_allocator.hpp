@@ -27,6 +27,8 @@ class CapacityAllocator {
   // `rate` is the elastic traffic that `peer` sends on the medium to other nodes.
   void handle_usage(PeerId peer, double rate, TimePoint now);
   void handle_host_load(const HostLoad& load, TimePoint now);
+  // The waits that measured the capacity may have been jitter.
+  void discard_capacity() { capacity_ = 0; }
 
   // Returns nothing unless the senders are known to share a bottleneck.
   [[nodiscard]] std::optional<Lease> get_lease() const;

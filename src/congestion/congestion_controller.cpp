@@ -233,6 +233,10 @@ void CongestionController::update_bandwidth(const CongestionSample& sample, Time
   frame.is_limited = sample.forecast.own_queue_delay > limit / 2;
   frame.is_behind_other_load = frame.send_time - other_load_time_ < kOtherLoadGap ||
                                (now - other_load_time_ < kOtherLoadMemory && sample.queue_delay < kMaxOtherLoadQueue);
+  const bool has_load = now - video_time_ < 1s || elastic_bytes_.get_rate(now) >= kMaxIncidentalRate ||
+                        !is_sparse(TrafficClass::kVoice, now);
+  frame.sparse_rate = has_load ? 0 : sample.send_rate;
+  frame.is_overestimate_costly = has_commands(now) && now - video_time_ < 1s;
   estimator_.add_sample(frame);
 }
 

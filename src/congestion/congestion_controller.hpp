@@ -52,6 +52,8 @@ class CongestionController {
   void mark_other_load(TimePoint now) { other_load_time_ = now; }
   // Elastic data is waiting. Only then does its rate grow.
   void mark_backlogged(TimePoint now) { elastic_.mark_backlogged(now); }
+  // Stored messages will expire at the present rate. Call about once a second while that lasts.
+  void mark_urgent_backlog(TimePoint now) { elastic_.mark_urgent_backlog(now); }
   // The elastic traffic has a slow start of its own, which a second one here would end early.
   void skip_slow_start() { elastic_.skip_slow_start(); }
 
@@ -71,6 +73,10 @@ class CongestionController {
   // True if elastic data waits, and may use little of what real-time traffic leaves of the path.
   [[nodiscard]] bool is_elastic_starved(TimePoint now) const {
     return elastic_.is_starved(estimator_.get_peak_bandwidth(), now);
+  }
+  // True if elastic data waits behind real-time traffic that nearly fills the path.
+  [[nodiscard]] bool is_elastic_displaced(TimePoint now) const {
+    return estimator_.get_capacity() > 0 && elastic_.is_displaced(estimator_.get_capacity(), now);
   }
   // Returns the queue delay that a frame sent now is expected to meet.
   [[nodiscard]] Duration estimate_queue_delay(TimePoint now) const;

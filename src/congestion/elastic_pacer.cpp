@@ -30,6 +30,8 @@ constexpr double kMaxPolicedRateRatio = 1.4;
 constexpr double kUnconfirmedDoublingSeconds = 3;
 // For this long, the loss estimate still reflects an overload.
 constexpr Duration kOverloadLossLifetime = 1500ms;
+// Outlasts the pauses of a sender at the minimum rate.
+constexpr Duration kUrgencyLifetime = 8s;
 constexpr int kBacklogLifetimeInRounds = 4;
 
 }  // namespace
@@ -63,6 +65,10 @@ bool ElasticPacer::is_starved(double link_rate, TimePoint now) const {
          get_rate() - real_time_rate < kMaxStarvedShare * (link_rate - real_time_rate);
 }
 
+bool ElasticPacer::is_displaced(double link_rate, TimePoint now) const {
+  return now - backlog_time_ <= 200ms && real_time_bytes_.get_rate(now) >= kMaxRealTimeShare * link_rate;
+}
+
 double ElasticPacer::get_policed_rate(TimePoint now) const {
   return now - policed_time_ < kPolicerLifetime ? policed_rate_ : 0;
 }
@@ -84,6 +90,14 @@ double ElasticPacer::get_max_rate(const Conditions& conditions, TimePoint now) c
   return tuning.policed_rate_share *
          std::max(get_ceiling(kPolicerDoublingSeconds),
                   std::min(earlier_policed_rate_, get_ceiling(kUnconfirmedDoublingSeconds)));
+}
+
+// The largest sender takes the queue for its own and so keeps growing, while the others hold back for contention.
+// Returns from 0 to 1 how far a sender whose messages would expire that way is exempt.
+double ElasticPacer::get_urgency(const Conditions& conditions, TimePoint now) const {
+  if (now - urgent_backlog_time_ > kUrgencyLifetime) return 0;
+  return std::clamp(2 - to_seconds(conditions.contention) / (tuning.urgent_contention_seconds * conditions.delay_scale),
+                    0.0, 1.0);
 }
 
 // Returns the logarithm of the growth in one round.
@@ -124,7 +138,9 @@ void ElasticPacer::raise_rate(const Conditions& conditions, Duration interval, T
   clear_round_count_ += round_count;
   const double max_contention_seconds = tuning.growth_contention_seconds * conditions.delay_scale;
   const double idle_share =
-      conditions.has_foreign_queue ? 1 : std::max(0.0, 1 - to_seconds(conditions.contention) / max_contention_seconds);
+      conditions.has_foreign_queue
+          ? 1
+          : std::max(get_urgency(conditions, now), 1 - to_seconds(conditions.contention) / max_contention_seconds);
   const double factor = std::exp(compute_growth(conditions, rate, round) * round_count * idle_share);
   pacer_.set_rate(std::max(rate, std::min(rate * factor, get_max_rate(conditions, now))), now);
 }
@@ -133,7 +149,9 @@ void ElasticPacer::raise_rate(const Conditions& conditions, Duration interval, T
 void ElasticPacer::reduce_rate(const Conditions& conditions, Duration queue_delay, Duration cross_delay,
                                TimePoint now) {
   const double drain_share = to_seconds(cross_delay) / to_seconds(get_control_delay(conditions.round_trip));
-  const double reduction = std::min(tuning.min_reduction + tuning.reduction_gain * drain_share, tuning.max_reduction);
+  const double min_reduction =
+      tuning.min_reduction * std::lerp(1.0, tuning.urgent_reduction_factor, get_urgency(conditions, now));
+  const double reduction = std::min(min_reduction + tuning.reduction_gain * drain_share, tuning.max_reduction);
   // A rate that was not used says nothing about the path, and the unused rates of many senders add up to an overload.
   const double min_used_rate = get_rate() / (cross_delay > 0us ? 16 : 2);
   const double used_rate = std::clamp(2 * conditions.send_rate, min_used_rate, get_rate());

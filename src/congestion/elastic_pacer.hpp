@@ -37,6 +37,7 @@ class ElasticPacer {
   // The path loses runs of frames, with no sign of a policer.
   void handle_fade(TimePoint now);
   void mark_backlogged(TimePoint now) { backlog_time_ = now; }
+  void mark_urgent_backlog(TimePoint now) { urgent_backlog_time_ = now; }
   void skip_slow_start() { skips_slow_start_ = true; }
 
   [[nodiscard]] double get_rate() const { return pacer_.get_rate(); }
@@ -51,12 +52,15 @@ class ElasticPacer {
   [[nodiscard]] bool is_active(TimePoint now) const;
   // True if elastic data has waited recently, at a small share of what real-time traffic leaves of `link_rate`.
   [[nodiscard]] bool is_starved(double link_rate, TimePoint now) const;
+  // True if elastic data has waited recently, and real-time traffic leaves little of `link_rate`.
+  [[nodiscard]] bool is_displaced(double link_rate, TimePoint now) const;
   // Returns the rate of a policer that has dropped frames recently, or 0.
   [[nodiscard]] double get_policed_rate(TimePoint now) const;
 
  private:
   static constexpr double kInitialRate = 8000;
 
+  [[nodiscard]] double get_urgency(const Conditions& conditions, TimePoint now) const;
   [[nodiscard]] double get_max_rate(const Conditions& conditions, TimePoint now) const;
   [[nodiscard]] double compute_growth(const Conditions& conditions, double rate, Duration round) const;
 
@@ -69,6 +73,7 @@ class ElasticPacer {
   TimePoint overload_time_ = kDistantPast;
   TimePoint policed_time_ = kDistantPast;
   TimePoint backlog_time_ = kDistantPast;
+  TimePoint urgent_backlog_time_ = kDistantPast;
   TimePoint send_time_ = kDistantPast;
   TimePoint reduction_time_ = kDistantPast;
   bool skips_slow_start_ = false;

@@ -4,6 +4,7 @@
 KESTREL_TUNING_VALUE(measurement_span_in_jitters, 2)  // Added to the shortest span that measures a rate.
 KESTREL_TUNING_VALUE(anchor_jitter_share, 0.3)  // Of the jitter, taken off a frame's departure time.
 KESTREL_TUNING_VALUE(uncertain_jitter_share, 0.5)  // Of the jitter, as the error of a span.
+KESTREL_TUNING_VALUE(base_error_jitter_share, 0.3)  // Of the jitter, as the error of a full path's base delay.
 KESTREL_TUNING_VALUE(max_bandwidth_probe, 0.15)  // Growth in a round that was limited and met no queue.
 KESTREL_TUNING_VALUE(probe_queue_share, 0.5)  // Of the queue limit, that one such round may fill.
 KESTREL_TUNING_VALUE(probe_ramp, 0.002)  // The least growth, for each such round since the estimate fell.
@@ -46,6 +47,8 @@ KESTREL_TUNING_VALUE(growth_ramp, 0.001)  // Times the square of the rounds with
 KESTREL_TUNING_VALUE(overshoot_share, 0.7)  // Of the queue limit, that one round of growth may fill.
 KESTREL_TUNING_VALUE(start_growth, 0.6)  // In a round, before the first reduction.
 KESTREL_TUNING_VALUE(recovery_growth, 0.25)  // In a round, far below the bandwidth.
+KESTREL_TUNING_VALUE(urgent_contention_seconds, 0.004)  // Above it, a sender whose messages expire loses its advantage.
+KESTREL_TUNING_VALUE(urgent_reduction_factor, 0.5)  // Times min_reduction, for such a sender.
 KESTREL_TUNING_VALUE(yield_growth, 0.03)  // In a round, on a medium that commands share with several senders.
 KESTREL_TUNING_VALUE(yield_start_growth, 0.15)  // The same before the first reduction.
 

@@ -6,20 +6,21 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kMinUnexpectedCount = 4;
+// Each one lowers the elastic rate, so a few are enough to starve it.
+constexpr std::size_t kMinUnexpectedCount = 3;
 // Longer than a slow start.
-constexpr Duration kMinStarvationDuration = 3s;
-constexpr std::size_t kProbeCount = 32;
-// A measurement ends early if this many probes show no new jitter.
-constexpr std::size_t kMinProbeCount = 12;
-// Frames keep their order, so closer probes are not independent.
-constexpr Duration kProbeInterval = 70ms;
+constexpr Duration kMinSuspicionDuration = 3s;
+constexpr std::size_t kProbeCount = 20;
+// A measurement ends early if this many probes show a queue and no new jitter.
+constexpr std::size_t kMinProbeCount = 6;
+// Frames keep their order, so closer probes are not independent. No usual packet interval divides this one.
+constexpr Duration kProbeInterval = 67ms;
 constexpr Duration kMaxPauseDuration = 15ms;
 // Rate control tolerates such a queue.
 constexpr Duration kTolerance = 2ms;
 constexpr Duration kTimingError = 500us;
-// The second largest gap of uniform jitter is usually above this share of its range.
-constexpr double kMinGapShare = 0.35;
+// If jitter causes the whole range of the delays, the spread of the trains' spans is usually above this share of it.
+constexpr double kMinSpreadShare = 0.6;
 // Under load nothing shows that the jitter has fallen.
 constexpr Duration kLifetime = 60s;
 constexpr Duration kMinRetryInterval = 4s;
@@ -28,37 +29,55 @@ constexpr Duration kMaxRetryInterval = 60s;
 }  // namespace
 
 bool DelayEnvelope::add_sample(const Sample& sample, TimePoint now) {
+  follow_base_delay(sample.base_delay);
   if (sample.delay < range_.min - (range_.max - range_.min) / 4 - kTolerance) expiry_time_ = kDistantPast;
-  const Range expected = get_range(now).value_or(sample.expected);
   if (probes_.empty()) {
-    unexpected_samples_ <<= 1;
-    const Duration delay = sample.delay - sample.transfer_time;
-    unexpected_samples_[0] = delay > expected.max + kTolerance;
-    if (unexpected_samples_.none()) pause_duration_ = 0us;
-    pause_duration_ = std::clamp((delay - expected.min) * 2 / 3, pause_duration_, kMaxPauseDuration);
-    if (!sample.is_starved) unexpected_samples_.reset();
-    starvation_start_ = sample.is_starved ? std::min(starvation_start_, now) : kNever;
-    const bool is_suspect =
-        unexpected_samples_.count() >= kMinUnexpectedCount && now - starvation_start_ >= kMinStarvationDuration;
-    probe_time_ = is_suspect ? std::max(now, retry_time_) : kNever;
+    review_suspicion(sample, now);
     return false;
   }
   const auto probe = std::ranges::find(probes_, sample.send_time, &Probe::send_time);
   const bool is_probe = probe != probes_.end() && sample.is_ping_sized;
   if (is_probe) {
-    const Range first = probe->delays.value_or(Range{sample.delay, sample.delay});
-    probe->gap = std::chrono::abs(sample.delay - first.min) - sample.transfer_time;
-    probe->delays = {std::min(first.min, sample.delay), std::max(first.max, sample.delay)};
+    probe->is_answered = true;
+    const Range range = probe_range_.value_or(Range{sample.delay, sample.delay});
+    probe_range_ = {std::min(range.min, sample.delay), std::max(range.max, sample.delay)};
   }
   const Duration known_jitter = sample.expected.max - sample.expected.min;
-  const auto answered_count = static_cast<std::size_t>(
+  const auto passed_count = static_cast<std::size_t>(
       std::ranges::lower_bound(probes_, sample.send_time, {}, &Probe::send_time) - probes_.begin());
-  const bool has_new_jitter = std::ranges::max(probes_, {}, &Probe::gap).gap > known_jitter / 2 + kTimingError;
-  if (answered_count >= (has_new_jitter ? kProbeCount : kMinProbeCount)) finish_measurement(known_jitter, now);
+  const bool is_queue = probe_range_ && probe_range_->max - probe_range_->min > known_jitter + kTolerance &&
+                        span_spread_ <= known_jitter / 4 + kTimingError;
+  if (passed_count >= (is_queue ? kMinProbeCount : kProbeCount)) finish_measurement(sample.expected, now);
   return is_probe;
 }
 
+// A step of the base delay is a longer route, which the range may already contain.
+void DelayEnvelope::follow_base_delay(Duration base_delay) {
+  const Duration step = base_delay - std::exchange(base_delay_, base_delay);
+  if (step < kTolerance) return;
+  const Duration shift = std::clamp(range_.min, 0us, step);
+  range_ = {range_.min - shift, range_.max - shift};
+  if (probe_range_) probe_range_ = {probe_range_->min - step, probe_range_->max - step};
+}
+
+void DelayEnvelope::review_suspicion(const Sample& sample, TimePoint now) {
+  const Range expected = get_range(now).value_or(sample.expected);
+  const Duration delay = sample.delay - sample.transfer_time;
+  unexpected_samples_ <<= 1;
+  unexpected_samples_[0] = delay > expected.max + kTolerance / 2;
+  if (unexpected_samples_.none()) pause_duration_ = 0us;
+  pause_duration_ = std::clamp((delay - expected.min) * 2 / 3, pause_duration_, kMaxPauseDuration);
+  // A lease that is right soon ends the queue.
+  const bool is_held_back =
+      sample.is_leased ? 3 * unexpected_samples_.count() > unexpected_samples_.size() : sample.is_starved;
+  suspicion_start_ = is_held_back ? std::min(suspicion_start_, now) : kNever;
+  const bool is_suspect =
+      unexpected_samples_.count() >= kMinUnexpectedCount && now - suspicion_start_ >= kMinSuspicionDuration;
+  probe_time_ = is_suspect ? std::max(now, retry_time_) : kNever;
+}
+
 void DelayEnvelope::start_probe(TimePoint now) {
+  if (probes_.empty()) span_spread_ = 0us;
   probes_.push_back({now});
   probe_time_ = probes_.size() < kProbeCount ? now + kProbeInterval + 2 * pause_duration_ : kNever;
 }
@@ -70,24 +89,23 @@ TimePoint DelayEnvelope::get_load_ready_time(TimePoint now) const {
   return (is_probe_due ? probe_time_ : probes_.back().send_time) + pause_duration_;
 }
 
-void DelayEnvelope::finish_measurement(Duration known_jitter, TimePoint now) {
-  std::vector<Probe> probes = std::exchange(probes_, {});
+void DelayEnvelope::finish_measurement(Range expected, TimePoint now) {
+  Range range = std::exchange(probe_range_, {}).value_or(expected);
+  const auto answered_count =
+      static_cast<std::size_t>(std::ranges::count_if(std::exchange(probes_, {}), &Probe::is_answered));
   probe_time_ = kNever;
   unexpected_samples_.reset();
-  retry_interval_ = std::clamp(2 * retry_interval_, kMinRetryInterval, kMaxRetryInterval);
+  // Every sender on a full medium is starved, and their probes add to its load.
+  retry_interval_ =
+      std::clamp((answered_count <= kMinProbeCount ? 4 : 2) * retry_interval_, kMinRetryInterval, kMaxRetryInterval);
   retry_time_ = now + retry_interval_;
-  std::erase_if(probes, [](const Probe& probe) { return !probe.delays; });
-  if (probes.size() < kMinProbeCount) return;
-  // One gap may be a stall.
-  std::ranges::sort(probes, std::greater(), &Probe::gap);
-  const Duration gap = probes[1].gap;
-  if (gap <= known_jitter + kTimingError) return;
-  Range range = *probes.front().delays;
-  for (const Probe& probe : probes) {
-    range = {std::min(range.min, probe.delays->min), std::max(range.max, probe.delays->max)};
+  const Duration max_jitter = std::max(expected.max - expected.min, scale_duration(span_spread_, 1 / kMinSpreadShare));
+  // Beside a queue, only the spans are evidence.
+  if (answered_count < kProbeCount / 2 || range.max - range.min > max_jitter + kTimingError) {
+    range = {expected.min, expected.min + span_spread_};
   }
-  // What the gaps cannot explain is a queue.
-  range_ = {range.min, std::min(range.max, range.min + scale_duration(gap, 1 / kMinGapShare))};
+  if (range.max <= std::max(expected.max, get_range(now).value_or(expected).max) + kTimingError) return;
+  range_ = range;
   expiry_time_ = now + kLifetime;
   retry_interval_ /= 2;
 }

@@ -1,8 +1,8 @@
-// The range of a path's forward delay, measured again when elastic traffic yields to it in vain.
+// The range of a path's forward delay, measured again when traffic yields to it in vain.
 //
-// DelayEstimator measures the jitter when a path starts. If it later rises, rate control takes it for a queue and stops
-// elastic traffic. Pairs of pings tell the two apart: a queue delays both alike, and jitter does not. See
-// journal/bugs/loss20-jitter-rise.md.
+// DelayEstimator measures the jitter when a path starts. If that was too low or it later rises, rate control takes it
+// for a queue and stops elastic traffic. Trains of pings tell the two apart: a queue delays all pings of a train alike,
+// and jitter does not. See journal/bugs/loss20-jitter-rise.md.
 #pragma once
 
 #include <bitset>
@@ -15,7 +15,9 @@ namespace kestrel {
 
 class DelayEnvelope {
  public:
-  // All delays are raw, so they contain the clock offset.
+  static constexpr int kPingsPerProbe = 6;
+
+  // All delays are relative to the path's base delay, which follows the drift of the clocks.
   struct Range {
     Duration min{};
     Duration max{};
@@ -24,17 +26,21 @@ class DelayEnvelope {
   struct Sample {
     TimePoint send_time;
     Duration delay{};
+    Duration base_delay{};     // Raw, so it contains the clock offset.
     Duration transfer_time{};  // Of the frame itself.
-    Range expected;            // By the path's base delay and jitter.
+    Range expected;            // By the path's jitter and any confirmed rise.
     bool is_ping_sized = false;
     bool is_starved = false;  // Elastic traffic is waiting, and may use only a small share of the path.
+    bool is_leased = false;   // The peer allocates the medium, because this path's video seemed to wait in a queue.
   };
 
   // Returns true if `sample` is of a probe.
   bool add_sample(const Sample& sample, TimePoint now);
-  // Returns when to send two pings together, or kNever.
+  // Returns when to send kPingsPerProbe pings together, or kNever.
   [[nodiscard]] TimePoint get_probe_time() const { return probe_time_; }
   void start_probe(TimePoint now);
+  // `spread` is what the peer's TrainSpanMeter has measured.
+  void handle_span_spread(Duration spread) { span_spread_ = spread; }
   // Returns when video and elastic traffic may send. Frames keep their order, so pings behind them would show no
   // jitter.
   [[nodiscard]] TimePoint get_load_ready_time(TimePoint now) const;
@@ -46,15 +52,19 @@ class DelayEnvelope {
  private:
   struct Probe {
     TimePoint send_time;
-    std::optional<Range> delays;  // Of its pings.
-    Duration gap{};               // Between their arrivals, less the second one's transfer time.
+    bool is_answered = false;
   };
 
-  void finish_measurement(Duration known_jitter, TimePoint now);
+  void follow_base_delay(Duration base_delay);
+  void review_suspicion(const Sample& sample, TimePoint now);
+  void finish_measurement(Range expected, TimePoint now);
 
-  std::bitset<16> unexpected_samples_;  // The newest ones, while elastic traffic is starved.
+  std::bitset<64> unexpected_samples_;  // The newest ones, while traffic is held back.
   std::vector<Probe> probes_;
-  TimePoint starvation_start_ = kNever;
+  std::optional<Range> probe_range_;  // Of the delays of the pings in `probes_`.
+  Duration span_spread_{};
+  Duration base_delay_{};
+  TimePoint suspicion_start_ = kNever;
   TimePoint probe_time_ = kNever;
   TimePoint retry_time_ = kDistantPast;
   Duration retry_interval_{};

@@ -31,6 +31,7 @@ enum RecordType : std::uint8_t {
   kParity = 0x30,
   kUncompressedPacket = 0x40,
   kRelay = 0x50,
+  kTrainSpan = 0x5f,  // No class has this number.
   kPiece = 0x60,
   kLeaseAck = 0x70,
   kCompact = 0x80,
@@ -44,6 +45,7 @@ constexpr std::uint8_t kCodedFlag = 0x80;
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 48;
 constexpr std::uint64_t kMaxTickCount = std::uint64_t{1} << 32;
 constexpr std::size_t kMaxContextSize = 64;
+constexpr Duration kTrainSpanUnit = 100us;
 constexpr int kPriorityBias = 3;
 // The requests for a pause and a delay probe share a varint of at most 2 bytes with the bitmap size.
 constexpr std::uint64_t kPauseUnit = 2 * kMaxAckBitmapSize;
@@ -221,6 +223,10 @@ Record read_record(ByteReader& reader, const Record* previous) {
     case kPiece:
       return PieceRecord{(low_bits & 1) != 0, (low_bits & 2) != 0, reader.read_bytes(reader.read_varint())};
     case kRelay:
+      if (type == kTrainSpan) {
+        return TrainSpanRecord{read_path_id(reader),
+                               kTrainSpanUnit * static_cast<std::int64_t>(reader.read_varint(UINT16_MAX))};
+      }
       if (low_bits >= kClassCount) reader.invalidate();
       return RelayRecord{static_cast<TrafficClass>(low_bits), reader.read_bytes(reader.read_varint())};
     default:
@@ -318,6 +324,12 @@ void write_record(ByteWriter& writer, const DiscardRecord& record) {
   writer.write_byte(kDiscard);
   writer.write_varint(to_index(record.traffic_class));
   writer.write_varint(record.count);
+}
+
+void write_record(ByteWriter& writer, const TrainSpanRecord& record) {
+  writer.write_byte(kTrainSpan);
+  writer.write_byte(record.path_id);
+  writer.write_varint(std::clamp<std::int64_t>(record.spread / kTrainSpanUnit, 0, UINT16_MAX));
 }
 
 void write_record(ByteWriter& writer, const AckRecord& record) {

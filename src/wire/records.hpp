@@ -198,10 +198,16 @@ struct PeerCountRecord {
   std::uint16_t count = 0;  // Of the sender's link.
 };
 
-using Record =
-    std::variant<PaddingRecord, PingRecord, ChallengeRecord, FlowRecord, DemandRecord, GrantRecord, UsageRecord,
-                 AckRecord, PacketRecord, ParityRecord, CompactRecord, RelayRecord, PieceRecord, BacklogRecord,
-                 LivePathsRecord, DiscardRecord, WallClockRecord, PeerCountRecord, RadioDelayRecord, DelayProbeRecord>;
+// Follows an acknowledgement while trains of pings arrive on its path.
+struct TrainSpanRecord {
+  std::uint8_t path_id = 0;
+  Duration spread{};  // By which the trains took longer to arrive than their transfer time.
+};
+
+using Record = std::variant<PaddingRecord, PingRecord, ChallengeRecord, FlowRecord, DemandRecord, GrantRecord,
+                            UsageRecord, AckRecord, PacketRecord, ParityRecord, CompactRecord, RelayRecord, PieceRecord,
+                            BacklogRecord, LivePathsRecord, DiscardRecord, WallClockRecord, PeerCountRecord,
+                            RadioDelayRecord, DelayProbeRecord, TrainSpanRecord>;
 
 // Replaces the content of `records`, whose views point into `plaintext`. Returns false if any record is malformed.
 bool parse_records(ByteView plaintext, std::vector<Record>& records);
@@ -220,6 +226,7 @@ void write_record(ByteWriter& writer, const RadioDelayRecord& record);
 void write_record(ByteWriter& writer, const DiscardRecord& record);
 void write_record(ByteWriter& writer, const WallClockRecord& record);
 void write_record(ByteWriter& writer, const PeerCountRecord& record);
+void write_record(ByteWriter& writer, const TrainSpanRecord& record);
 void write_record(ByteWriter& writer, const AckRecord& record);
 // With `follows_previous`, the previous record must be the packet before this one in the same flow.
 void write_record(ByteWriter& writer, const PacketRecord& record, bool follows_previous = false);

@@ -1,4 +1,4 @@
-// Admission where other senders share the link, or a path dies.
+// Admission and urgency where other senders share the link, or a path dies.
 #include <gtest/gtest.h>
 
 #include "transfer_fixture.hpp"
@@ -76,6 +76,17 @@ TEST_F(BulkContentionTest, SlowGreetingIsNoMeasurement) {
     get_handler().handle_channel_state(PeerId{1}, {true, rate}, network_.get_time(0));
   }
   EXPECT_TRUE(try_post(100'000));
+}
+
+TEST_F(BulkContentionTest, BacklogIsUrgentOnlyWhileItsOldestMessageIsAtRisk) {
+  for (Duration time{}; time < kLifetime + 1min; time += 10s) {
+    run_at_rate(kRate, true, 10s);
+    fill_backlog();
+    consume_inbox("0");
+    ASSERT_FALSE(get_handler().has_urgent_backlog(PeerId{1})) << time / 1s << " s";
+  }
+  run_at_rate(kRate / 20, true, 1min);
+  EXPECT_TRUE(get_handler().has_urgent_backlog(PeerId{1}));
 }
 
 }  // namespace

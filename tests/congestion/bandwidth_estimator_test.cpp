@@ -68,6 +68,27 @@ TEST_P(BandwidthEstimatorTest, RecoversFromAStall) {
   expect_convergence(1s + 10 * round_trip_);
 }
 
+// The base delay of a full path is too high by a part of the jitter, which a frame without jitter then gains.
+TEST(BandwidthBoundTest, QuickFrameOnAFullPathDoesNotOverstateTheRate) {
+  constexpr std::size_t kFrameBytes = 1300;
+  constexpr std::size_t kBurstCount = 40;
+  for (const double rate : {150e3, 350e3}) {
+    for (const Duration jitter : {5ms, 10ms, 14ms}) {
+      BandwidthEstimator estimator;
+      const auto add_sample = [&](TimePoint send_time, std::size_t frame_count, Duration delay) {
+        estimator.add_sample({send_time, frame_count * kFrameBytes, delay, jitter, true, false, true});
+      };
+      const TimePoint start_time{1h};
+      const Duration transfer_time = from_seconds(kFrameBytes / rate);
+      for (std::size_t count = 0; count < kBurstCount; ++count) estimator.add_frame(kFrameBytes, start_time);
+      for (std::size_t count = 1; count <= kBurstCount; ++count) add_sample(start_time, count, transfer_time * count);
+      estimator.add_frame(kFrameBytes, start_time + 500ms);
+      add_sample(start_time + 500ms, kBurstCount + 1, transfer_time - jitter / 4);
+      EXPECT_NEAR(estimator.get_bandwidth() / rate, 1, 0.05) << rate << " " << jitter.count();
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Links, BandwidthEstimatorTest, list_fluid_links());
 
 }  // namespace

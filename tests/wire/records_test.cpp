@@ -180,6 +180,13 @@ RC_GTEST_PROP(RecordsTest, UsageRoundTrips, ()) {
   RC_ASSERT(parsed.path_id == record.path_id && is_rounded_rate(parsed.rate, record.rate));
 }
 
+RC_GTEST_PROP(RecordsTest, TrainSpanRoundTrips, ()) {
+  const TrainSpanRecord record{kPathIdCount - 1, 100us * *rc::gen::inRange(0, 65536)};
+  Bytes storage;
+  const TrainSpanRecord parsed = transmit_record(record, storage);
+  RC_ASSERT(parsed.path_id == record.path_id && parsed.spread == record.spread);
+}
+
 TEST(RecordsTest, DemandFieldsSaturate) {
   std::vector<Record> records;
   ASSERT_TRUE(parse_records(

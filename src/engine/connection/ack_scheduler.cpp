@@ -246,6 +246,10 @@ bool AckScheduler::append_acks(PeerPath& path, bool only_serial) {
     }
     writer_.append_control(path, ack);
     append_radio_delay(path, *inbound, path_id);
+    if (const auto spread = inbound->train_spans.get_spread(now);
+        spread && writer_.get_free_space(path) >= kMaxControlRecordSize) {
+      writer_.append_control(path, TrainSpanRecord{path_id, *spread});
+    }
     inbound->log.mark_reported(now);
     if (path.is_alive()) inbound->remaining_report_count = std::max(0, inbound->remaining_report_count - 1);
   }

@@ -9,6 +9,8 @@ constexpr Duration kYieldInterval = 200ms;
 constexpr double kMinReportedUsage = 100;
 // A longer gap is an outage or an overflow, whose frames used no airtime.
 constexpr std::uint64_t kMaxCountedGap = 12;
+// A lease ends once the jitter that its measurements assumed has doubled, and risen by this much more.
+constexpr Duration kMinJitterCorrection = 3ms;
 
 }  // namespace
 
@@ -81,12 +83,19 @@ void AllocationReporter::count_frame(InboundPath& inbound, const FrameHeader& he
   update_average(inbound.mean_frame_size, size, 0.5);
   const DelayEstimator& delay = inbound.reverse->model.delay;
   if (!delay.has_reverse_delay()) return;
+  // The jitter toward the peer is only a guess of that from it.
+  const Duration jitter = std::max(delay.get_jitter(), inbound.train_spans.estimate_jitter(state_.get_now()));
+  if (jitter > 2 * std::max(delay.get_jitter(), inbound.counted_jitter) + kMinJitterCorrection) {
+    inbound.reverse->link.allocator.discard_capacity();
+    inbound.counted_jitter = jitter;
+  }
+  inbound.counted_jitter = std::min(inbound.counted_jitter, jitter);
   inbound.reverse->link.allocator.add_frame(
       {.peer = state_.peer,
        .tier = tier,
        .byte_count = size + lost_count * inbound.mean_frame_size,
-       .queue_delay = receive_time - header.timestamp - delay.get_reverse_base(state_.get_now()) - delay.get_jitter(),
-       .jitter = delay.get_jitter()},
+       .queue_delay = receive_time - header.timestamp - delay.get_reverse_base(state_.get_now()) - jitter,
+       .jitter = jitter},
       state_.get_now());
 }
 

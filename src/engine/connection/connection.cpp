@@ -181,6 +181,9 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
   const Overloaded handlers{
       [&](const PaddingRecord&) { request_ack(Tier::kVideo); },
       [&](const PingRecord& record) { request.ping = record; },
+      [&](const TrainSpanRecord& record) {
+        if (PeerPath* path = state_.find_path(record.path_id)) path->model.envelope.handle_span_spread(record.spread);
+      },
       [&](const ChallengeRecord& record) { path_table_.handle_challenge(record, header.path_id); },
       [&](const FlowRecord& record) { is_accepted &= inbound_.add_record(record); },
       [&](const DemandRecord& record) {
@@ -226,6 +229,9 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
     allocation_reporter_.count_frame(inbound, header, lowest_tier, wire_size, frame.receive_time);
     inbound.net_delay = frame.receive_time - header.timestamp - serialization;
     inbound.log.add_frame(header, frame.receive_time);
+    if (request.ping && !request.tier) {
+      inbound.train_spans.add_ping({header.packet_number, header.timestamp, frame.receive_time, wire_size});
+    }
     acks_.handle_frame(inbound, request, wire_size);
   }
   return std::nullopt;

@@ -10,6 +10,7 @@
 #include "engine/link/link.hpp"
 #include "path/path.hpp"
 #include "path/receive_log.hpp"
+#include "path/train_span_meter.hpp"
 #include "wire/compact_slots.hpp"
 #include "wire/piece_assembler.hpp"
 
@@ -115,12 +116,14 @@ struct InboundPath {
   Duration excess_delay{};              // Of the last frame, above `reference`.
   TimePoint queue_time = kDistantPast;  // Of the last frame that waited for kMinCongestionDelay.
   OutageDetector outage;
+  TrainSpanMeter train_spans;
   CompactSlots compact_slots;
   PieceAssembler pieces;
   PeerPath* reverse = nullptr;  // The path that leads back to where these frames come from.
   TimePoint receive_time = kDistantPast;
   TimePoint ping_time = kDistantPast;       // When a ping was last answered at once.
   TimePoint late_load_time = kDistantPast;  // When video or elastic traffic last arrived late.
+  Duration counted_jitter{};                // When its rise last ended a lease.
   double mean_frame_size = 0;
   bool is_serial = false;
   int remaining_report_count = 0;

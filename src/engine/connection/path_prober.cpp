@@ -422,7 +422,7 @@ void PathProber::send_padding_probes(const Needs& needs) {
     DelayEnvelope& envelope = path->model.envelope;
     if (path->is_alive() && envelope.get_probe_time() <= now) {
       envelope.start_probe(now);
-      for (int count = 0; count < 2; ++count) {
+      for (int count = 0; count < DelayEnvelope::kPingsPerProbe; ++count) {
         writer_.reserve_space(*path, kMaxControlRecordSize);
         writer_.append_ping(*path, {});
         writer_.flush_frame(*path);

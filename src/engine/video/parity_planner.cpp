@@ -39,6 +39,9 @@ constexpr std::size_t kMaxDoubledDeficit = 32;
 
 // Capacity is spare if the paths below this contention could carry the streams this many times.
 constexpr Duration kSpareContention = 1500us;
+// Parity for frames of unequal packets can fill a path all the same. Once it has left nothing for waiting elastic
+// traffic, capacity is not spare for this long.
+constexpr Duration kDisplacementMemory = 20s;
 
 // How much faster than now a block may be sent once the queue drains.
 // The receiver needs a higher floor soon after a deadline, even if reports are still missing.
@@ -93,13 +96,21 @@ ParityPlanner::Conditions ParityPlanner::compute_conditions(const StreamLoad& lo
       static_cast<std::size_t>(std::clamp(load.offered_rate / (30 * kLargeFrameBytes), 1.0, 32.0));
   const double expansion = static_cast<double>(compute_shard_count(source_count, conditions.loss, kProactiveFailure)) *
                            (1 - conditions.loss) / static_cast<double>(source_count);
-  conditions.has_spare_capacity = is_naive || uncontended_goodput > tuning.spare_capacity_factor * expansion *
-                                                                        (load.committed_rate + load.offered_rate);
+  const double needed_goodput = tuning.spare_capacity_factor * expansion * (load.committed_rate + load.offered_rate);
+  conditions.has_spare_capacity =
+      is_naive || (uncontended_goodput > needed_goodput && state_.get_now() - displacement_time_ > kDisplacementMemory);
   return conditions;
 }
 
 void ParityPlanner::assess_paths(const StreamLoad& load, std::size_t backlog_bytes) {
   conditions_ = compute_conditions(load);
+  const auto is_displacing = [&](const PathOption& option) {
+    return option.path->model.congestion.is_elastic_displaced(state_.get_now());
+  };
+  if (conditions_.has_spare_capacity && is_real_time(traffic_class_) &&
+      std::ranges::all_of(get_paths().usable, is_displacing)) {
+    displacement_time_ = state_.get_now();
+  }
   conditions_.backlog_delay =
       from_seconds(static_cast<double>(backlog_bytes) * (1 - conditions_.loss) / std::max(1.0, conditions_.goodput));
 }

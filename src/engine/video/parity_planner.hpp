@@ -63,6 +63,7 @@ class ParityPlanner {
   PathSelector& selector_;
   TrafficClass traffic_class_;
   Conditions conditions_;
+  TimePoint displacement_time_ = kDistantPast;
   TimePoint unprotected_time_ = kDistantPast;
 };
 
