@@ -74,6 +74,7 @@ class CongestionController {
   [[nodiscard]] bool is_elastic_starved(TimePoint now) const {
     return elastic_.is_starved(estimator_.get_peak_bandwidth(), now);
   }
+  [[nodiscard]] bool has_urgent_backlog(TimePoint now) const { return elastic_.has_urgent_backlog(now); }
   // True if elastic data waits behind real-time traffic that nearly fills the path.
   [[nodiscard]] bool is_elastic_displaced(TimePoint now) const {
     return estimator_.get_capacity() > 0 && elastic_.is_displaced(estimator_.get_capacity(), now);

@@ -16,6 +16,7 @@ constexpr double kWarmStartShare = 0.8;
 constexpr double kRecoveryShare = 0.6;
 constexpr double kMaxStarvedShare = 0.25;
 constexpr double kContestedShare = 0.03;
+constexpr double kUrgentShare = 0.01;
 constexpr double kMaxShare = 1.5;
 // A thin link that is never idle hides a frame's wait in its base delay.
 constexpr double kMaxThinShare = 0.85;
@@ -58,6 +59,8 @@ bool ElasticPacer::is_active(TimePoint now) const {
   return now - std::max(backlog_time_, send_time_) <= 1s + from_seconds(kPairBytes / get_rate());
 }
 
+bool ElasticPacer::has_urgent_backlog(TimePoint now) const { return now - urgent_backlog_time_ <= kUrgencyLifetime; }
+
 bool ElasticPacer::is_starved(double link_rate, TimePoint now) const {
   const double real_time_rate = real_time_bytes_.get_rate(now);
   return now - backlog_time_ <= 200ms + from_seconds(kPairBytes / std::max(kMinRate, get_rate() - real_time_rate)) &&
@@ -75,9 +78,9 @@ double ElasticPacer::get_policed_rate(TimePoint now) const {
 
 // The rate counts every class, so below the real-time load it would only take longer to recover.
 double ElasticPacer::get_min_rate(const Conditions& conditions, TimePoint now) const {
-  // Traffic outside the tunnel takes whatever this sender yields.
-  const double contested_rate =
-      conditions.has_foreign_queue ? std::min(kMaxContestedRate, kContestedShare * conditions.peak_bandwidth) : 0;
+  // Traffic outside the tunnel takes whatever this sender yields. A short queue may be jitter that pings do not show.
+  const double share = conditions.has_foreign_queue ? kContestedShare : kUrgentShare * get_urgency(conditions, now);
+  const double contested_rate = std::min(kMaxContestedRate, share * conditions.peak_bandwidth);
   return kMinRate + contested_rate + std::min(real_time_bytes_.get_rate(now), kMaxRealTimeShare * conditions.bandwidth);
 }
 
@@ -95,7 +98,7 @@ double ElasticPacer::get_max_rate(const Conditions& conditions, TimePoint now) c
 // The largest sender takes the queue for its own and so keeps growing, while the others hold back for contention.
 // Returns from 0 to 1 how far a sender whose messages would expire that way is exempt.
 double ElasticPacer::get_urgency(const Conditions& conditions, TimePoint now) const {
-  if (now - urgent_backlog_time_ > kUrgencyLifetime) return 0;
+  if (!has_urgent_backlog(now)) return 0;
   return std::clamp(2 - to_seconds(conditions.contention) / (tuning.urgent_contention_seconds * conditions.delay_scale),
                     0.0, 1.0);
 }

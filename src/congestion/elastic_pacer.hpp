@@ -48,6 +48,7 @@ class ElasticPacer {
   // Returns the end of the last reduction's pause. A frame sent earlier does not reflect the reduction.
   [[nodiscard]] TimePoint get_reduction_time() const { return reduction_time_; }
   [[nodiscard]] bool is_starting() const { return reduction_time_ == kDistantPast; }
+  [[nodiscard]] bool has_urgent_backlog(TimePoint now) const;
   // True if elastic data has waited or left recently.
   [[nodiscard]] bool is_active(TimePoint now) const;
   // True if elastic data has waited recently, at a small share of what real-time traffic leaves of `link_rate`.

@@ -30,8 +30,10 @@ class DelayEnvelope {
     Duration transfer_time{};  // Of the frame itself.
     Range expected;            // By the path's jitter and any confirmed rise.
     bool is_ping_sized = false;
-    bool is_starved = false;  // Elastic traffic is waiting, and may use only a small share of the path.
-    bool is_leased = false;   // The peer allocates the medium, because this path's video seemed to wait in a queue.
+    bool is_starved = false;   // Elastic traffic is waiting, and may use only a small share of the path.
+    bool is_leased = false;    // The peer allocates the medium, because this path's video seemed to wait in a queue.
+    bool is_yielding = false;  // Commands wait in a queue that this path's elastic traffic shares with other senders.
+    bool has_urgent_backlog = false;  // Stored messages will expire at the present rate.
   };
 
   // Returns true if `sample` is of a probe.
@@ -48,6 +50,10 @@ class DelayEnvelope {
   [[nodiscard]] std::optional<Range> get_range(TimePoint now) const {
     return now < expiry_time_ ? std::optional(range_) : std::nullopt;
   }
+  // Returns the highest jitter that the trains allow. A path that starts under load takes the queue for jitter.
+  [[nodiscard]] Duration get_jitter_limit(TimePoint now) const {
+    return now < limit_expiry_time_ ? jitter_limit_ : Duration::max();
+  }
 
  private:
   struct Probe {
@@ -56,8 +62,9 @@ class DelayEnvelope {
   };
 
   void follow_base_delay(Duration base_delay);
+  [[nodiscard]] bool needs_limit(const Sample& sample, TimePoint now) const;
   void review_suspicion(const Sample& sample, TimePoint now);
-  void finish_measurement(Range expected, TimePoint now);
+  void finish_measurement(const Sample& sample, TimePoint now);
 
   std::bitset<64> unexpected_samples_;  // The newest ones, while traffic is held back.
   std::vector<Probe> probes_;
@@ -69,6 +76,8 @@ class DelayEnvelope {
   TimePoint retry_time_ = kDistantPast;
   Duration retry_interval_{};
   Duration pause_duration_{};  // Of the load before each probe, and after it.
+  Duration jitter_limit_{};
+  TimePoint limit_expiry_time_ = kDistantPast;
   Range range_;
   TimePoint expiry_time_ = kDistantPast;
 };

@@ -177,7 +177,7 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
   const Duration reference_excess = reference.get_value(now) - reference.get_jitter() - delay.get_forward_base(now);
   Duration rise = fixed_rate_ == 0 && reference_excess > kMinRise + delay.get_jitter() ? reference_excess : 0us;
   const Duration base = delay.get_forward_base(now);
-  Duration jitter = delay.get_jitter();
+  Duration jitter = std::min(delay.get_jitter(), envelope.get_jitter_limit(now));
   if (fixed_rate_ == 0) {
     const bool is_probe =
         envelope.add_sample({.send_time = frame.send_time,
@@ -187,7 +187,9 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
                              .expected = {rise, rise + jitter},
                              .is_ping_sized = frame.wire_size <= kMaxClearFrameSize && !frame.has_lower_tier(),
                              .is_starved = get_shared_capacity(now) == 0 && congestion.is_elastic_starved(now),
-                             .is_leased = get_shared_capacity(now) > 0 && congestion.get_peak_rate(now) > 0},
+                             .is_leased = get_shared_capacity(now) > 0 && congestion.get_peak_rate(now) > 0,
+                             .is_yielding = congestion.is_yielding(now),
+                             .has_urgent_backlog = congestion.has_urgent_backlog(now)},
                             now);
     // More samples would mean more reductions, for the senders that already have the least.
     if (is_probe) return;
@@ -196,11 +198,11 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
     rise = std::max(rise, range->min);
     jitter = std::max(jitter, range->max - rise);
   }
-  confirmed_rise_ = rise + jitter - delay.get_jitter();
+  confirmed_rise_ = std::max(0us, rise + jitter - delay.get_jitter());
   congestion.add_sample(
       {.frame = {frame.send_time, frame.cumulative_bytes, std::max(0us, raw_delay - base - rise), jitter},
        .forecast = frame.forecast,
-       .queue_delay = std::max(0us, delay.get_latest_queue_delay() - confirmed_rise_),
+       .queue_delay = std::max(0us, raw_delay - serialization - base - rise - jitter),
        .reference_excess = get_excess_delay(now) - serialization,
        .round_trip = round_trip + jitter + rise,
        .congestion_loss =

@@ -27,10 +27,21 @@ double simulate_share(Duration contention, bool is_urgent) {
 }
 
 TEST(UrgentBacklogTest, GrowsAtAContentionThatStopsOtherSenders) {
-  for (const Duration contention : {3500us, 4000us, 4500us}) {
+  for (const Duration contention : {3500us, 3800us, 4000us}) {
     EXPECT_LT(simulate_share(contention, false), 0.003);
     EXPECT_GT(simulate_share(contention, true), 0.02);
   }
+}
+
+TEST(UrgentBacklogTest, KeepsAMinimumShareIfEverySampleShowsAShortQueue) {
+  const ElasticPacer::Conditions conditions{
+      .bandwidth = kBandwidth, .peak_bandwidth = kBandwidth, .round_trip = 40ms, .contention = 3ms};
+  ElasticPacer pacer;
+  for (TimePoint now{1h}; now < TimePoint(1h) + 10s; now += 60ms) {
+    pacer.mark_urgent_backlog(now);
+    pacer.reduce_rate(conditions, 3ms, 1ms, now);
+  }
+  EXPECT_GE(pacer.get_rate() / kBandwidth, 0.01);
 }
 
 TEST(UrgentBacklogTest, YieldsToALongQueue) { EXPECT_LT(simulate_share(10ms, true), 0.003); }

@@ -20,16 +20,18 @@ struct TrainLink {
   double loss = 0;
 };
 
-// Returns the range that a starved sender has accepted after 8 s, whose own estimate of the jitter is 1 ms.
-std::optional<DelayEnvelope::Range> measure_range(const TrainLink& link, std::uint64_t seed) {
+constexpr TimePoint kStartTime{1h};
+constexpr TimePoint kEndTime = kStartTime + 8s;
+
+// Returns the envelope of a sender whose state is always that of `sample`.
+DelayEnvelope run_sender(const TrainLink& link, DelayEnvelope::Sample sample, std::uint64_t seed) {
   SeededRandom random(seed);
   DelayEnvelope envelope;
   TrainSpanMeter meter;
   std::uint64_t packet_number = 0;
   TimePoint departure_time = kDistantPast;
   TimePoint arrival_time = kDistantPast;
-  TimePoint now{1h};
-  for (const TimePoint end_time = now + 8s; now < end_time; now += 10ms) {
+  for (TimePoint now = kStartTime; now < kEndTime; now += 10ms) {
     const bool is_probe = envelope.get_probe_time() <= now;
     if (is_probe) envelope.start_probe(now);
     if (!is_probe && envelope.get_load_ready_time(now) > now) continue;
@@ -46,14 +48,17 @@ std::optional<DelayEnvelope::Range> measure_range(const TrainLink& link, std::ui
     }
     if (!first_delay) continue;
     if (const auto spread = meter.get_spread(arrival_time)) envelope.handle_span_spread(*spread);
-    envelope.add_sample({.send_time = now,
-                         .delay = *first_delay,
-                         .expected = {0ms, 1ms},
-                         .is_ping_sized = is_probe,
-                         .is_starved = true},
-                        now);
+    sample.send_time = now;
+    sample.delay = *first_delay;
+    sample.is_ping_sized = is_probe;
+    envelope.add_sample(sample, now);
   }
-  return envelope.get_range(now);
+  return envelope;
+}
+
+// Returns the range that a starved sender accepts, whose own estimate of the jitter is 1 ms.
+std::optional<DelayEnvelope::Range> measure_range(const TrainLink& link, std::uint64_t seed) {
+  return run_sender(link, {.expected = {0ms, 1ms}, .is_starved = true}, seed).get_range(kEndTime);
 }
 
 class DelayEnvelopeTest : public testing::TestWithParam<std::uint64_t> {};
@@ -79,6 +84,13 @@ TEST_P(DelayEnvelopeTest, DoesNotAcceptAQueue) {
       EXPECT_EQ(measure_range(link, GetParam()).value_or(DelayEnvelope::Range{}).max, 0us);
     }
   }
+}
+
+TEST_P(DelayEnvelopeTest, LimitsTheJitterOfAYieldingSenderThatTookAQueueForIt) {
+  const DelayEnvelope envelope =
+      run_sender({.jitter = 8ms, .max_queue_delay = 10ms}, {.expected = {0ms, 30ms}, .is_yielding = true}, GetParam());
+  EXPECT_GT(envelope.get_jitter_limit(kEndTime), 3ms);
+  EXPECT_LT(envelope.get_jitter_limit(kEndTime), 10ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DelayEnvelopeTest, testing::Range<std::uint64_t>(1, 21));
