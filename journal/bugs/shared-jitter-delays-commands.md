@@ -20,6 +20,10 @@ Missed commands in 14 meshes of 2 to 8 Mbit/s with 2 to 8 senders, up to 20 ms o
 
 **Cost.** On such meshes, bulk falls by up to 30%, and in the case it rises by 8%.
 
-**Left.** With five or more senders on 2 to 4 Mbit/s at 30% loss, 1 to 3% of the commands still miss. The first queue comes before the request. A node that commands but receives none of the load sends no request.
+**A fourth cause.** A path whose first samples meet the others' queue keeps a jitter of up to 30 ms, and its sender then holds a queue of that length. A sender that is asked to yield now sends [trains of pings](bulk-starves-beside-video.md), and its rate control assumes no more jitter than they show. With 16 uploads on 6 Mbit/s, commands went from 94.6% to 99.86% (16 seeds), and in `shared-jitter-thin-mesh` from 98.5% to 99.92% (64 seeds). Bulk falls by 4 to 6%.
 
-**Tests.** The scenario `mesh-jitter-uploads` (89% before), and the case `shared-jitter-delays-commands`. The case `shared-jitter-thin-mesh` shows what is left.
+Accepting a whole range that the trains nearly explain let the queue grow by 9 ms, so a yielding sender accepts only their spread. The original case is at 99.81% against 99.88% before (64 seeds), because senders that underestimated the jitter now correct it.
+
+**Left.** One run in four of the thin mesh is under 99.9%, down to 99.4%. The first queue comes before the request. A node that commands but receives none of the load sends no request.
+
+**Tests.** The scenarios `mesh-jitter-uploads` (89% before) and `mesh-jitter-fleet-uploads`, and the case `shared-jitter-delays-commands`. The case `shared-jitter-thin-mesh` shows what is left.
