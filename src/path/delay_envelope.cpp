@@ -79,12 +79,13 @@ void DelayEnvelope::review_suspicion(const Sample& sample, TimePoint now) {
   pause_duration_ = std::clamp((delay - expected.min) * 2 / 3, pause_duration_, kMaxPauseDuration);
   // A lease that is right soon ends the queue.
   const bool is_held_back =
-      sample.is_leased ? 3 * unexpected_samples_.count() > unexpected_samples_.size() : sample.is_starved;
+      sample.has_doubtful_lease ? 3 * unexpected_samples_.count() > unexpected_samples_.size() : sample.is_starved;
   suspicion_start_ = is_held_back ? std::min(suspicion_start_, now) : kNever;
   const bool is_suspect =
       unexpected_samples_.count() >= kMinUnexpectedCount && now - suspicion_start_ >= kMinSuspicionDuration;
-  if (needs_limit(sample, now))
+  if (needs_limit(sample, now)) {
     pause_duration_ = std::min(sample.expected.max - sample.expected.min, kMaxPauseDuration);
+  }
   probe_time_ = is_suspect || needs_limit(sample, now) ? std::max(now, retry_time_) : kNever;
 }
 

@@ -30,8 +30,8 @@ class DelayEnvelope {
     Duration transfer_time{};  // Of the frame itself.
     Range expected;            // By the path's jitter and any confirmed rise.
     bool is_ping_sized = false;
-    bool is_starved = false;   // Elastic traffic is waiting, and may use only a small share of the path.
-    bool is_leased = false;    // The peer allocates the medium, because this path's video seemed to wait in a queue.
+    bool is_starved = false;          // Elastic traffic is waiting, and may use only a small share of the path.
+    bool has_doubtful_lease = false;  // The peer may have taken the jitter of this path's video for a full medium.
     bool is_yielding = false;  // Commands wait in a queue that this path's elastic traffic shares with other senders.
     bool has_urgent_backlog = false;  // Stored messages will expire at the present rate.
   };

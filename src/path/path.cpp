@@ -21,6 +21,7 @@ constexpr Duration kMaxRadioPauseInterval = 90ms;
 // Several cycles of a TCP sender.
 constexpr Duration kForeignQueueMemory = 10s;
 constexpr Duration kMinRise = 10ms;
+constexpr double kMaxLeaseRatio = 1.5;
 constexpr Duration kMaxFadeDuration = 200ms;
 
 // Losses behind a queue this long are taken for overflow, and do not count as radio loss.
@@ -187,7 +188,7 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
                              .expected = {rise, rise + jitter},
                              .is_ping_sized = frame.wire_size <= kMaxClearFrameSize && !frame.has_lower_tier(),
                              .is_starved = get_shared_capacity(now) == 0 && congestion.is_elastic_starved(now),
-                             .is_leased = get_shared_capacity(now) > 0 && congestion.get_peak_rate(now) > 0,
+                             .has_doubtful_lease = has_doubtful_lease(now),
                              .is_yielding = congestion.is_yielding(now),
                              .has_urgent_backlog = congestion.has_urgent_backlog(now)},
                             now);
@@ -209,6 +210,12 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
            policer_.get_excess_loss() + (loss.has_fades() ? 0 : 4) * std::max(0.0, loss.get_loss() - kMaxPlausibleLoss),
        .send_rate = get_send_rate(now)},
       now);
+}
+
+// A lease for one full medium is near the rate that each of its paths has measured.
+bool Path::has_doubtful_lease(TimePoint now) const {
+  const double ratio = get_shared_capacity(now) / congestion.get_estimator().get_peak_bandwidth();
+  return ratio > 0 && congestion.get_peak_rate(now) > 0 && std::max(ratio, 1 / ratio) > kMaxLeaseRatio;
 }
 
 void Path::handle_item_outcome(const SentItem& item, std::uint64_t packet_number, bool has_arrived) {
