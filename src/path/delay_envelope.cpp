@@ -6,8 +6,7 @@
 namespace kestrel {
 namespace {
 
-// Each one lowers the elastic rate, so a few are enough to starve it.
-constexpr std::size_t kMinUnexpectedCount = 3;
+constexpr std::size_t kMinUnexpectedCount = 4;
 // Longer than a slow start.
 constexpr Duration kMinSuspicionDuration = 3s;
 constexpr std::size_t kProbeCount = 20;
@@ -74,18 +73,15 @@ void DelayEnvelope::review_suspicion(const Sample& sample, TimePoint now) {
   const Range expected = get_range(now).value_or(sample.expected);
   const Duration delay = sample.delay - sample.transfer_time;
   unexpected_samples_ <<= 1;
-  unexpected_samples_[0] = delay > expected.max + kTolerance / 2;
+  unexpected_samples_[0] = delay > expected.max + kTolerance;
   if (unexpected_samples_.none()) pause_duration_ = 0us;
   pause_duration_ = std::clamp((delay - expected.min) * 2 / 3, pause_duration_, kMaxPauseDuration);
-  // A lease that is right soon ends the queue.
-  const bool is_held_back =
-      sample.has_doubtful_lease ? 3 * unexpected_samples_.count() > unexpected_samples_.size() : sample.is_starved;
-  suspicion_start_ = is_held_back ? std::min(suspicion_start_, now) : kNever;
+  if (!sample.is_starved) unexpected_samples_.reset();
+  suspicion_start_ = sample.is_starved ? std::min(suspicion_start_, now) : kNever;
   const bool is_suspect =
       unexpected_samples_.count() >= kMinUnexpectedCount && now - suspicion_start_ >= kMinSuspicionDuration;
-  if (needs_limit(sample, now)) {
+  if (needs_limit(sample, now))
     pause_duration_ = std::min(sample.expected.max - sample.expected.min, kMaxPauseDuration);
-  }
   probe_time_ = is_suspect || needs_limit(sample, now) ? std::max(now, retry_time_) : kNever;
 }
 

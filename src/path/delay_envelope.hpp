@@ -30,8 +30,7 @@ class DelayEnvelope {
     Duration transfer_time{};  // Of the frame itself.
     Range expected;            // By the path's jitter and any confirmed rise.
     bool is_ping_sized = false;
-    bool is_starved = false;          // Elastic traffic is waiting, and may use only a small share of the path.
-    bool has_doubtful_lease = false;  // The peer may have taken the jitter of this path's video for a full medium.
+    bool is_starved = false;   // Elastic traffic is waiting, and may use only a small share of the path.
     bool is_yielding = false;  // Commands wait in a queue that this path's elastic traffic shares with other senders.
     bool has_urgent_backlog = false;  // Stored messages will expire at the present rate.
   };
@@ -66,7 +65,7 @@ class DelayEnvelope {
   void review_suspicion(const Sample& sample, TimePoint now);
   void finish_measurement(const Sample& sample, TimePoint now);
 
-  std::bitset<64> unexpected_samples_;  // The newest ones, while traffic is held back.
+  std::bitset<16> unexpected_samples_;  // The newest ones, while elastic traffic is starved.
   std::vector<Probe> probes_;
   std::optional<Range> probe_range_;  // Of the delays of the pings in `probes_`.
   Duration span_spread_{};

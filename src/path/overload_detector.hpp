@@ -23,9 +23,7 @@ class OverloadDetector {
     const Interval interval = std::exchange(interval_, {send_time});
     if (interval.delivered_bytes < kMinDeliveredBytes) return std::nullopt;
     const double loss = interval.lost_count / interval.frame_count;
-    // The first intervals can miss a radio's loss by chance, so the variance assumes one lost frame in each.
-    const double loss_bound = std::max(usual_loss_, interval_count_ < kMinIntervalCount ? 1 / kMinFrameCount : 0);
-    const double margin = kMinExcess + 3 * std::sqrt(loss_bound * (1 - loss_bound) / interval.frame_count);
+    const double margin = kMinExcess + 3 * std::sqrt(usual_loss_ * (1 - usual_loss_) / interval.frame_count);
     overload_count_ = loss > usual_loss_ + margin && !had_fades_ ? overload_count_ + 1 : 0;
     if (overload_count_ == 0 || overload_count_ > kMaxOverloadCount) {
       // Loss that a lower rate has not ended is the radio's.
@@ -46,7 +44,6 @@ class OverloadDetector {
 
  private:
   static constexpr double kMinFrameCount = 24;
-  static constexpr double kMinIntervalCount = 3;
   static constexpr Duration kMinDuration = 100ms;
   // A policer keeps passing bytes at its rate. Less than this is an outage, an MTU black hole or an idle path.
   static constexpr double kMinDeliveredBytes = 5000;

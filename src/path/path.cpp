@@ -18,10 +18,11 @@ constexpr Duration kMaxLoadQueue = 50ms;
 constexpr Duration kMaxAssumedQueue = 100ms;
 // Below the interval of a radio's pings, which would otherwise take every frame of a pause.
 constexpr Duration kMaxRadioPauseInterval = 90ms;
+constexpr double kMaxIdleShare = 0.25;  // Of the capacity.
 // Several cycles of a TCP sender.
 constexpr Duration kForeignQueueMemory = 10s;
 constexpr Duration kMinRise = 10ms;
-constexpr double kMaxLeaseRatio = 1.5;
+constexpr double kMaxStarvedRate = 4000;  // In bytes per second.
 constexpr Duration kMaxFadeDuration = 200ms;
 
 // Losses behind a queue this long are taken for overflow, and do not count as radio loss.
@@ -167,6 +168,13 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
   const Duration serialization = get_transfer_time(frame.wire_size);
   const bool is_queued = fixed_rate_ == 0 && frame.forecast.own_queue_delay - serialization > kMaxUnqueuedDelay / 2;
   delay.add_forward_sample(raw_delay, serialization, now, is_queued);
+  const bool is_starved = congestion.get_elastic_rate() < kMaxStarvedRate;
+  // On a shared medium, the differences also hold the other senders' queue.
+  const bool is_idle = is_starved || (frame.tier == Tier::kElastic && !congestion.is_yielding(now));
+  if (fixed_rate_ == 0 && is_idle && get_shared_capacity(now) == 0 &&
+      std::max(congestion.get_elastic_rate(), get_send_rate(now)) < kMaxIdleShare * get_capacity()) {
+    delay.add_idle_sample(raw_delay - frame.forecast.own_queue_delay, is_starved);
+  }
 
   base_feedback_delay_ = std::max(0us, delay.get_forward_base(now) + from_seconds(*ack_path_delay_)) +
                          delay.get_jitter() + get_transfer_time(fixed_rate_ > 0 ? 50 : kLargeFrameBytes);
@@ -180,6 +188,8 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
   const Duration base = delay.get_forward_base(now);
   Duration jitter = std::min(delay.get_jitter(), envelope.get_jitter_limit(now));
   if (fixed_rate_ == 0) {
+    // A lease may come from the jitter of this path's video.
+    const bool may_measure = get_shared_capacity(now) == 0 || congestion.get_peak_rate(now) > 0;
     const bool is_probe =
         envelope.add_sample({.send_time = frame.send_time,
                              .delay = raw_delay - base,
@@ -187,8 +197,7 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
                              .transfer_time = serialization,
                              .expected = {rise, rise + jitter},
                              .is_ping_sized = frame.wire_size <= kMaxClearFrameSize && !frame.has_lower_tier(),
-                             .is_starved = get_shared_capacity(now) == 0 && congestion.is_elastic_starved(now),
-                             .has_doubtful_lease = has_doubtful_lease(now),
+                             .is_starved = may_measure && congestion.is_elastic_starved(now),
                              .is_yielding = congestion.is_yielding(now),
                              .has_urgent_backlog = congestion.has_urgent_backlog(now)},
                             now);
@@ -210,12 +219,6 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
            policer_.get_excess_loss() + (loss.has_fades() ? 0 : 4) * std::max(0.0, loss.get_loss() - kMaxPlausibleLoss),
        .send_rate = get_send_rate(now)},
       now);
-}
-
-// A lease for one full medium is near the rate that each of its paths has measured.
-bool Path::has_doubtful_lease(TimePoint now) const {
-  const double ratio = get_shared_capacity(now) / congestion.get_estimator().get_peak_bandwidth();
-  return ratio > 0 && congestion.get_peak_rate(now) > 0 && std::max(ratio, 1 / ratio) > kMaxLeaseRatio;
 }
 
 void Path::handle_item_outcome(const SentItem& item, std::uint64_t packet_number, bool has_arrived) {

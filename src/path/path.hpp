@@ -99,7 +99,6 @@ class Path : private SendLog::Observer {
   void add_delay_sample(const SentFrame& frame, TimePoint peer_receive_time, TimePoint now);
   // Gives rate control the raw delay of a frame that shows the queue which video and elastic traffic meet.
   void add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoint now);
-  [[nodiscard]] bool has_doubtful_lease(TimePoint now) const;
   [[nodiscard]] Duration get_transfer_time(double byte_count) const;
   [[nodiscard]] std::optional<double> get_thin_rate() const;
   [[nodiscard]] double get_unqueued_rate() const;

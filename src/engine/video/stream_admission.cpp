@@ -127,16 +127,12 @@ std::optional<ShedReason> StreamAdmission::admit_group(const StreamLoad& load, D
   const double seconds = std::min(2.0, to_seconds(group_duration));
   // The wait leaves capacity to other senders' video, and not to this peer's own lower classes.
   if (supply.elastic_rate > load.offered_rate + kMinYieldingRate) remaining_wait_seconds_ = 0;
-  contended_seconds_ = contended_seconds_ * std::exp(-seconds / tuning.backoff_time_constant) +
-                       (supply.contention_level > 1 ? seconds : 0);
   if (remaining_wait_seconds_ > 0) {
     // A small stream waits for minutes, in case it has hundreds of competitors. A medium that stays calm has none.
     calm_seconds_ = supply.contention_level < kCalmLevel ? calm_seconds_ + seconds : 0;
     remaining_wait_seconds_ -= seconds * std::exp2(std::max(0.0, calm_seconds_ - kMinCalmSeconds)) *
                                std::max(0.0, 1 - supply.contention_level) /
                                std::max(supply.contention_level, tuning.min_wait_level);
-    // Competitors fill a medium again and again. A dip of its rate is soon shorter than the calm after it.
-    if (calm_seconds_ > contended_seconds_) remaining_wait_seconds_ = 0;
   } else {
     backoff_seconds_ *= std::exp(-seconds / tuning.backoff_time_constant);
   }

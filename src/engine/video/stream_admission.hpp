@@ -87,7 +87,6 @@ class StreamAdmission {
   TimePoint starvation_time_ = kDistantPast;
   double scarcity_ = 0;
   double backoff_seconds_ = 0;
-  double contended_seconds_ = 0;  // A decaying sum of the time above contention level 1.
   double calm_seconds_ = 0;
   double remaining_wait_seconds_ = 0;
 };
