@@ -80,8 +80,9 @@ void DelayEnvelope::review_suspicion(const Sample& sample, TimePoint now) {
   suspicion_start_ = sample.is_starved ? std::min(suspicion_start_, now) : kNever;
   const bool is_suspect =
       unexpected_samples_.count() >= kMinUnexpectedCount && now - suspicion_start_ >= kMinSuspicionDuration;
-  if (needs_limit(sample, now))
+  if (needs_limit(sample, now)) {
     pause_duration_ = std::min(sample.expected.max - sample.expected.min, kMaxPauseDuration);
+  }
   probe_time_ = is_suspect || needs_limit(sample, now) ? std::max(now, retry_time_) : kNever;
 }
 

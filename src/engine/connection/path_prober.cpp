@@ -422,11 +422,14 @@ void PathProber::send_padding_probes(const Needs& needs) {
     DelayEnvelope& envelope = path->model.envelope;
     if (path->is_alive() && envelope.get_probe_time() <= now) {
       envelope.start_probe(now);
+      // A route's jitter leaves commands no time for the queue that elastic traffic would add once it is measured.
+      path->link.is_sending_train = !has_recent_offer(TrafficClass::kCommand, 10s);
       for (int count = 0; count < DelayEnvelope::kPingsPerProbe; ++count) {
         writer_.reserve_space(*path, kMaxControlRecordSize);
         writer_.append_ping(*path, {});
         writer_.flush_frame(*path);
       }
+      path->link.is_sending_train = false;
     }
     if (path->is_alive()) state_.schedule_wakeup(std::min(mtu.get_probe_time(), envelope.get_probe_time()));
     state_.schedule_wakeup(path->model.check_liveness(now - state_.node.backlog_age) + state_.node.backlog_age);

@@ -116,6 +116,7 @@ class Link {
   SharedQueueDetector shared_queue;
   // Until then, one of the link's paths is paused.
   TimePoint pause_end = kDistantPast;
+  bool is_sending_train = false;  // Relays must keep the frames that leave now apart. See DelayEnvelope.
   // Until then, a delay probe holds back broadcasts and all delayed paths.
   TimePoint probe_end = kDistantPast;
   // When the newest frame left that met no queue on its path.

@@ -18,12 +18,6 @@ constexpr double kMinRadioShare = 0.05;
 // reaches them.
 constexpr std::array<Duration, kTierCount> kMaxLinkQueueDelays = {200ms, 70ms, 50ms};
 
-// The pings of a train measure a route's jitter only if they take each hop in separate frames. See DelayEnvelope.
-bool have_same_header(ByteView first, ByteView second) {
-  constexpr std::size_t kSize = get_relay_header_size(1);
-  return std::min(first.size(), second.size()) >= kSize && std::ranges::equal(first.first(kSize), second.first(kSize));
-}
-
 }  // namespace
 
 std::size_t HopSender::get_max_message_size(const PeerPath& path) const {
@@ -58,13 +52,11 @@ void HopSender::offer_message(const PeerPath& path, Bytes message, FrameUrgency 
                                               : std::pair(TrafficClass::kCommand, kUnpacedQueueId)];
   const double max_bytes = std::min<double>(kMaxQueueBytes, path.link.get_rate() * to_seconds(kMaxWait));
   if (static_cast<double>(queue.byte_count) > max_bytes) return state_.node.count_relay_drop(RelayDrop::kQueueFull);
-  const bool needs_new_frame = urgency.traffic_class == TrafficClass::kCommand && urgency.deadline == kNever &&
-                               !queue.entries.empty() && have_same_header(queue.entries.back().message, message);
   queue.byte_count += message.size();
   queue.entries.push_back(
       {std::move(message), path.id, urgency.traffic_class,
-       std::min(urgency.deadline, now + (urgency.traffic_class == TrafficClass::kCommand ? kMaxCommandWait : kMaxWait)),
-       needs_new_frame});
+       std::min(urgency.deadline,
+                now + (urgency.traffic_class == TrafficClass::kCommand ? kMaxCommandWait : kMaxWait))});
 }
 
 PeerPath* HopSender::find_path(const Entry& entry) const {
@@ -77,7 +69,7 @@ PeerPath* HopSender::find_path(const Entry& entry) const {
 
 void HopSender::send_entry(PeerPath& path, const Entry& entry) {
   const RelayRecord record{entry.traffic_class, entry.message};
-  if (entry.needs_new_frame) writer_.flush_frame(path);
+  if (is_train_ping(entry.message)) writer_.flush_frame(path);
   writer_.reserve_space(path, get_record_size(record));
   writer_.append_data(path, record);
   const std::uint64_t previous_bytes = path.model.log.get_cumulative_bytes();

@@ -26,7 +26,6 @@ class HopSender {
     std::uint8_t path_id = 0;
     TrafficClass traffic_class{};
     TimePoint expiry_time;
-    bool needs_new_frame = false;
   };
   struct Queue {
     std::deque<Entry> entries;

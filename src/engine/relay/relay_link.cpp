@@ -82,6 +82,7 @@ void RelayLink::send_frame(std::optional<PeerId> /*peer*/, const Endpoint& endpo
   charge_frame(frame.size() + get_overhead(endpoint));
   RelayMessage message{.onward_hops = HopList(hops_.begin() + 1, hops_.end()),
                        .renews_route = context_.now - need_time_ < kRenewalDuration,
+                       .is_train_ping = is_sending_train,
                        .frame = frame};
   if (urgency.deadline != kNever) {
     message.remaining_time = urgency.deadline - context_.now;

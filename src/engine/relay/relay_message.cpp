@@ -15,6 +15,7 @@ enum Flag : std::uint8_t {
   kAllowsSecondRelay = 0x10,
   kAllowsSerial = 0x20,
   kAllowsMetered = 0x40,
+  kTrainPing = 0x80,
 };
 
 constexpr std::uint8_t kKindMask = 0x03;
@@ -54,7 +55,8 @@ Bytes encode_relay_message(const RelayMessage& message) {
   const RouteProperties& properties = message.properties;
   writer.write_byte(static_cast<std::uint8_t>(message.kind) | (properties.is_metered ? kMetered : 0) |
                     (message.renews_route ? kRenewsRoute : 0) | (message.allows_second_relay ? kAllowsSecondRelay : 0) |
-                    (message.allows_serial ? kAllowsSerial : 0) | (message.allows_metered ? kAllowsMetered : 0));
+                    (message.allows_serial ? kAllowsSerial : 0) | (message.allows_metered ? kAllowsMetered : 0) |
+                    (message.is_train_ping ? kTrainPing : 0));
   writer.write_byte(message.onward_hops.size() << 2 | message.return_hops.size());
   writer.write_byte(properties.max_frame_size / kFrameSizeUnit);
   const double rate_code = std::clamp<double>(properties.serial_rate_kbit / kRateUnitKbit, 1, UINT8_MAX);
@@ -80,6 +82,8 @@ Bytes encode_relay_message(const RelayMessage& message) {
   return bytes;
 }
 
+bool is_train_ping(ByteView message) { return !message.empty() && (message.front() & kTrainPing) != 0; }
+
 std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
   ByteReader reader(bytes);
   const std::uint8_t flags = reader.read_byte();
@@ -89,6 +93,7 @@ std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
                                       .serial_rate_kbit = reader.read_byte() * kRateUnitKbit,
                                       .is_metered = (flags & kMetered) != 0},
                        .renews_route = (flags & kRenewsRoute) != 0,
+                       .is_train_ping = (flags & kTrainPing) != 0,
                        .allows_second_relay = (flags & kAllowsSecondRelay) != 0,
                        .allows_serial = (flags & kAllowsSerial) != 0,
                        .allows_metered = (flags & kAllowsMetered) != 0};

@@ -52,6 +52,7 @@ struct RelayMessage {
 
   // kFrame only.
   bool renews_route = false;               // The origin has no adequate direct path.
+  bool is_train_ping = false;              // It measures jitter, so it shares no hop's frame with the previous ping.
   std::optional<Duration> remaining_time;  // Until the frame's data is late.
   ByteView frame;
 
@@ -68,6 +69,8 @@ struct RelayMessage {
 constexpr std::size_t get_relay_header_size(std::size_t relay_count) { return 5 + relay_count * (sizeof(NodeTag) + 1); }
 
 Bytes encode_relay_message(const RelayMessage& message);
+// `message` is encoded.
+bool is_train_ping(ByteView message);
 // Returns nothing if `bytes` is malformed, or its route has too many or too few relays.
 std::optional<RelayMessage> decode_relay_message(ByteView bytes);
 
