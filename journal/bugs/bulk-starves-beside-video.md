@@ -18,22 +18,27 @@ share of the spare capacity, and in 36 under 3%.
 | Cause | Fix |
 | --- | --- |
 | An acknowledgement names only the newest frame, so most pairs of pings gave no gap. Beside commands, a pair has a gap one time in six. | The probe is a train of six, and the receiver's `TrainSpanMeter` reports how long the trains took. |
-| A relay put both pings into one frame. | Frames without data that follow each other on one route stay separate. |
+| A relay put both pings into one frame. | A flag keeps the pings of a train apart on every hop, unless the route carries commands. |
 | A new path's first capacity was far too low, so 10 ms of transfer time was taken off one of its first ten samples, and the jitter came out as 0. | Such a sample leaves the mean alone. |
 | A rise of the delay by a few milliseconds was neither jitter nor a longer route. | A range that the trains explain is accepted with its minimum. |
 | The range contained the clock offset, which drifts by up to 12 ms in its lifetime. | It is relative to the base delay. |
-| The receiver took the jitter of several video senders for a full medium, and its lease shrank without end. | Video that keeps seeming to wait under a lease sends trains. The receiver uses their jitter, and ends a lease that assumed far less. |
+| The receiver took the jitter of several video senders for a full medium, and its lease shrank without end. | A video sender whose bulk is starved sends trains under a lease too. The receiver uses their jitter, and ends a lease that assumed far less. |
 | After a dip of the rate, a lease grew by 1% a second unless a stream waited. | Bulk that is starved below a measured rate counts as waiting. |
 | Parity in advance for frames of one full and one tiny packet took four times the stream's rate, and the whole link. | It stops for 20 s once it displaces waiting elastic traffic. |
 
-The correction of the jitter from the differences of a starved sender's samples is deleted. It took other senders' queue for jitter, and the trains replace it.
+Now 17 of those 200 draws are under a tenth, and 10 under 3%.
 
 **Failed attempts.**
 
 - Accepting a starved sender's range on trial, and keeping it if its share then grew. That left 10 of 200 draws under 3%. On a full medium the others yield, so the trial succeeds too: the commands of `air-fairness` fell to 94%.
 - The same only below 32 kbit/s. It did no harm, and left 25 of 200.
 - Telling a queue from jitter by the distribution of the delays. Their quantiles are the same.
+- Separate frames for every report that a relay forwards. A reviewer (a model) found that four uploads then collapsed a shared mesh of 1.5 Mbit/s.
+- Measuring routes that carry commands. Bulk then held a queue, and 6% of the commands missed. On a thin shared mesh, other senders' frames also come between the pings at the relay, and pass for jitter.
+- Trains from every video sender under a lease. They cost a correct lease video on the seeds of `fleet-no-lte` and `wifi-fleet` that were examined.
 - Exact gaps of pairs, measured by the receiver: 21 of 200.
+
+**Left.** On a relayed route with commands, and under a false lease whose video senders upload nothing, bulk can stay starved. Messages that would expire keep 1% of the path, but not against a lease.
 
 **Cost.** A new record in the wire protocol. Where each packet is expensive (`air-packet-cost`), the trains of starved senders cost up to 13% of the bulk.
 
@@ -41,7 +46,7 @@ The correction of the jitter from the differences of a starved sender's samples 
 
 | Scenario | Before | After |
 | --- | --- | --- |
-| `relay-jitter-rise` | 6 | 984 |
-| `relay-restart-uploads` | 349, and 40 on the worst seed | 591, and 580 |
-| `link-jitter-rise-streams` | 594, and 0 on the worst seed | 795, and 787 |
-| `video-parity-beside-bulk` | 10 | 414 |
+| `relay-jitter-rise` | 6 | 980 |
+| `relay-restart-uploads` | 349, and 40 on the worst seed | 590, and 580 |
+| `link-jitter-rise-streams` | 594, and 0 on the worst seed | 793, and 753 |
+| `video-parity-beside-bulk` | 10 | 426 |

@@ -20,10 +20,10 @@ Missed commands in 14 meshes of 2 to 8 Mbit/s with 2 to 8 senders, up to 20 ms o
 
 **Cost.** On such meshes, bulk falls by up to 30%, and in the case it rises by 8%.
 
-**A fourth cause.** A path whose first samples meet the others' queue keeps a jitter of up to 30 ms, and its sender then holds a queue of that length. A sender that is asked to yield now sends [trains of pings](bulk-starves-beside-video.md), and its rate control assumes no more jitter than they show. With 16 uploads on 6 Mbit/s, commands went from 94.6% to 99.86% (16 seeds), and in `shared-jitter-thin-mesh` from 98.5% to 99.92% (64 seeds). Bulk falls by 4 to 6%.
+**A fourth cause.** A path whose first samples meet the others' queue keeps a jitter of up to 30 ms, and its sender then holds a queue of that length. A sender that is asked to yield now sends [trains of pings](bulk-starves-beside-video.md), and its rate control assumes no more jitter than they show. With 16 uploads on 6 Mbit/s, commands went from 94.6% to 99.79%, and in `shared-jitter-thin-mesh` from 98.2% to 99.88% (16 seeds). Bulk falls by 4 to 6%.
 
-Accepting a whole range that the trains nearly explain let the queue grow by 9 ms, so a yielding sender accepts only their spread. The original case is at 99.81% against 99.88% before (64 seeds), because senders that underestimated the jitter now correct it.
+Accepting a whole range that the trains nearly explain let the queue grow by 9 ms, so a yielding sender accepts only their spread. The original case is at 99.77% against 99.88% before, probably because senders that underestimated the jitter now correct it.
 
-**Left.** One run in four of the thin mesh is under 99.9%, down to 99.4%. The first queue comes before the request. A node that commands but receives none of the load sends no request.
+**Left.** One run in three of either case is under 99.9%, down to 98.9%. The first queue comes before the request. A node that commands but receives none of the load sends no request.
 
 **Tests.** The scenarios `mesh-jitter-uploads` (89% before) and `mesh-jitter-fleet-uploads`, and the case `shared-jitter-delays-commands`. The case `shared-jitter-thin-mesh` shows what is left.

@@ -8,4 +8,6 @@
 
 It cost half a point of video in `congestion-policer`. In one of those relayed runs the relay's drops passed for a policer, and the stream waited 11 s.
 
+**Second attempt.** Over 16 seeds, the same change shortened the longest freeze from 5.3 to 1.5 s, `relay-serial-only` missed its bound less often with it than without, and the case passed on real daemons. It changes every video fleet's simulation, and seed 2 of `fleet-no-lte` fell just under its floor. To resume, apply the commit "End a stream's wait once the calm outlasts the contention" again, and compare the fleets on many seeds.
+
 **Test.** The case `overload-short-dip-stops-video`.

@@ -95,6 +95,7 @@ void PathProber::track_activity() {
       continue;
     }
     if (has_offered && traffic_class != TrafficClass::kBulk) offer_times_[index] = now;
+    if ((has_offered || has_received) && traffic_class == TrafficClass::kCommand) command_time_ = now;
     if (has_received) inbound_packets_.add_packet(now);
     // A broadcast must not make each listener probe its source.
     if (!has_offered && (!has_received || is_broadcast_class(traffic_class))) continue;
@@ -423,7 +424,7 @@ void PathProber::send_padding_probes(const Needs& needs) {
     if (path->is_alive() && envelope.get_probe_time() <= now) {
       envelope.start_probe(now);
       // A route's jitter leaves commands no time for the queue that elastic traffic would add once it is measured.
-      path->link.is_sending_train = !has_recent_offer(TrafficClass::kCommand, 10s);
+      path->link.is_sending_train = now - command_time_ > kActivityLifetime;
       for (int count = 0; count < DelayEnvelope::kPingsPerProbe; ++count) {
         writer_.reserve_space(*path, kMaxControlRecordSize);
         writer_.append_ping(*path, {});

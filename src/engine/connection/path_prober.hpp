@@ -65,6 +65,7 @@ class PathProber {
   PathSelector& selector_;
   std::array<Schedule, kPathIdCount> schedules_;
   TimePoint resume_time_ = kDistantPast;
+  TimePoint command_time_ = kDistantPast;  // Of the last one in either direction.
   ActivityTracker inbound_packets_;
   ActivityTracker unicast_packets_;                 // Of both directions.
   TimePoint urgent_packet_time_ = kDistantPast;     // Of the last command, voice or video packet.
