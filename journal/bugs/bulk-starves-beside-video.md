@@ -23,10 +23,9 @@ share of the spare capacity, and in 36 under 3%.
 | A rise of the delay by a few milliseconds was neither jitter nor a longer route. | A range that the trains explain is accepted with its minimum. |
 | The range contained the clock offset, which drifts by up to 12 ms in its lifetime. | It is relative to the base delay. |
 | The receiver took the jitter of several video senders for a full medium, and its lease shrank without end. | A video sender whose bulk is starved sends trains under a lease too. The receiver uses their jitter, and ends a lease that assumed far less. |
-| After a dip of the rate, a lease grew by 1% a second unless a stream waited. | Bulk that is starved below a measured rate counts as waiting. |
 | Parity in advance for frames of one full and one tiny packet took four times the stream's rate, and the whole link. | It stops for 20 s once it displaces waiting elastic traffic. |
 
-Now 17 of those 200 draws are under a tenth, and 10 under 3%.
+Before the limits under **Left** were added, 17 of those 200 draws were under a tenth, and 10 under 3%. The correction of the jitter from the differences of a starved sender's samples is deleted, because it took other senders' queue for jitter.
 
 **Failed attempts.**
 
@@ -36,9 +35,10 @@ Now 17 of those 200 draws are under a tenth, and 10 under 3%.
 - Separate frames for every report that a relay forwards. A reviewer (a model) found that four uploads then collapsed a shared mesh of 1.5 Mbit/s.
 - Measuring routes that carry commands. Bulk then held a queue, and 6% of the commands missed. On a thin shared mesh, other senders' frames also come between the pings at the relay, and pass for jitter.
 - Trains from every video sender under a lease. They cost a correct lease video on the seeds of `fleet-no-lte` and `wifi-fleet` that were examined.
+- Growing a lease faster while it starves bulk. It ended the slow recovery after a dip of the rate, but `allocator-faults` gave bulk half as much again, and one seed missed its bound on video.
 - Exact gaps of pairs, measured by the receiver: 21 of 200.
 
-**Left.** On a relayed route with commands, and under a false lease whose video senders upload nothing, bulk can stay starved. Messages that would expire keep 1% of the path, but not against a lease.
+**Left.** On a relayed route with commands, and under a false lease whose video senders upload nothing, bulk can stay starved. Messages that would expire keep 1% of the path, but not against a lease. The case `relayed-bulk-starves-beside-commands` shows the first.
 
 **Cost.** A new record in the wire protocol. Where each packet is expensive (`air-packet-cost`), the trains of starved senders cost up to 13% of the bulk.
 

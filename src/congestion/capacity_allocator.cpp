@@ -17,8 +17,6 @@ constexpr Duration kElasticHoldTime = 300ms;
 constexpr Duration kElasticYieldTime = 400ms;
 // Of the highest rate that one path has measured.
 constexpr double kMaxProvenShare = 0.75;
-// Of the capacity. Elastic traffic that is granted less waits for more, like a refused stream.
-constexpr double kMaxStarvedShare = 0.1;
 // A stream's demand varies by this factor within a group of pictures.
 constexpr double kDemandMargin = 1.1;
 
@@ -138,14 +136,10 @@ void CapacityAllocator::review_capacity(Duration elapsed, TimePoint now) {
   if (capacity_ == 0) return;
   const double load = std::reduce(rates_.begin(), rates_.end()) + other_rate_;
   // The longer the medium has not been full, the likelier it is to have become faster.
-  const bool has_demand =
-      video.has_waiting_stream ||
-      (!elastic_senders_.empty() && get_rate(Tier::kElastic) < kMaxStarvedShare * capacity_ &&
-       elastic_rate_ < kMaxStarvedShare * capacity_ && capacity_ < kMaxProvenShare * peak_path_capacity_);
-  if (has_demand || load > tuning.capacity_growth_load * capacity_) {
+  if (video.has_waiting_stream || load > tuning.capacity_growth_load * capacity_) {
     const Duration calm_duration = now - std::max(saturation_time_, medium_.get_long_queue_time());
     const double growth = tuning.idle_capacity_growth * to_seconds(now - saturation_time_) +
-                          (has_demand ? tuning.capacity_growth * to_seconds(calm_duration) : 0);
+                          (video.has_waiting_stream ? tuning.capacity_growth * to_seconds(calm_duration) : 0);
     capacity_ *= 1 + std::min(0.3, growth) * to_seconds(elapsed);
   }
   capacity_ = std::max(capacity_, 0.95 * load);

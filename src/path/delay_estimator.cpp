@@ -11,7 +11,6 @@ namespace {
 constexpr int kInitialSampleCount = 10;
 // A minimum of fewer samples may include a queue, and so overstate the round trip.
 constexpr int kMinTrustedSampleCount = 4;
-constexpr int kIdleDifferenceCount = 16;
 constexpr Duration kPeriod = 2s;
 // So many samples end a period in half the time.
 constexpr int kBusySampleCount = 40;
@@ -72,22 +71,6 @@ void DelayEstimator::raise_jitter(Duration jitter) {
   if (jitter == 0us || jitter_ < kMinRaisedJitter) return;
   if (raised_jitter_limit_ == 0) raised_jitter_limit_ = std::min(2 * jitter_, kMaxJitter);
   jitter_ = std::max(jitter_, std::min(to_seconds(jitter), raised_jitter_limit_));
-}
-
-// Two independent samples differ by a third of the jitter on average, whatever the base delay is.
-void DelayEstimator::add_idle_sample(Duration delay, bool is_starved) {
-  const Duration max_difference = std::max(2 * get_jitter(), from_seconds(kMinRaisedJitter));
-  idle_.difference_sum +=
-      idle_.sample_count++ > 0 ? std::min(std::chrono::abs(delay - idle_.delay), max_difference) : 0us;
-  idle_.delay = delay;
-  idle_.is_starved &= is_starved;
-  if (idle_.sample_count <= kIdleDifferenceCount) return;
-  const Duration jitter = 3 * idle_.difference_sum / kIdleDifferenceCount;
-  raise_jitter(jitter);
-  // On a link without any jitter, the differences are other senders' queue.
-  if (std::exchange(idle_, {}).is_starved && jitter_ > kMinRaisedJitter / 2) {
-    jitter_ = std::max(jitter_, std::min(to_seconds(jitter), kMaxJitter));
-  }
 }
 
 void DelayEstimator::add_reverse_sample(Duration delay, TimePoint now) {

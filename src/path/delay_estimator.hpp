@@ -29,9 +29,6 @@ class DelayEstimator {
   [[nodiscard]] bool is_measuring_jitter() const { return jitter_time_ == forward_time_; }
   // The first samples give the jitter only within about half, so a longer measurement may correct it that far.
   void raise_jitter(Duration jitter);
-  // Does so from the forward delays of frames that met no load, because an estimate that is too low has stopped it.
-  // A sender that `is_starved` may correct it by any factor.
-  void add_idle_sample(Duration delay, bool is_starved = false);
   void limit_jitter(Duration limit) { jitter_ = std::min(jitter_, to_seconds(limit)); }
   // True until the first probes have measured the jitter.
   [[nodiscard]] bool needs_samples() const;
@@ -67,20 +64,12 @@ class DelayEstimator {
     int forward_count = 0;
   };
 
-  struct IdleSamples {
-    Duration delay{};  // Of the newest one.
-    Duration difference_sum{};
-    int sample_count = 0;
-    bool is_starved = true;
-  };
-
   void update_period(TimePoint now);
   void update_round_trip(TimePoint now);
 
   DriftingMinimum forward_{kTypicalClockDrift};
   DriftingMinimum reverse_{kTypicalClockDrift};
   Period period_;
-  IdleSamples idle_;
   std::optional<Duration> min_round_trip_;  // Rises after a route change.
   int forward_count_ = 0;
   bool was_at_base_ = false;  // In the previous period.

@@ -18,11 +18,9 @@ constexpr Duration kMaxLoadQueue = 50ms;
 constexpr Duration kMaxAssumedQueue = 100ms;
 // Below the interval of a radio's pings, which would otherwise take every frame of a pause.
 constexpr Duration kMaxRadioPauseInterval = 90ms;
-constexpr double kMaxIdleShare = 0.25;  // Of the capacity.
 // Several cycles of a TCP sender.
 constexpr Duration kForeignQueueMemory = 10s;
 constexpr Duration kMinRise = 10ms;
-constexpr double kMaxStarvedRate = 4000;  // In bytes per second.
 constexpr Duration kMaxFadeDuration = 200ms;
 
 // Losses behind a queue this long are taken for overflow, and do not count as radio loss.
@@ -168,13 +166,6 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
   const Duration serialization = get_transfer_time(frame.wire_size);
   const bool is_queued = fixed_rate_ == 0 && frame.forecast.own_queue_delay - serialization > kMaxUnqueuedDelay / 2;
   delay.add_forward_sample(raw_delay, serialization, now, is_queued);
-  const bool is_starved = congestion.get_elastic_rate() < kMaxStarvedRate;
-  // On a shared medium, the differences also hold the other senders' queue.
-  const bool is_idle = is_starved || (frame.tier == Tier::kElastic && !congestion.is_yielding(now));
-  if (fixed_rate_ == 0 && is_idle && get_shared_capacity(now) == 0 &&
-      std::max(congestion.get_elastic_rate(), get_send_rate(now)) < kMaxIdleShare * get_capacity()) {
-    delay.add_idle_sample(raw_delay - frame.forecast.own_queue_delay, is_starved);
-  }
 
   base_feedback_delay_ = std::max(0us, delay.get_forward_base(now) + from_seconds(*ack_path_delay_)) +
                          delay.get_jitter() + get_transfer_time(fixed_rate_ > 0 ? 50 : kLargeFrameBytes);

@@ -92,15 +92,6 @@ TEST(PacerTest, GrantsItsRateAndAtMostItsCreditAfterIdling) {
   EXPECT_NEAR(byte_count, 10'100, 10);
 }
 
-TEST(IdleJitterSampleTest, CorrectsAJitterThatWasUnderestimated) {
-  DelayEstimator delay;
-  TimePoint now(1s);
-  for (int index = 0; index < 10; ++index) delay.add_forward_sample(20ms + index % 2 * 6ms, 0us, now += 70ms);
-  ASSERT_LT(delay.get_jitter(), 7ms);
-  for (int index = 0; index < 20; ++index) delay.add_idle_sample(30ms + index % 2 * 4ms);
-  EXPECT_NEAR(to_milliseconds(delay.get_jitter()), 12, 0.1);
-}
-
 TEST(InitialJitterTest, OverstatedTransferTimeDoesNotHideIt) {
   for (int wrong_index = 1; wrong_index < 10; ++wrong_index) {
     DelayEstimator delay;
