@@ -13,6 +13,9 @@ silent [delay probe](own-queue-taken-for-delay.md#delay-probes). If it passes, b
 
 **Test.** `SmallRiseTest`, which is disabled, and the case `overload-upload-displaces-commands-after-delay-rise`.
 
+**A second attempt**, [not merged](own-queue-taken-for-delay.md#not-merged), needs only the ordinary pause. The receiver requests it if late load has
+kept the delay above the reference for 1.5 s, and four commands or voice packets were recently discarded. The test and the case pass with it.
+
 **Cause of MISS35.** The guess was that it had the same cause, but its loss did not change when the reference followed. In the
 simulator, the bandwidth estimate takes the rise for a queue and falls to 84 kbit/s on a link of 5 Mbit/s. At that rate
 no repeat fits the window, and commands alone never raise the estimate again. The case is

@@ -120,3 +120,19 @@ probe is a silence without padding, and its test is one-sided. Two signs of othe
 buffer like a plateau.
 
 **Test.** `VerifiedDelayTest`, `ChangingLinkShareTest`, and the simulations `timing-large-step` and `timing-rise-beside-bulk`.
+
+**A regression, fixed.** A reviewer (a model) showed that commands stopped for 20 s after a ramp of 36 ms in 30 s. The reference counted the ramp as
+jitter, which nothing could verify. A plateau now counts without a rise, and the recent minimum can request a probe. `SmallRiseTest` shows it.
+
+### Not merged
+
+The branch `deadline-remainder` also repairs these faults, MISS36, and part of [the thin satellite's](hang57-miss38-thin-satellite.md). The first two are regressions.
+
+| Fault | Cause | Fix on the branch |
+| --- | --- | --- |
+| Commands stop for 1.3 to 5.5 s behind foreign TCP on a shared FIFO, against 0.4 to 0.7 s | Its sawtooth counts as unverified jitter, and each dip undoes a probe. | Signs of other traffic lift the cap on jitter, and a probe's result lasts 10 s. The mean gap is then 1.2 s. |
+| Group voice loses 1 to 6% after a rise of the jitter, against none | Probes repeat, and each holds all broadcasts. | The same, and voice may use spare capacity during a probe. It then loses 0.8%. |
+| Relayed group voice is late in a fifth of the seeds | A route's probe does not hold its first hop. Other paths resume once the queue has drained, and refill it. Two probes are compared as one. Two hops' harmless rises add up. | Each is corrected, and 4% of the seeds are late. |
+
+The branch passes every test in virtual time but seed 2 of `multicast-satellite-failover`, whose voice blackout is 1.1 s against a bound of 1 s. That scenario
+fails in 4 of 60 seeds on the branch, and in 3 of 60 before any of this. Fix that failover first, and then merge the branch.

@@ -14,6 +14,7 @@ constexpr int kMinJumpRatio = 4;
 constexpr Duration kMinPlateauDuration = 150ms;
 constexpr int kPlateauDurationPerJitter = 6;
 constexpr int kMinPlateauClearCount = 3;
+constexpr Duration kFloorInterval = 500ms;
 // The frames of a probe take at most 60% of a link.
 constexpr double kMinDrainSlope = 0.4;
 // For the transmission of a frame, and for jitter that has not been measured.
@@ -35,6 +36,7 @@ bool VerifiedDelay::Rise::is_step(Duration base, Duration jitter) const {
 
 void VerifiedDelay::add_frame(const Frame& frame, const ReferenceDelay& reference, TimePoint now) {
   base_.add_sample(frame.raw_delay, now);
+  track_floor(frame.raw_delay, now);
   track_rise(frame, reference, now);
   track_plateau(frame, reference.get_verified_jitter(), now);
   track_stalls(frame, now);
@@ -45,6 +47,14 @@ void VerifiedDelay::add_frame(const Frame& frame, const ReferenceDelay& referenc
 
 void VerifiedDelay::raise_base(Duration raw_delay, TimePoint now) {
   if (raw_delay > base_.get_value(now)) base_.reset_value(raw_delay, now);
+}
+
+void VerifiedDelay::track_floor(Duration raw_delay, TimePoint now) {
+  if (now - floor_start_ >= kFloorInterval) {
+    floor_start_ = now;
+    floors_ = {raw_delay, floors_[0]};
+  }
+  floors_[0] = std::min(floors_[0], raw_delay);
 }
 
 void VerifiedDelay::track_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now) {
@@ -67,7 +77,7 @@ void VerifiedDelay::track_plateau(const Frame& frame, Duration jitter, TimePoint
   // Heavy load can keep a buffer full, which is level too.
   if (frame.is_backlogged || frame.size > kMaxClearFrameSize) return;
   plateau_clear_count_ = std::min(plateau_clear_count_ + 1, kMinPlateauClearCount);
-  if (rise_ && plateau_clear_count_ == kMinPlateauClearCount &&
+  if (plateau_clear_count_ == kMinPlateauClearCount &&
       now - plateau_.start >= kMinPlateauDuration + kPlateauDurationPerJitter * jitter) {
     raise_base(plateau_.min, now);
   }

@@ -7,6 +7,8 @@
 // See journal/bugs/own-queue-taken-for-delay.md.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -35,6 +37,8 @@ class VerifiedDelay {
 
   // Requires a frame.
   [[nodiscard]] Duration get_base(TimePoint now) const { return base_.get_value(now); }
+  // Returns the lowest raw delay of the last 0.5 to 1 s. The reference may count a slow rise of it as jitter.
+  [[nodiscard]] Duration get_floor() const { return std::min(floors_[0], floors_[1]); }
   // Returns the newest raw delay of a rise that `reference` is about to follow and that only a probe can verify.
   [[nodiscard]] std::optional<Duration> get_doubted_delay() const {
     return rise_ && rise_->is_doubted ? std::optional(previous_frame_.raw_delay) : std::nullopt;
@@ -65,6 +69,7 @@ class VerifiedDelay {
     Duration first_delay{};  // Of the probe's first frame, or of the last one that showed a rise.
   };
 
+  void track_floor(Duration raw_delay, TimePoint now);
   void track_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now);
   void track_plateau(const Frame& frame, Duration jitter, TimePoint now);
   void track_stalls(const Frame& frame, TimePoint now);
@@ -76,6 +81,8 @@ class VerifiedDelay {
   DriftingMinimum base_{kTypicalClockDrift};
   Frame previous_frame_;
   TimePoint previous_time_ = kNever;
+  std::array<Duration, 2> floors_{Duration::max(), Duration::max()};  // Of the current interval and the last.
+  TimePoint floor_start_ = kDistantPast;
   std::optional<Rise> rise_;
   DelayRange plateau_;
   int plateau_clear_count_ = 0;

@@ -29,5 +29,24 @@ TEST(SmallRiseTest, DISABLED_CommandsKeepArrivingBesideLoadThatHidesTheRise) {
   }
 }
 
+// The reference counts such a rise as jitter, which a queue of the sender's could explain too.
+TEST(SmallRiseTest, CommandsKeepArrivingDuringASlowRise) {
+  std::uint64_t seed = 0;
+  for (const Duration start_delay : {20ms, 35ms, 50ms}) {
+    for (const Duration jitter : {3ms, 8ms, 16ms}) {
+      SCOPED_TRACE(testing::Message() << "start_delay=" << start_delay.count() << " jitter=" << jitter.count());
+      EngineNetwork network(2, {{"lte", start_delay, 0, 10'000}}, ++seed);
+      network.media[0].jitter = jitter;
+      network.start_engines();
+      for (int step = 0; step < 160; ++step) {
+        if (step < 120) network.media[0].delay += 330us;
+        network.run_traffic({{0, 1}}, 23, 20ms, 260ms);
+      }
+      network.run_for(1s);
+      expect_delivery(network, 0.99);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace kestrel

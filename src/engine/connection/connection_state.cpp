@@ -204,7 +204,8 @@ bool ConnectionState::needs_pause(const InboundPath& inbound) const {
 bool ConnectionState::needs_delay_probe(const InboundPath& inbound) const {
   const ReferenceDelay& reference = inbound.reference;
   const std::optional<Duration> doubted_delay = inbound.verified.get_doubted_delay();
-  const Duration base = reference.get_base(node.now);
+  const Duration base = std::clamp(inbound.verified.get_floor(), reference.get_base(node.now),
+                                   reference.get_value(node.now) - reference.get_verified_jitter());
   const Duration rising_base = doubted_delay ? *doubted_delay - reference.get_jitter() : base;
   if (inbound.is_serial || std::max(base, rising_base) - inbound.verified.get_base(node.now) < kMinProbeGain) {
     return false;
