@@ -20,6 +20,8 @@ CASE_DIRECTORY = Path(__file__).resolve().parent
 CPUS_PER_CASE = 3
 TIMEOUT_S = 400
 SIMULATION_SEEDS = (1, 2, 3)
+# These show their bugs on only some seeds.
+WIDER_SEED_CASES = ("command-many-video-pairs", "shared-jitter-delays-commands", "shared-jitter-thin-mesh")
 VARIANT_OPTIONS = {
     "realtime-command-burst": "--large",
     "realtime-metered-lte-stale-bound": "--sparse",
@@ -38,7 +40,8 @@ def list_case_paths():
 def list_commands(path, bin_directory):
     if path.suffix == ".toml":
         command = [bin_directory / "kestrel-lab", "simulate", path]
-        return [command, *([*command, f"--seed={seed}"] for seed in SIMULATION_SEEDS)]
+        seeds = range(1, 13) if path.stem in WIDER_SEED_CASES else SIMULATION_SEEDS
+        return [command, *([*command, f"--seed={seed}"] for seed in seeds)]
     return [[path], [path, VARIANT_OPTIONS[path.stem]]] if path.stem in VARIANT_OPTIONS else [[path]]
 
 
