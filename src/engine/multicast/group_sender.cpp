@@ -148,6 +148,7 @@ std::optional<DropReason> GroupSender::offer_packet(ByteView packet, const Packe
   const FlowKey key = info.key;
   const TrafficClass traffic_class = classification.traffic_class;
   if (!is_broadcast_class(traffic_class)) members_.connect_targets(traffic_class);
+  if (traffic_class == TrafficClass::kVoice) members_.connect_unknown_peers();
   if (members_.find_audiences(key.destination) == nullptr && !members_.has_remote_member(key.destination)) {
     return DropReason::kNoRoute;
   }

@@ -20,6 +20,8 @@ constexpr Duration kMinRepeaterSilence = 80ms;
 // Lasts until the repeater has confirmed a longer delay.
 constexpr Duration kTargetProbeDuration = 2 * kConfirmationTime;
 constexpr Duration kTargetProbeInterval = kConfirmationTime / 2;
+// Outlasts the direct handshake attempts and several rounds of relay queries.
+constexpr Duration kPeerSearchDuration = 5s;
 
 NodeTag get_tag(const Peer& peer) { return make_node_tag(peer.get_settings().public_key); }
 
@@ -254,6 +256,16 @@ void MemberTable::connect_targets(TrafficClass traffic_class) {
     for (const PeerId target : targets) {
       if (peers_[to_index(target)] && !members_.contains(target)) peers_[to_index(target)]->add_demand(traffic_class);
     }
+  }
+}
+
+// Most of them may be switched off, so the demand is that of positions, which stays within the overhead budget.
+void MemberTable::connect_unknown_peers() {
+  first_voice_time_ = std::min(first_voice_time_, node_.now);
+  if (node_.now - first_voice_time_ > kPeerSearchDuration || node_.now - peer_search_time_ < kReviewInterval) return;
+  peer_search_time_ = node_.now;
+  for (const auto& peer : peers_) {
+    if (peer && peer->get_connection() == nullptr) peer->add_demand(TrafficClass::kPosition);
   }
 }
 

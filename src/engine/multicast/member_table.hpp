@@ -48,6 +48,8 @@ class MemberTable {
   [[nodiscard]] std::vector<PeerId> extract_repeaters(std::vector<PeerId>& members, const IpAddress& group) const;
   // Call for each packet of a class that no repeater forwards. Seeks a route to each member that only a repeater knows.
   void connect_targets(TrafficClass traffic_class);
+  // Call for each voice packet of this node. Seeks the peers whose groups it has not learned since it started.
+  void connect_unknown_peers();
   // Call for each voice packet to `repeater`. Probes its targets while the way to it stalls or is late.
   void monitor_repeater(PeerId repeater);
 
@@ -131,6 +133,8 @@ class MemberTable {
   std::vector<NodeTag> clients_;
   std::optional<PeerId> gateway_;
   TimePoint gateway_confirmation_time_;  // When the selection last agreed with `gateway_`.
+  TimePoint first_voice_time_ = kNever;
+  TimePoint peer_search_time_ = kDistantPast;
   std::optional<TimePoint> broadcast_receive_time_;
   bool is_isolated_ = false;  // Other nodes' broadcasts have stopped arriving, so this node's do not arrive either.
   Timer review_timer_;
