@@ -1,7 +1,5 @@
 # Positions collapsed on a thin satellite link
 
-**Open.** The fixes, figures and tests below are on the branch `deadline-remainder`, which is [not merged](own-queue-taken-for-delay.md#not-merged).
-
 **Found by** independent testers (models). Telemetry of 31 kbit/s on a 64 kbit/s satellite link built seconds of queue, and a quarter
 of it arrived (HANG57). Of positions just above a link's rate, none arrived in time (MISS38).
 

@@ -9,9 +9,12 @@ admitted the commands at first, and then loosened by the assumed drift. A pause 
 **Attempt, reverted with the probes that it needs.** If no frame has come near the base delay for 1.5 s and urgent packets are being discarded, the receiver requests a
 silent [delay probe](own-queue-taken-for-delay.md#delay-probes). If it passes, both ends raise their reference. The case passed.
 
-**Cost.** A silence loses two or three commands, also when the delay turns out to be the sender's own queue.
+**Fix of MISS36.** The ordinary pause is enough. The receiver requests it if late load has kept the delay above the reference for 1.5 s,
+and four commands or voice packets were recently discarded. Counting positions too made them pause themselves under overload.
 
-**Test.** `SmallRiseTest`, which is disabled, and the case `overload-upload-displaces-commands-after-delay-rise`.
+**Cost.** Video and bulk pause once, also when the delay turns out to be the sender's own queue.
+
+**Test.** `SmallRiseTest`, and the case `overload-upload-displaces-commands-after-delay-rise`.
 
 **A second attempt**, [not merged](own-queue-taken-for-delay.md#not-merged), needs only the ordinary pause. The receiver requests it if late load has
 kept the delay above the reference for 1.5 s, and four commands or voice packets were recently discarded. The test and the case pass with it.

@@ -113,26 +113,30 @@ probe is a silence without padding, and its test is one-sided. Two signs of othe
 | A probe can judge a slow mesh behind foreign TCP. | The request and the answer each wait for a second there. Stalls show such a medium sooner. |
 | Marks need no drain rate any more. | More seeds were late, and no gap was shorter. |
 
-**Cost.** The wire has a new record and a bit. The mean longest gap in commands rose from 729 to 742 ms in 200 `lone-link` draws, from 610 to
-690 ms behind foreign TCP on LTE, and from 1.7 to 2.6 s behind it on a mesh of 1 Mbit/s (24 seeds each).
+Reviewers (models) and a rerun of the relayed case then showed these faults in the first version.
 
-**Open.** 20 of 1,000 seeds of `ChangingLinkTest` fail, against 257. Frames for other peers can look like a stall, and a full
-buffer like a plateau.
-
-**Test.** `VerifiedDelayTest`, `ChangingLinkShareTest`, and the simulations `timing-large-step` and `timing-rise-beside-bulk`.
-
-**A regression, fixed.** A reviewer (a model) showed that commands stopped for 20 s after a ramp of 36 ms in 30 s. The reference counted the ramp as
-jitter, which nothing could verify. A plateau now counts without a rise, and the recent minimum can request a probe. `SmallRiseTest` shows it.
-
-### Not merged
-
-The branch `deadline-remainder` also repairs these faults, MISS36, and part of [the thin satellite's](hang57-miss38-thin-satellite.md). The first two are regressions.
-
-| Fault | Cause | Fix on the branch |
+| Fault | Cause | Fix |
 | --- | --- | --- |
-| Commands stop for 1.3 to 5.5 s behind foreign TCP on a shared FIFO, against 0.4 to 0.7 s | Its sawtooth counts as unverified jitter, and each dip undoes a probe. | Signs of other traffic lift the cap on jitter, and a probe's result lasts 10 s. The mean gap is then 1.2 s. |
-| Group voice loses 1 to 6% after a rise of the jitter, against none | Probes repeat, and each holds all broadcasts. | The same, and voice may use spare capacity during a probe. It then loses 0.8%. |
-| Relayed group voice is late in a fifth of the seeds | A route's probe does not hold its first hop. Other paths resume once the queue has drained, and refill it. Two probes are compared as one. Two hops' harmless rises add up. | Each is corrected, and 4% of the seeds are late. |
+| Commands stopped for 20 s after a ramp of 36 ms in 30 s | The reference counted the ramp as jitter, which nothing could verify. | A plateau counts without a rise, and the recent minimum can request a probe. |
+| Commands stopped for 1.3 to 5.5 s behind foreign TCP on a shared FIFO | Its sawtooth counted as jitter too, and each dip undid a probe. | Signs of other traffic lift the cap on jitter, and a probe's result lasts 10 s. |
+| Group voice lost 1 to 6% after a rise of the jitter | Probes repeated, and each held all broadcasts. | The same, and `LinkProbe` lets voice use spare capacity. |
+| Relayed group voice was late in a fifth of the seeds | A route's probe did not hold its first hop. Other paths resumed once the queue had drained, and refilled it. Two probes were compared as one. Two hops' harmless rises added up. | Each is corrected; the probe record has a number. |
 
-The branch passes every test in virtual time but seed 2 of `multicast-satellite-failover`, whose voice blackout is 1.1 s against a bound of 1 s. That scenario
-fails in 4 of 60 seeds on the branch, and in 3 of 60 before any of this. Fix that failover first, and then merge the branch.
+**Cost.** The wire has a new record and a bit. The table has the mean longest gap in commands, simulated.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 200 `lone-link` draws | 729 ms | 742 ms |
+| Foreign TCP on LTE | 0.6 s | 0.7 s |
+| Foreign TCP on a shared FIFO of 2 Mbit/s | 0.7 s | 1.2 s |
+| Foreign TCP on a mesh of 1 Mbit/s | 1.8 s | 2.6 s |
+| Jitter rises from 10 to 50 ms; group voice also loses 0.8%, against none | 0.4 s | 0.7 s |
+
+With real daemons, the gap on that FIFO is 1.4 s, against 0.4 s before any of this, so that regression remains in part.
+
+**Open.** About 1.5% of the seeds of `ChangingLinkTest` fail, against 25%, and 4% of those with relayed group voice. Frames for other peers
+can look like a stall, and a full buffer like a plateau. A relay does not hold its own frames for a route's probe. Other nodes' queues
+(WRONG8) and a queue under a path's first samples (WRONG10) are not covered.
+
+**Test.** `VerifiedDelayTest`, `LinkProbeTest`, `ChangingLinkShareTest`, `RelayedQueueTest`, `SmallRiseTest`, and the simulations
+`timing-large-step` and `timing-rise-beside-bulk`.

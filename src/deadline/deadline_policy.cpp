@@ -39,6 +39,7 @@ Duration DeadlinePolicy::get_max_reference(Duration verified_delay) const {
   // Each direction is taken to have at least a third of the lowest round trip.
   const Duration third = bounds_.get_round_trip() / 3;
   const bool is_slow = verified_delay - bounds_.delay + third > deadline_ - get_repair_window();
+  if (!is_slow && is_one_hop_) return verified_delay;
   // On a slow path, only max_deadline is left to exceed.
   return std::max(verified_delay,
                   bounds_.delay - 2 * third + (is_slow ? max_deadline_ : deadline_) - get_repair_window());

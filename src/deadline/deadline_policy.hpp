@@ -33,6 +33,13 @@ class DeadlinePolicy {
   DeadlinePolicy(TrafficClass traffic_class, Duration deadline, Duration max_deadline, OffsetBounds bounds)
       : traffic_class_(traffic_class), deadline_(deadline), max_deadline_(max_deadline), bounds_(bounds) {}
 
+  // Returns the policy for one of two hops. Unverified delays that are harmless on each could add up.
+  [[nodiscard]] DeadlinePolicy make_hop_policy() const {
+    DeadlinePolicy policy = *this;
+    policy.is_one_hop_ = true;
+    return policy;
+  }
+
   // Returns how long a longer delay or an outage must last before it extends this class's deadline. On a crowded
   // medium, a silent sender may only be waiting for its turn.
   [[nodiscard]] Duration get_confirmation_time(bool is_crowded = false) const;
@@ -65,6 +72,7 @@ class DeadlinePolicy {
   Duration deadline_;
   Duration max_deadline_;
   OffsetBounds bounds_;
+  bool is_one_hop_ = false;
 };
 
 }  // namespace kestrel

@@ -55,6 +55,10 @@ class ReferenceDelay {
   [[nodiscard]] Duration get_verified_jitter() const { return std::min(jitter_, verified_jitter_); }
   // True if the newest samples of a rise are clear and do not fall, so that the value will probably follow it.
   [[nodiscard]] bool has_clear_run() const;
+  // Returns for how long the samples have been above the value, up to one that has `raw_delay` and arrives `now`.
+  [[nodiscard]] Duration get_rise_duration(Duration raw_delay, TimePoint now) const {
+    return rise_start_ == kNever ? 0us : now - raw_delay - rise_start_;
+  }
   // False while the first samples may all have met one queue.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
 

@@ -13,7 +13,7 @@ constexpr int kMinJumpRatio = 4;
 // With these, a load that is 3% above the link's rate leaves the range of a plateau that has no jitter.
 constexpr Duration kMinPlateauDuration = 150ms;
 constexpr int kPlateauDurationPerJitter = 6;
-constexpr int kMinPlateauClearCount = 3;
+constexpr std::uint64_t kMinPlateauClearCount = 3;
 constexpr Duration kFloorInterval = 500ms;
 // The frames of a probe take at most 60% of a link.
 constexpr double kMinDrainSlope = 0.4;
@@ -27,11 +27,12 @@ constexpr Duration kForeignQueueMemory = 10s;
 
 }  // namespace
 
-bool VerifiedDelay::Rise::is_step(Duration base, Duration jitter) const {
+bool VerifiedDelay::Rise::is_step(Duration base, const ReferenceDelay& reference) const {
+  const Duration jitter = reference.get_verified_jitter();
   const Duration step = base - previous_base;
   const Duration tolerance = kMinExcess + std::min(step / 8, kMinStep);
-  return step >= kMinStep + jitter && range.min >= base - jitter / 2 - tolerance &&
-         range.max <= base + jitter * 3 / 2 + tolerance;
+  return step >= kMinStep + reference.get_jitter() && range.min >= base - jitter / 2 - tolerance &&
+         range.max <= range.min + jitter * 3 / 2 + tolerance;
 }
 
 void VerifiedDelay::add_frame(const Frame& frame, const ReferenceDelay& reference, TimePoint now) {
@@ -43,6 +44,14 @@ void VerifiedDelay::add_frame(const Frame& frame, const ReferenceDelay& referenc
   track_probe(frame, reference.get_jitter(), now);
   previous_frame_ = frame;
   previous_time_ = now;
+}
+
+Duration VerifiedDelay::get_value(const ReferenceDelay& reference, TimePoint now) const {
+  Duration base = base_.get_value(now);
+  if (now - probe_time_ < kForeignQueueMemory) base = std::max(base, probed_delay_);
+  const Duration value = base + reference.get_verified_jitter();
+  // The reference counts a queue that varies quickly as jitter.
+  return now - foreign_queue_time_ < kForeignQueueMemory ? std::max(value, reference.get_value(now)) : value;
 }
 
 void VerifiedDelay::raise_base(Duration raw_delay, TimePoint now) {
@@ -72,12 +81,15 @@ void VerifiedDelay::track_plateau(const Frame& frame, Duration jitter, TimePoint
   plateau_ = {std::min(plateau_.start, now), std::min(plateau_.min, delay), std::max(plateau_.max, delay)};
   if (plateau_.max - plateau_.min > jitter + kMinExcess) {
     plateau_ = {now, delay, delay};
-    plateau_clear_count_ = 0;
+    plateau_counts_ = {.first_packet_number = frame.packet_number};
   }
+  ++plateau_counts_.frame_count;
   // Heavy load can keep a buffer full, which is level too.
   if (frame.is_backlogged || frame.size > kMaxClearFrameSize) return;
-  plateau_clear_count_ = std::min(plateau_clear_count_ + 1, kMinPlateauClearCount);
-  if (plateau_clear_count_ == kMinPlateauClearCount &&
+  // It also drops frames.
+  const bool may_overflow =
+      frame.packet_number >= plateau_counts_.first_packet_number + plateau_counts_.frame_count * 3 / 2;
+  if (++plateau_counts_.clear_count >= kMinPlateauClearCount && !may_overflow &&
       now - plateau_.start >= kMinPlateauDuration + kPlateauDurationPerJitter * jitter) {
     raise_base(plateau_.min, now);
   }
@@ -90,27 +102,24 @@ void VerifiedDelay::add_foreign_sign(TimePoint now) {
 
 void VerifiedDelay::track_stalls(const Frame& frame, TimePoint now) {
   peak_frame_size_ = std::max(frame.size, peak_frame_size_ - peak_frame_size_ / kPeakSizeFrameCount);
-  if (previous_time_ == kNever || frame.packet_number <= previous_frame_.packet_number) return;
+  // A route waits behind the other frames of each hop, and for their probes.
+  if (frame.is_relayed || previous_time_ == kNever || frame.packet_number <= previous_frame_.packet_number) return;
   const std::size_t lost_bytes = (frame.packet_number - previous_frame_.packet_number - 1) * peak_frame_size_;
   const Duration stall =
       frame.raw_delay - previous_frame_.raw_delay - get_max_transmission_time(frame.size + lost_bytes);
   const Duration min_stall = kMinStallDuration / (now - foreign_queue_time_ < kForeignQueueMemory ? 2 : 1);
   // A sparse path's frames may have any number of other peers' frames between them.
-  if (stall >= min_stall && stall >= (now - previous_time_) * 2 / 3) add_foreign_sign(now);
+  if (!frame.is_backlogged && stall >= min_stall && stall >= (now - previous_time_) * 2 / 3) add_foreign_sign(now);
 }
 
 // The test is one-sided, because other traffic's queue may grow by any amount meanwhile.
 void VerifiedDelay::track_probe(const Frame& frame, Duration jitter, TimePoint now) {
   const Duration delay = frame.raw_delay;
   const TimePoint send_time = now - delay;
-  if (probe_ && send_time <= probe_->send_time) return;
-  if (!frame.is_probe) {
-    if (frame.has_data) probe_.reset();
-    return;
-  }
-  if (!probe_) probe_ = {send_time, delay, delay};
+  if (!frame.probe_id || (probe_ && send_time <= probe_->send_time)) return;
+  if (!probe_ || probe_->id != frame.probe_id) probe_ = {*frame.probe_id, send_time, delay, delay};
   const Duration max_queued_delay = probe_->raw_delay - scale_duration(send_time - probe_->send_time, kMinDrainSlope);
-  if (delay < max_queued_delay) probe_ = {send_time, delay, probe_->first_delay};
+  if (delay < max_queued_delay) probe_ = {probe_->id, send_time, delay, probe_->first_delay};
   const Duration margin = jitter + kProbeMargin;
   if (delay <= max_queued_delay + margin) return;
   const Duration verified_delay = std::clamp(probe_->raw_delay, delay - jitter, delay);
@@ -120,21 +129,26 @@ void VerifiedDelay::track_probe(const Frame& frame, Duration jitter, TimePoint n
       !has_drained && verified_delay > std::min(base_.get_value(now), probe_->first_delay) + jitter + kMinStep;
   if (has_risen) add_foreign_sign(now);
   raise_base(verified_delay, now);
-  probe_ = {send_time, delay, has_risen ? delay : probe_->first_delay};
+  if (!has_drained && (verified_delay > probed_delay_ || now - probe_time_ >= kForeignQueueMemory)) {
+    probed_delay_ = verified_delay;
+    probe_time_ = now;
+  }
+  probe_ = {probe_->id, send_time, delay, has_risen ? delay : probe_->first_delay};
 }
 
 void VerifiedDelay::review_rise(const ReferenceDelay& reference, TimePoint now) {
   const Duration base = reference.get_base(now);
-  const Duration jitter = reference.get_jitter();
   const bool has_foreign_queue = now - foreign_queue_time_ < kForeignQueueMemory;
   if (has_foreign_queue) raise_base(base, now);
+  // A probe's result then lasts for as long as the delay stays up.
+  if (now - probe_time_ < kForeignQueueMemory) raise_base(std::min(base, probed_delay_), now);
   if (!rise_) return;
   if (reference.get_step_time() < rise_->range.start) {
-    const bool needs_probe = reference.has_clear_run() && !rise_->is_step(rise_->range.min, jitter);
+    const bool needs_probe = reference.has_clear_run() && !rise_->is_step(rise_->range.min, reference);
     rise_->is_doubted = !has_foreign_queue && (rise_->is_doubted || needs_probe);
     return;
   }
-  if (now - rise_->range.start >= kConfirmationTime / 2 && rise_->is_step(base, jitter)) {
+  if (now - rise_->range.start >= kConfirmationTime / 2 && rise_->is_step(base, reference)) {
     raise_base(std::min(base, base_.get_value(now) + base - rise_->previous_base), now);
   }
   rise_.reset();

@@ -26,8 +26,8 @@ class VerifiedDelay {
     Duration raw_delay{};
     std::size_t size = 0;
     bool is_backlogged = false;
-    bool has_data = false;
-    bool is_probe = false;
+    bool is_relayed = false;
+    std::optional<std::uint8_t> probe_id;
   };
 
   // Call for each frame, before `reference` gets its sample.
@@ -37,6 +37,8 @@ class VerifiedDelay {
 
   // Requires a frame.
   [[nodiscard]] Duration get_base(TimePoint now) const { return base_.get_value(now); }
+  // Returns the raw delay plus jitter up to which `reference` is verified.
+  [[nodiscard]] Duration get_value(const ReferenceDelay& reference, TimePoint now) const;
   // Returns the lowest raw delay of the last 0.5 to 1 s. The reference may count a slow rise of it as jitter.
   [[nodiscard]] Duration get_floor() const { return std::min(floors_[0], floors_[1]); }
   // Returns the newest raw delay of a rise that `reference` is about to follow and that only a probe can verify.
@@ -52,10 +54,16 @@ class VerifiedDelay {
     Duration max = Duration::min();
   };
 
+  struct FrameCounts {
+    std::uint64_t first_packet_number = 0;
+    std::uint64_t frame_count = 0;
+    std::uint64_t clear_count = 0;
+  };
+
   // The frames since the last one near the reference. Of the backlogged ones, only the first counts for the maximum.
   struct Rise {
     // True if the delay jumped to `base` and has stayed there.
-    [[nodiscard]] bool is_step(Duration base, Duration jitter) const;
+    [[nodiscard]] bool is_step(Duration base, const ReferenceDelay& reference) const;
 
     DelayRange range;
     Duration previous_base{};
@@ -64,6 +72,7 @@ class VerifiedDelay {
 
   // The frame of the current probe from which a queue of the sender's would have drained the furthest by now.
   struct Probe {
+    std::uint8_t id = 0;
     TimePoint send_time;  // On the sender's clock.
     Duration raw_delay{};
     Duration first_delay{};  // Of the probe's first frame, or of the last one that showed a rise.
@@ -85,9 +94,12 @@ class VerifiedDelay {
   TimePoint floor_start_ = kDistantPast;
   std::optional<Rise> rise_;
   DelayRange plateau_;
-  int plateau_clear_count_ = 0;
+  FrameCounts plateau_counts_;
   std::optional<Probe> probe_;
   std::size_t peak_frame_size_ = 0;  // A lost frame is taken to be as large.
+  // The highest recent result of a probe. Under jitter the base falls again at once, and would need the next probe.
+  Duration probed_delay_{};
+  TimePoint probe_time_ = kDistantPast;
   TimePoint foreign_sign_time_ = kDistantPast;
   TimePoint foreign_queue_time_ = kDistantPast;  // Of the last evidence that other traffic delays the path.
 };

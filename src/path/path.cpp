@@ -12,6 +12,8 @@ namespace {
 constexpr double kUnqueuedShare = 0.5;
 constexpr double kMaxUnqueuedRate = 32'000;
 constexpr Duration kShortRoundTrip = 120ms;
+constexpr Duration kLongRoundTrip = 3 * kShortRoundTrip;
+constexpr double kMaxUntestedGrowth = 2;
 constexpr Duration kMaxUnqueuedDelay = 5ms;
 // The receiver sees for itself a longer queue of video or elastic traffic, by its arrivals and by how it drains.
 constexpr Duration kMaxLoadQueue = 50ms;
@@ -20,6 +22,7 @@ constexpr Duration kMaxAssumedQueue = 100ms;
 constexpr Duration kMaxRadioPauseInterval = 90ms;
 // Several cycles of a TCP sender.
 constexpr Duration kForeignQueueMemory = 10s;
+constexpr Duration kLoadMemory = 1s;
 constexpr Duration kMinRise = 10ms;
 constexpr Duration kMaxFadeDuration = 200ms;
 
@@ -51,6 +54,7 @@ void Path::add_frame(SentFrame frame, std::optional<Duration> ack_allowance) {
   }
   sent_bytes_.add_value(frame.wire_size, frame.send_time);
   if (frame.has_lower_tier()) lower_tier_time_ = frame.send_time;
+  if (frame.traffic_class == TrafficClass::kPosition) position_time_ = frame.send_time;
   if (!frame.has_lower_tier() || fixed_rate_ > 0) {
     // No pause holds acknowledgements back, so they alone could exceed the drain rate for good.
     const double rate = ack_allowance ? get_drain_rate(frame.send_time) : get_unqueued_rate();
@@ -79,6 +83,18 @@ double Path::get_unqueued_rate() const {
   // On a long path, a pause would take too long to end the marks.
   return kMaxUnqueuedRate *
          std::clamp(to_seconds(delay.get_min_round_trip().value_or(0us)) / to_seconds(kShortRoundTrip), 1.0, 3.0);
+}
+
+bool Path::is_long() const { return delay.get_min_round_trip() > kLongRoundTrip; }
+
+bool Path::may_be_thin(double offered_rate) const {
+  return get_capacity() > 0 ? congestion.get_estimator().get_bandwidth() < 2 * kMaxUnqueuedRate
+                            : offered_rate < kMaxUnqueuedRate / 2;
+}
+
+bool Path::exceeds_tested_rate(double offered_rate, TimePoint now) const {
+  return get_capacity() == 0 && is_long() && may_be_thin(offered_rate) &&
+         get_send_rate(now) > std::max(kMinLinkRate, kMaxUntestedGrowth * tested_rate_);
 }
 
 double Path::get_drain_rate(TimePoint now) const {
@@ -175,7 +191,19 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
 
   // A rise that has outlasted a pause of the load is the link's own, long before `delay` takes it for a longer route.
   const Duration reference_excess = reference.get_value(now) - reference.get_jitter() - delay.get_forward_base(now);
-  Duration rise = fixed_rate_ == 0 && reference_excess > kMinRise + delay.get_jitter() ? reference_excess : 0us;
+  // The transmission of positions can raise a thin link's reference. Without it they would seem to take no time, and a
+  // long path would be flooded for a round trip.
+  const bool has_positions = is_long() && now - position_time_ < kLoadMemory;
+  const Duration min_rise =
+      kMinRise + delay.get_jitter() + (has_positions ? get_transfer_time(kMaxClearFrameSize) : 0us);
+  Duration rise = fixed_rate_ == 0 && reference_excess > min_rise ? reference_excess : 0us;
+  // The marks cannot show a queue of urgent frames on a link that is thinner than they assume. If the delay grew as it
+  // would there, the model keeps its rate until that queue has had time to drain.
+  if (queue_growth_.add_sample(raw_delay, frame.send_time, delay.get_jitter()) && has_positions &&
+      now - lower_tier_time_ > kLoadMemory) {
+    own_queue_end_ = std::max(own_queue_end_, congestion.get_estimator().get_drain_time());
+  }
+  if (frame.send_time < own_queue_end_) rise = std::min(rise, confirmed_rise_);
   const Duration base = delay.get_forward_base(now);
   Duration jitter = std::min(delay.get_jitter(), envelope.get_jitter_limit(now));
   if (fixed_rate_ == 0) {
@@ -217,6 +245,10 @@ void Path::handle_item_outcome(const SentItem& item, std::uint64_t packet_number
 }
 
 void Path::handle_frame_outcome(const SentFrame& frame, std::optional<bool> is_lost) {
+  if (is_lost && get_capacity() == 0) {
+    reported_bytes_.add_value(frame.wire_size, liveness.get_progress_time());
+    tested_rate_ = std::max(tested_rate_, reported_bytes_.get_rate(liveness.get_progress_time()));
+  }
   if (frame.is_acknowledged) drain_.add_arrival(frame.wire_size);
   // Abandoned frames count too, because a black hole that takes most frames also fails the path.
   mtu.add_outcome(frame.wire_size, !frame.is_acknowledged);
@@ -261,6 +293,12 @@ TimePoint Path::get_ready_time(TrafficClass traffic_class, TimePoint now) const 
   if (is_stalled && !congestion.is_sparse(traffic_class, now)) return kNever;
   const TimePoint ready_time = congestion.get_ready_time(traffic_class, now);
   if (get_tier(traffic_class) != Tier::kUrgent) return std::max(ready_time, envelope.get_load_ready_time(now));
+  // The limit grows with the round trip, but a position's repair window must hold the queue and its own transmission.
+  if (traffic_class == TrafficClass::kPosition && is_long() && get_thin_rate() &&
+      now - lower_tier_time_ > kLoadMemory && !congestion.is_sparse(traffic_class, now)) {
+    const Duration limit = scale_duration(congestion.get_queue_limit(now), 1 / get_delay_scale());
+    return std::max(ready_time, congestion.get_estimator().get_drain_time() - limit);
+  }
   // The model takes a longer delay for a queue until it is confirmed, which must not stop commands.
   return traffic_class == TrafficClass::kCommand ? std::min(ready_time, queue_end_time_) : ready_time;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "deadline/drain_rate_estimator.hpp"
+#include "deadline/queue_growth_detector.hpp"
 #include "deadline/reference_delay.hpp"
 #include "path/delay_envelope.hpp"
 #include "path/delay_estimator.hpp"
@@ -77,6 +78,13 @@ class Path : private SendLog::Observer {
     return fixed_rate_ > 0 ? fixed_rate_ : congestion.get_estimator().get_capacity();
   }
   [[nodiscard]] double get_send_rate(TimePoint now) const { return sent_bytes_.get_rate(now); }
+  [[nodiscard]] double get_arrived_bytes() const { return drain_.get_arrived_bytes(); }
+  // True if the round trip is like a satellite's.
+  [[nodiscard]] bool is_long() const;
+  // True if the capacity is a few hundred kbit/s at most. While it is unknown, a high `offered_rate` will measure it.
+  [[nodiscard]] bool may_be_thin(double offered_rate) const;
+  // True if such a long path of unknown capacity is sent much more than it has ever carried.
+  [[nodiscard]] bool exceeds_tested_rate(double offered_rate, TimePoint now) const;
   void set_air_rate(double rate) { air_rate_ = rate; }
   void set_fixed_rate(double rate) { fixed_rate_ = rate; }
   [[nodiscard]] double get_delay_scale() const { return congestion.get_delay_scale(); }
@@ -109,6 +117,8 @@ class Path : private SendLog::Observer {
   PolicerDetector& policer_;
   OverloadDetector overload_;
   DrainRateEstimator drain_;
+  QueueGrowthDetector queue_growth_;
+  TimePoint own_queue_end_ = kDistantPast;  // An earlier frame may have met a queue of positions.
   SendListener& listener_;
   double fixed_rate_;
   double configured_rate_;
@@ -117,6 +127,8 @@ class Path : private SendLog::Observer {
   double shared_capacity_ = 0;
   TimePoint lease_end_ = kDistantPast;
   DecayingSum sent_bytes_{500ms};
+  DecayingSum reported_bytes_{500ms};  // Of the frames that arrived or were lost.
+  double tested_rate_ = 0;             // Their highest rate while the capacity was unknown.
   std::optional<double> ack_path_delay_;
   Duration confirmed_rise_{};
   Duration base_feedback_delay_ = 200ms;
@@ -129,6 +141,7 @@ class Path : private SendLog::Observer {
   TimePoint departure_horizon_ = kDistantPast;
   TimePoint acknowledged_send_time_ = kDistantPast;
   TimePoint lower_tier_time_ = kDistantPast;
+  TimePoint position_time_ = kDistantPast;
   TimePoint queue_end_time_ = kDistantPast;
   TimePoint radio_pause_time_ = kDistantPast;
   bool was_backlogged_ = false;

@@ -188,7 +188,7 @@ Record read_record(ByteReader& reader, const Record* previous) {
     case kResponse:
       return ChallengeRecord{type == kResponse, reader.read_integer(8)};
     case kDelayProbe:
-      return DelayProbeRecord{};
+      return DelayProbeRecord{reader.read_byte()};
     case kFlow:
       return read_flow(reader);
     case kDemand:
@@ -296,7 +296,10 @@ void write_record(ByteWriter& writer, const UsageRecord& record) {
 
 void write_record(ByteWriter& writer, const BacklogRecord& /*record*/) { writer.write_byte(kBacklog); }
 
-void write_record(ByteWriter& writer, const DelayProbeRecord& /*record*/) { writer.write_byte(kDelayProbe); }
+void write_record(ByteWriter& writer, const DelayProbeRecord& record) {
+  writer.write_byte(kDelayProbe);
+  writer.write_byte(record.id);
+}
 
 void write_record(ByteWriter& writer, const LivePathsRecord& record) {
   writer.write_byte(kLivePaths);

@@ -100,7 +100,9 @@ struct Lease {
 struct BacklogRecord {};
 
 // Marks each frame of a delay probe, during which the sender holds back its data.
-struct DelayProbeRecord {};
+struct DelayProbeRecord {
+  std::uint8_t id = 0;  // Counts the probes of the path.
+};
 
 // Bit i is set if the sender has acknowledgements for its path i.
 struct LivePathsRecord {

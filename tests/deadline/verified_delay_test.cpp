@@ -15,7 +15,9 @@ class VerifiedDelayTest : public testing::TestWithParam<int> {
   void send_frame(bool is_probe) {
     const Duration raw_delay = delay_ + scale_duration(GetParam() * 1ms, random_.draw_uniform());
     now_ = std::max(now_, send_time_ + raw_delay);
-    verified_.add_frame({++packet_number_, now_ - send_time_, 60, false, !is_probe, is_probe}, reference_, now_);
+    verified_.add_frame(
+        {++packet_number_, now_ - send_time_, 60, false, false, is_probe ? std::optional(probe_id_) : std::nullopt},
+        reference_, now_);
     reference_.add_sample(now_ - send_time_, false, now_, 60);
     verified_.review_rise(reference_, now_);
   }
@@ -40,6 +42,7 @@ class VerifiedDelayTest : public testing::TestWithParam<int> {
   TimePoint send_time_{1h};
   TimePoint now_{1h};
   std::uint64_t packet_number_ = 0;
+  std::uint8_t probe_id_ = 0;
 };
 
 TEST_P(VerifiedDelayTest, FollowsAStepAsSoonAsTheReferenceDoes) {
@@ -75,6 +78,14 @@ TEST_P(VerifiedDelayTest, DoesNotFollowAQueueThatShrinksDuringAProbe) {
   EXPECT_LT(get_verified_ms(), 15);
 }
 
+TEST_P(VerifiedDelayTest, DoesNotCompareTheFramesOfTwoProbes) {
+  for (; probe_id_ < 3; ++probe_id_) {
+    send_frames(500ms, 1);
+    send_frames(300ms, -0.5, true);
+  }
+  EXPECT_LT(get_verified_ms(), 15);
+}
+
 TEST_P(VerifiedDelayTest, FollowsAQueueThatGrowsDuringAProbeAndItsNextCycle) {
   send_frames(400ms, 0.5);
   send_frames(400ms, 0.5, true);
@@ -82,6 +93,15 @@ TEST_P(VerifiedDelayTest, FollowsAQueueThatGrowsDuringAProbeAndItsNextCycle) {
   send_frames(2s, -0.2);
   send_frames(1s, 0.3);
   EXPECT_NEAR(get_verified_ms(), get_reference_ms(), 1);
+}
+
+TEST_P(VerifiedDelayTest, KeepsTheResultOfAProbeThroughADipForTenSeconds) {
+  send_frames(200ms, 0.5);
+  send_frames(200ms, 0, true);
+  send_frames(200ms, -0.5);
+  EXPECT_GT(verified_.get_value(reference_, now_), 100ms);
+  send_frames(11s, 0);
+  EXPECT_LT(verified_.get_value(reference_, now_), 30ms);
 }
 
 TEST_P(VerifiedDelayTest, FollowsTheReferenceAfterTwoStallsButNotAfterOne) {

@@ -135,7 +135,7 @@ TEST(ChangingLinkShareTest, FewNetworksHaveALatePacket) {
     run.run_changes();
     late_count += run.has_violation() ? 1 : 0;
   }
-  EXPECT_LE(late_count, 9);
+  EXPECT_LE(late_count, 8);
 }
 
 class ChangingLinkTest : public testing::TestWithParam<std::uint64_t> {};

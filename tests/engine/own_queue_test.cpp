@@ -58,6 +58,42 @@ TEST_P(OwnQueueTest, DISABLED_FallOfTheRateUnderMulticastVoiceMakesNoPacketLate)
   expect_delivery(network, 0);
 }
 
+// Node 2 hears node 0 only through node 1.
+bool has_late_relayed_voice(std::uint64_t seed) {
+  SeededRandom random(seed);
+  TestMedium medium = make_mesh(0.1);
+  medium.delay = 12ms;
+  medium.jitter = 3ms;
+  medium.buffer_duration = 2s;
+  EngineNetwork network(3, {medium}, seed);
+  network.enable_multicast(0);
+  for (const std::size_t index : {0, 1, 2}) {
+    if (seed % 2 == 0) network.get_host(index).settings.links[0].broadcast_endpoint.reset();
+  }
+  network.filter_frame = [](const WireFrame& frame) { return frame.source == 1 || frame.destination == 1; };
+  network.start_engines();
+  UdpTemplate header = TestFlow{0, 1, kVoice}.make_template();
+  header.key.destination = get_group_address();
+  for (int step = 0; step < 1000; ++step, network.run_for(20ms)) {
+    if (step == 200) network.media[0].rate_kbit = 80 + 120 * random.draw_uniform();
+    network.send_packet(0, make_udp_packet(header, network.make_payload(60)));
+  }
+  network.run_for(3s);
+  return !network.checker.get_violations().empty();
+}
+
+// The probe of a relayed route must also hold back the sender's other frames on the first hop.
+TEST(RelayedQueueTest, FallOfTheRateRarelyMakesGroupVoiceLate) {
+  int late_count = 0;
+  for (std::uint64_t seed = 0; seed < 120; ++seed) late_count += has_late_relayed_voice(seed) ? 1 : 0;
+  EXPECT_LE(late_count, 15);
+}
+
+// An open bug; see tests/cases/deadline-late-under-overload.sh.
+TEST_P(OwnQueueTest, DISABLED_FallOfTheRateUnderRelayedGroupVoiceMakesNoPacketLate) {
+  EXPECT_FALSE(has_late_relayed_voice(GetParam()));
+}
+
 // Every sample of the new path may have met a queue.
 TEST_P(OwnQueueTest, StartUnderOverloadMakesNoPacketLate) {
   SeededRandom random(GetParam());

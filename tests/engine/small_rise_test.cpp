@@ -5,8 +5,7 @@ namespace kestrel {
 namespace {
 
 // The causal bound admits the commands at first, and loosens by the assumed drift until it does not.
-// An open bug; see tests/cases/overload-upload-displaces-commands-after-delay-rise.py.
-TEST(SmallRiseTest, DISABLED_CommandsKeepArrivingBesideLoadThatHidesTheRise) {
+TEST(SmallRiseTest, CommandsKeepArrivingBesideLoadThatHidesTheRise) {
   std::uint64_t seed = 0;
   for (const Duration delay : {38ms, 42ms, 46ms}) {
     SCOPED_TRACE(testing::Message() << "delay=" << delay.count());

@@ -28,13 +28,12 @@ bool is_load(const Record& record) {
   return std::holds_alternative<PieceRecord>(record);
 }
 
-bool is_data(const Record& record) {
-  return std::holds_alternative<PacketRecord>(record) || std::holds_alternative<ParityRecord>(record) ||
-         std::holds_alternative<PieceRecord>(record) || std::holds_alternative<RelayRecord>(record) ||
-         std::holds_alternative<PaddingRecord>(record);
+std::optional<std::uint8_t> find_probe_id(std::span<const Record> records) {
+  for (const Record& record : records) {
+    if (const auto* probe = std::get_if<DelayProbeRecord>(&record)) return probe->id;
+  }
+  return std::nullopt;
 }
-
-bool is_probe(const Record& record) { return std::holds_alternative<DelayProbeRecord>(record); }
 
 bool implies_backlog(const Record& record) {
   return is_load(record) || std::holds_alternative<BacklogRecord>(record) ||
@@ -139,8 +138,8 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
                               .raw_delay = frame.receive_time - header.timestamp,
                               .size = frame.bytes.size(),
                               .is_backlogged = std::ranges::any_of(records, implies_backlog),
-                              .has_data = std::ranges::any_of(records, is_data),
-                              .is_probe = std::ranges::any_of(records, is_probe)},
+                              .is_relayed = frame.link.is_relayed(),
+                              .probe_id = find_probe_id(records)},
                              inbound.reference, frame.receive_time);
   inbound.reference.add_sample(frame.receive_time - header.timestamp - serialization,
                                std::ranges::any_of(records, implies_backlog) ||
@@ -251,7 +250,10 @@ void Connection::handle_contact(const Link& link) {
 
 void Connection::handle_ack(const AckRecord& ack, const FrameHeader& header, TimePoint receive_time) {
   PeerPath* path = state_.find_path(ack.path_id);
-  if (path == nullptr || !path->model.handle_ack(ack, header.timestamp, receive_time, state_.get_now())) return;
+  if (path == nullptr) return;
+  const double arrived_bytes = path->model.get_arrived_bytes();
+  if (!path->model.handle_ack(ack, header.timestamp, receive_time, state_.get_now())) return;
+  path->link.probe.add_arrived_bytes(path->model.get_arrived_bytes() - arrived_bytes, state_.get_now());
   has_clock_step_ |= state_.clock.contradicts_outbound_sample(path->model.get_latest_delay(),
                                                               path->model.get_acknowledged_send_time());
   state_.clock.add_outbound_sample(path->model.get_latest_delay(), path->model.get_acknowledged_send_time());

@@ -7,9 +7,18 @@ constexpr Duration kSuspectDuration = 1s;
 constexpr Duration kAppliedLimitLifetime = 2s;
 constexpr Duration kReleaseCheckInterval = 5ms;
 constexpr Duration kMinBlockedDuration = 150ms;
+// Longer than the queue of a keyframe.
+constexpr Duration kMinHiddenRiseDuration = 1500ms;
+// Of recent discards, for which a pause of the load is worthwhile.
+constexpr double kMinImpairedCount = 4;
 // Spans the interval of a heartbeat.
 constexpr Duration kDiscardMemory = 1500ms;
 constexpr Duration kMinProbeGain = 4ms;
+// Shares of a path's bandwidth. Rate control absorbs a smaller rise, and the other paths may have bottlenecks of their
+// own.
+constexpr double kMinLoadRiseShare = 0.1;
+constexpr double kMinElasticShare = 0.25;
+constexpr Duration kElasticBurst = 10ms;
 // For the serialization of a probe, and the error of the estimate.
 constexpr Duration kFastDelayTolerance = 5ms;
 
@@ -57,24 +66,39 @@ Duration PeerPath::get_one_way_delay() const {
 
 void PeerPath::review_delay_probe(bool is_requested, TimePoint now) {
   const TimePoint send_time = model.get_acknowledged_send_time();
-  const TimePoint previous_end = delay_probe.get_end_time();
   delay_probe.handle_ack(is_requested, send_time, model.reference.get_jitter(), model.loss.get_loss(), now);
-  if (!is_delayed(now)) {
+  if (is_delayed(now) || is_requested) {
+    delayed_time = now;
+  } else {
     undelayed_send_time = send_time;
     link.undelayed_send_time = std::max(link.undelayed_send_time, send_time);
   }
-  // A queue that all paths of the link share would have delayed each of their frames since it began.
-  const bool may_share_queue =
-      link.undelayed_send_time <= std::max(undelayed_send_time + kConfirmationTime / 4, send_time - kConfirmationTime);
-  if (delay_probe.get_end_time() > previous_end && may_share_queue) {
-    link.probe_end = std::max(link.probe_end, delay_probe.get_end_time());
-  } else if (link.probe_end == previous_end) {
-    link.probe_end = std::min(link.probe_end, delay_probe.get_end_time());
-  }
+}
+
+// A queue that all paths of the link share would have delayed each of their frames since it began.
+void PeerPath::hold_link(TimePoint now) const {
+  const TimePoint queue_start =
+      std::max(undelayed_send_time + kConfirmationTime / 4, model.get_acknowledged_send_time() - kConfirmationTime);
+  const bool may_share_queue = link.undelayed_send_time <= queue_start && now - delayed_time <= kConfirmationTime;
+  if (link.probe.is_active(now) || may_share_queue) link.probe.extend_until(now + kProbeFrameInterval * 3 / 2, now);
 }
 
 TimePoint PeerPath::get_hold_end(TimePoint now) const {
-  return std::max(delay_probe.get_end_time(), link.probe_end > now && is_delayed(now) ? link.probe_end : kDistantPast);
+  // A path that resumed once the queue has drained would refill it during the probe.
+  const bool is_held =
+      link.probe.is_active(now) && (delayed_time >= link.probe.get_start_time() - kConfirmationTime || is_delayed(now));
+  return std::max(delay_probe.get_end_time(), is_held ? link.probe.get_end_time() : kDistantPast);
+}
+
+// The paths may share an uplink, whose queue would grow for a round trip and then take several to drain.
+void PeerPath::pace_elastic_frame(std::size_t wire_size, TimePoint now) {
+  if (!model.is_long()) return;
+  const double bandwidth = model.congestion.get_estimator().get_bandwidth();
+  const double rise = link.urgent_load.get_rise(now) - urgent_load.get_rise(now);
+  if (rise < kMinLoadRiseShare * bandwidth) return;
+  const double rate = std::max(bandwidth - rise, kMinElasticShare * bandwidth);
+  elastic_ready_time =
+      std::max(elastic_ready_time, now - kElasticBurst) + from_seconds(static_cast<double>(wire_size) / rate);
 }
 
 bool PeerPath::is_delayed(TimePoint now) const {
@@ -123,7 +147,8 @@ PathDelays ConnectionState::list_inbound_delays(const DeadlinePolicy& policy, Ti
         make_path_delay(inbound->reference, inbound->merge_delay, node.now, policy.get_confirmation_time());
     // A radio's own estimator verifies its rises.
     if (!inbound->is_serial) {
-      delay.reference = std::min(delay.reference, policy.get_max_reference(inbound->get_verified_delay(node.now)));
+      delay.reference = std::min(delay.reference,
+                                 policy.get_max_reference(inbound->verified.get_value(inbound->reference, node.now)));
     }
     const auto is_exempt = [&, window = policy.get_repair_window(delay)](TimePoint delivery_time) {
       return inbound->outage.get_exemption_time(ingress_time, window, policy.get_confirmation_time(is_crowded),
@@ -197,8 +222,16 @@ bool ConnectionState::needs_pause(const InboundPath& inbound) const {
     return entry.start_time <= entry.last_time - kMinBlockedDuration &&
            node.now - entry.last_time < kMinBlockedDuration;
   };
+  // A small rise costs only some of the packets, and load hides it from the reference for as long as that lasts.
+  const Duration raw_delay = inbound.reference.get_value(node.now) + inbound.excess_delay;
+  const bool may_hide_rise = !inbound.is_serial && node.now - inbound.late_load_time < kMinHiddenRiseDuration &&
+                             inbound.reference.get_rise_duration(raw_delay, node.now) > kMinHiddenRiseDuration;
+  const auto is_impaired = [&](const Discards& entry) {
+    return may_hide_rise && entry.recent_count.get_sum(node.now) >= kMinImpairedCount;
+  };
   return (inbound.excess_delay >= kMinLateExcess || !inbound.reference.is_confirmed()) &&
-         std::ranges::any_of(std::span(discards).first(to_index(TrafficClass::kVideo)), is_blocked);
+         (std::ranges::any_of(std::span(discards).first(to_index(TrafficClass::kVideo)), is_blocked) ||
+          std::ranges::any_of(std::span(discards).first(to_index(TrafficClass::kPosition)), is_impaired));
 }
 
 bool ConnectionState::needs_delay_probe(const InboundPath& inbound) const {
@@ -221,7 +254,7 @@ bool ConnectionState::needs_delay_probe(const InboundPath& inbound) const {
     // While a class is blocked, a probe need not wait for the reference.
     const bool is_blocked = has_discards && entry.start_time <= entry.last_time - kMinBlockedDuration / 3;
     const DeadlinePolicy policy = make_policy(traffic_class, *bounds);
-    const Duration max_reference = policy.get_max_reference(inbound.get_verified_delay(node.now));
+    const Duration max_reference = policy.get_max_reference(inbound.verified.get_value(reference, node.now));
     const Duration gain =
         (is_blocked ? std::max(base, rising_base) : base) + reference.get_verified_jitter() - max_reference;
     if (gain < (has_discards ? kMinProbeGain : policy.get_repair_window() / 2)) continue;

@@ -49,12 +49,21 @@ struct PeerPath final : SendListener {
   [[nodiscard]] bool is_paused(TimePoint now) const { return std::max(pause_end, requested_pause_end) > now; }
   // Call after each delay sample. `is_requested` says that its acknowledgement asked for a delay probe.
   void review_delay_probe(bool is_requested, TimePoint now);
+  // Call for each frame of a delay probe. Holds the link's other frames until the next one, unless they meet no queue.
+  void hold_link(TimePoint now) const;
   // Returns until when a delay probe, of this path or of one that may share its queue, holds this path's data back.
   [[nodiscard]] TimePoint get_hold_end(TimePoint now) const;
+  // The same for voice, which may use what the link has to spare.
+  [[nodiscard]] TimePoint get_voice_hold_end(TimePoint now) const {
+    return link.probe.is_active(now) ? std::min(get_hold_end(now), link.probe.get_ready_time()) : get_hold_end(now);
+  }
   // The same for a ping or an acknowledgement.
   [[nodiscard]] TimePoint get_control_ready_time(TimePoint now) const {
     return std::min(get_hold_end(now), frame_time + kProbeFrameInterval);
   }
+  // Call for each elastic frame. On a long path, leaves room for voice and positions that have just begun for other
+  // peers.
+  void pace_elastic_frame(std::size_t wire_size, TimePoint now);
   // True if the newest acknowledged frame, or an overdue one, took longer than the base delay and the jitter.
   [[nodiscard]] bool is_delayed(TimePoint now) const;
 
@@ -90,10 +99,13 @@ struct PeerPath final : SendListener {
   TimePoint requested_pause_end = kDistantPast;
   DelayProbe delay_probe;
   TimePoint undelayed_send_time = kDistantPast;  // Of the newest acknowledged frame that met no queue.
+  TimePoint delayed_time = kDistantPast;         // Of the last acknowledgement that showed one.
   TimePoint frame_time = kDistantPast;           // When the last frame left.
   CompactSlots compact_slots;
   TimePoint long_header_time = kDistantPast;
   DecayingSum elastic_bytes{500ms};
+  LoadRiseMeter urgent_load;  // This path's part of the link's.
+  TimePoint elastic_ready_time = kDistantPast;
   TimePoint large_frame_time = kDistantPast;
   TimePoint large_urgent_frame_time = kDistantPast;  // The same for one with voice or positions.
 };
@@ -102,11 +114,6 @@ struct PeerPath final : SendListener {
 inline constexpr Duration kMinCongestionDelay = 40ms;
 
 struct InboundPath {
-  // Returns the raw delay plus jitter that certainly includes no queue of the sender's.
-  [[nodiscard]] Duration get_verified_delay(TimePoint now) const {
-    return verified.get_base(now) + reference.get_verified_jitter();
-  }
-
   ReceiveLog log;
   ReferenceDelay reference;
   VerifiedDelay verified;  // Unused on a serial path.
@@ -186,7 +193,7 @@ struct ConnectionState {
   // Returns the age that no delivered packet of the class exceeds, or nothing until the clock offset is bounded.
   [[nodiscard]] std::optional<Duration> get_guaranteed_age(TrafficClass traffic_class) const;
 
-  // True if every packet of a class is being discarded, and a pause could end that or confirm the delay of `inbound`.
+  // True if packets of a class are being discarded, and a pause could end that or confirm the delay of `inbound`.
   [[nodiscard]] bool needs_pause(const InboundPath& inbound) const;
   // True if verifying the reference of `inbound` would give a class time that it lacks.
   [[nodiscard]] bool needs_delay_probe(const InboundPath& inbound) const;
@@ -200,9 +207,15 @@ struct ConnectionState {
 
   // Real-time packets of the peer that arrived and were not delivered.
   struct Discards {
+    void record_time(TimePoint now) {
+      last_time = now;
+      start_time = std::min(start_time, now);
+    }
+
     std::uint64_t count = 0;
     TimePoint last_time = kDistantPast;
     TimePoint start_time = kNever;  // Of those since the last delivery.
+    DecayingSum recent_count{3s};
   };
 
   NodeContext& node;

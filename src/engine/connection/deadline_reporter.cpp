@@ -9,6 +9,7 @@ constexpr Duration kDiscardReportInterval = 30ms;
 // Between two reports the bound loosens by 0.4 ms.
 constexpr Duration kWallClockReportInterval = 1s;
 constexpr std::size_t kMaxLivePathsRecordSize = 4;
+constexpr std::size_t kDelayProbeRecordSize = 2;
 constexpr Duration kMaxQueueSilence = 1500ms;
 
 // A path that fails while its link is full of Kestrel's load is probably only behind that load.
@@ -25,8 +26,8 @@ void DeadlineReporter::extend_frame(PeerPath& path) {
       !writer_.implies_backlog(path) && writer_.get_free_space(path) > 0) {
     writer_.append_control(path, BacklogRecord{});
   }
-  if (path.delay_probe.get_end_time() > state_.get_now() && writer_.get_free_space(path) > 0) {
-    writer_.append_control(path, DelayProbeRecord{});
+  if (path.delay_probe.get_end_time() > state_.get_now() && writer_.get_free_space(path) >= kDelayProbeRecordSize) {
+    writer_.append_control(path, DelayProbeRecord{path.delay_probe.get_id()});
   }
   append_live_paths(path);
   append_discards(path);

@@ -14,6 +14,7 @@ class DelayProbe {
  public:
   // Call for each acknowledgement of a new frame, which was sent at `send_time`.
   void handle_ack(bool is_requested, TimePoint send_time, Duration jitter, double loss, TimePoint now) {
+    const bool has_ended = end_time_ <= now;
     if (!is_requested) {
       end_time_ = std::min(end_time_, now);
       state_ = State::kIdle;
@@ -26,9 +27,11 @@ class DelayProbe {
       state_ = State::kDraining;
       end_time_ = now + kConfirmationTime;
     }
+    if (has_ended && end_time_ > now) ++id_;
   }
 
   [[nodiscard]] TimePoint get_end_time() const { return end_time_; }
+  [[nodiscard]] std::uint8_t get_id() const { return id_; }
 
  private:
   enum class State : std::uint8_t { kIdle, kTesting, kDraining };
@@ -38,6 +41,7 @@ class DelayProbe {
   static constexpr double kMinLoss = 0.05;
 
   State state_ = State::kIdle;
+  std::uint8_t id_ = 0;
   TimePoint end_time_ = kDistantPast;
 };
 

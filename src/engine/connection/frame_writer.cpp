@@ -234,6 +234,7 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
   if (frame.urgency && frame.sent.has_lower_tier()) ++path.link.statistics.load_frame_count;
   if (frame.sent.tier == Tier::kElastic) {
     path.link.charge_elastic_frame(wire_size);
+    path.pace_elastic_frame(wire_size, state_.get_now());
     path.elastic_bytes.add_value(static_cast<double>(wire_size), state_.get_now());
   }
   if (!frame.urgency) {
@@ -243,6 +244,8 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
     *frame.ack_allowance += kAckTimerSlack + path.link.get_traits().ack_interval + path.link.get_turn_wait();
   }
   FrameUrgency urgency = frame.urgency.value_or(FrameUrgency{});
+  urgency.is_probe = path.delay_probe.get_end_time() > state_.get_now();
+  if (urgency.is_probe) path.hold_link(state_.get_now());
   // A relay schedules acknowledgements and probes as commands.
   if (!frame.urgency && !path.link.is_relayed()) {
     urgency.traffic_class = frame.relayed_class.value_or(path.model.log.get_control_class(state_.get_now()));
@@ -252,7 +255,11 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
   path.link.shared_backlog.add_frame(state_.peer, wire_size, path.model.congestion.get_estimator().get_bandwidth(),
                                      state_.get_now());
   path.model.add_frame(frame.sent, frame.ack_allowance);
-  if (frame.has_urgent_load) path.model.congestion.add_urgent_load(wire_size, state_.get_now());
+  if (frame.has_urgent_load) {
+    path.model.congestion.add_urgent_load(wire_size, state_.get_now());
+    path.urgent_load.add_bytes(static_cast<double>(wire_size), state_.get_now());
+    path.link.urgent_load.add_bytes(static_cast<double>(wire_size), state_.get_now());
+  }
   if (is_sealed) path.link.send_frame(state_.peer, endpoint, bytes, urgency);
   frames_[path.id].reset();
 }

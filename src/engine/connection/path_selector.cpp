@@ -248,7 +248,9 @@ TimePoint PathSelector::get_ready_time(const PeerPath& path, TrafficClass traffi
   const bool is_draining =
       path.link.is_draining() && (path.model.get_excess_delay(now) >= kMinLateExcess ||
                                   now - path.model.liveness.get_progress_time() > kMinLateDuration);
-  if (const TimePoint hold_end = path.get_hold_end(now); hold_end > now) return hold_end;
+  const TimePoint hold_end =
+      traffic_class == TrafficClass::kVoice ? path.get_voice_hold_end(now) : path.get_hold_end(now);
+  if (hold_end > now) return hold_end;
   if (path.pause_end > now && traffic_class >= path.paused_class) return path.pause_end;
   if (traffic_class >= TrafficClass::kVideo) {
     if (is_draining) return path.link.pause_end;
@@ -262,6 +264,7 @@ TimePoint PathSelector::get_ready_time(const PeerPath& path, TrafficClass traffi
     return path.model.get_paused_ready_time();
   }
   if (path.link.get_traits().has_fixed_rate || !state_.node.settings.controls_congestion) return kDistantPast;
+  if (!is_real_time(traffic_class) && path.elastic_ready_time > now) return path.elastic_ready_time;
   if (traffic_class != TrafficClass::kCommand && now - path.link.command_slack.time < kSharedQueueMemory &&
       now - path.link.shared_queue.get_filling_time() < kSharedQueueMemory) {
     if (const TimePoint time = path.link.shared_backlog.get_ready_time(state_.peer, now); time > now) return time;

@@ -216,7 +216,9 @@ void FlowReceiver::count_discard(DropReason reason) {
   state_.count_drop(traffic_class_, reason);
   if (!is_real_time(traffic_class_)) return;
   ConnectionState::Discards& discards = state_.discards[to_index(traffic_class_)];
-  discards = {discards.count + 1, state_.get_now(), std::min(discards.start_time, state_.get_now())};
+  ++discards.count;
+  discards.recent_count.add_value(1, state_.get_now());
+  discards.record_time(state_.get_now());
 }
 
 std::optional<TimePoint> FlowReceiver::try_deliver(Slot& slot, std::uint64_t sequence, ByteView payload) {
@@ -234,8 +236,7 @@ std::optional<TimePoint> FlowReceiver::try_deliver(Slot& slot, std::uint64_t seq
     count_discard(DropReason::kLate);
   } else if (service_ == Service::kGroupPacket && !payload.empty() && is_real_time(traffic_class_)) {
     // Another copy may arrive in time, so this is no drop. But it asks for a pause as one does.
-    ConnectionState::Discards& discards = state_.discards[to_index(traffic_class_)];
-    discards = {discards.count, now, std::min(discards.start_time, now)};
+    state_.discards[to_index(traffic_class_)].record_time(now);
   }
   return std::nullopt;
 }

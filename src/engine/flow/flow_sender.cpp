@@ -222,12 +222,18 @@ TimePoint FlowSender::get_deadline(const Packet& packet) const {
 }
 
 bool FlowSender::is_overdue(const Packet& packet, std::size_t backlog_size) const {
-  const Duration remaining_time = get_deadline(packet) - get_now();
-  if (!packet.is_new || get_now() - packet.ingress_time <= remaining_time || get_paths().usable.empty()) return false;
+  if (!packet.is_new || get_paths().usable.empty()) return false;
+  Duration lifetime = get_deadline(packet) - packet.ingress_time;
+  const PathOption quickest = std::ranges::min(get_paths().usable, {}, &PathOption::get_delay);
+  // A long path leaves under half of the deadline. The estimate of its queue may be stale, and must not take all of it.
+  if (get_class() == TrafficClass::kPosition && quickest.base_delay > lifetime / 2 &&
+      quickest.path->model.may_be_thin(context_.offered_rate)) {
+    lifetime = std::max(lifetime - quickest.get_delay(), (lifetime - quickest.base_delay) / 4);
+  }
+  if (get_now() - packet.ingress_time <= lifetime / 2) return false;
   double rate = 0;
   for (const PathOption& option : get_paths().usable) rate += context_.selector.get_rate(*option.path, get_class());
-  return static_cast<double>(backlog_size + queued_bytes_) >
-         rate * to_seconds(get_deadline(packet) - packet.ingress_time) / 4;
+  return static_cast<double>(backlog_size + queued_bytes_) > rate * to_seconds(lifetime) / 4;
 }
 
 // A packet outlives its deadline while the fast paths may have failed unnoticed, because it is then extended.

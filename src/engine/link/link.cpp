@@ -135,6 +135,7 @@ void Link::charge_elastic_frame(std::size_t wire_size) {
 
 void Link::charge_frame(std::size_t wire_size) {
   ++statistics.sent_frame_count;
+  probe.add_sent_frame(wire_size, node_.now);
   if (is_paced()) pacer_.add_bytes(static_cast<double>(wire_size), node_.now);
   if (is_serial()) radio_rate_.add_frame(wire_size, node_.now);
 }

@@ -4,7 +4,9 @@
 #include <deque>
 
 #include "congestion/capacity_allocator.hpp"
+#include "congestion/load_rise_meter.hpp"
 #include "deadline/shared_queue_detector.hpp"
+#include "engine/link/link_probe.hpp"
 #include "engine/link/link_traits.hpp"
 #include "engine/link/overhead_budget.hpp"
 #include "engine/link/port_selector.hpp"
@@ -22,6 +24,7 @@ namespace kestrel {
 struct FrameUrgency {
   TrafficClass traffic_class = TrafficClass::kCommand;
   TimePoint deadline = kNever;
+  bool is_probe = false;  // The frame is part of a delay probe.
 };
 
 // Every relayed route has this identifier.
@@ -117,8 +120,8 @@ class Link {
   // Until then, one of the link's paths is paused.
   TimePoint pause_end = kDistantPast;
   bool is_sending_train = false;  // Relays must keep the frames that leave now apart. See DelayEnvelope.
-  // Until then, a delay probe holds back broadcasts and all delayed paths.
-  TimePoint probe_end = kDistantPast;
+  LinkProbe probe;
+  LoadRiseMeter urgent_load;  // Of voice and positions, for all peers.
   // When the newest frame left that met no queue on its path.
   TimePoint undelayed_send_time = kDistantPast;
   TimePoint receive_time = kDistantPast;  // Of the last authentic frame.

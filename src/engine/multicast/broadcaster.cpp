@@ -303,7 +303,7 @@ void Broadcaster::remove_finished_entries() {
 void Broadcaster::send_due_frames() {
   const TimePoint now = node_.now;
   remove_finished_entries();
-  if (link_.probe_end > now) return timer_.schedule(std::min(link_.probe_end, now + kProbeFrameInterval));
+  if (link_.probe.get_ready_time() > now) return timer_.schedule(link_.probe.get_ready_time());
   if (!entries_.empty()) update_rate();
   while (pacer_.get_ready_time() <= now) {
     const std::vector<Entry*> entries = select_entries();

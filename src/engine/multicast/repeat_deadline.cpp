@@ -10,7 +10,7 @@ constexpr Duration kMinDetourRoundTrip = 20ms;
 
 // Returns the paths that count for a packet that arrives now.
 PathDelays list_current_delays(const ConnectionState& state, const DeadlinePolicy& policy, OffsetBounds bounds) {
-  return state.list_inbound_delays(policy, state.get_now() - bounds.delay, state.get_now());
+  return state.list_inbound_delays(policy.make_hop_policy(), state.get_now() - bounds.delay, state.get_now());
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ class HopSender {
     std::uint8_t path_id = 0;
     TrafficClass traffic_class{};
     TimePoint expiry_time;
+    bool is_probe = false;
   };
   struct Queue {
     std::deque<Entry> entries;
@@ -40,7 +41,7 @@ class HopSender {
   ConnectionState& state_;
   FrameWriter& writer_;
   // Keyed by the class in which the link serves the queue, and the path id. The records for all unpaced links share the
-  // first queue, which never waits and so keeps their order.
+  // same queue, which keeps their order. Delay probes pass it while it is held.
   std::map<std::pair<TrafficClass, int>, Queue> queues_;
   DecayingSum radio_bytes_{1s};  // Relayed on serial paths, frame overhead included.
 };

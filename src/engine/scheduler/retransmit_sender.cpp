@@ -128,11 +128,10 @@ bool RetransmitSender::send_next() {
 
 // A queue as long as the deadline would make every packet late.
 void RetransmitSender::drop_if_stale(Packet& packet) {
-  if (!packet.is_new || get_now() - packet.ingress_time <= get_deadline(packet) - get_now()) return;
-  if (get_class() != TrafficClass::kVideo &&
-      (packet.is_deferrable || packet.is_selected || !is_overdue(packet, new_bytes_))) {
-    return;
-  }
+  const bool is_stale = get_class() == TrafficClass::kVideo
+                            ? packet.is_new && get_now() - packet.ingress_time > get_deadline(packet) - get_now()
+                            : !packet.is_deferrable && !packet.is_selected && is_overdue(packet, new_bytes_);
+  if (!is_stale) return;
   packet.is_new = false;
   finish_packet(packet, DropReason::kPoliced);
 }
@@ -266,9 +265,12 @@ void RetransmitSender::finish_attempt(Packet& packet, const PathOption& option) 
   Duration wait = path.model.get_feedback_delay() + kMaxAckDelays[to_index(get_tier(get_class()))] + 10ms;
   // On a radio with turns, a report waits for a frame with data, and the next one follows a cycle later.
   wait += path.link.get_traits().ack_interval + 4 * path.link.get_turn_wait();
-  // On a congested shared link, early attempts of many flows would sustain the queue.
-  const bool is_deferred = get_description().policy == Policy::kBest && get_class() != TrafficClass::kCommand &&
-                           path.link.get_overhead_budget().is_congested();
+  // On a congested shared link, early attempts of many flows would sustain the queue. On an untested long
+  // one, those of positions would queue for seconds before the first acknowledgement shows that it is thin.
+  const bool is_deferred =
+      get_description().policy == Policy::kBest && get_class() != TrafficClass::kCommand &&
+      (path.link.get_overhead_budget().is_congested() ||
+       (get_class() == TrafficClass::kPosition && path.model.exceeds_tested_rate(context_.offered_rate, get_now())));
   if (get_tier(get_class()) == Tier::kUrgent && !path.link.get_traits().has_paced_acks() &&
       !packet.get_payload().empty() && !is_deferred) {
     // Where waiting for acknowledgements would leave too few attempts, the attempts are spread over the time left.
