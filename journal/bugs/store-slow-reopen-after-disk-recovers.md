@@ -11,3 +11,7 @@
 **Attempts and cost.** Three small syncs a second while it is read-only.
 
 **Test.** `BulkSpaceTest.StoreReopensOnceItsDiskRecoversAlthoughItsSessionIsBusy`; the case of this name.
+
+**After intermittent read errors.** A record check (a model) got 503 for 2.5 s after 3 s in which 2% of the reads failed. The probe read three bytes and passed, while each attempt read the whole log and failed,
+so the wait doubled. The probe now reads the log too. Once a probe has failed, the next one that passes after a read error starts an attempt. A bad sector that no probe meets keeps the longer wait,
+so that it cannot end the read-only sessions each second. `BulkReadErrorTest` shows it.

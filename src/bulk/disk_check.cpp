@@ -234,6 +234,8 @@ bool can_write_files(Volume& volume) {
       if (file->read_bytes(0, first_byte)) file->write_bytes(0, first_byte);
       file->sync_data();
     }
+    // As an attempt to open the store does, so that intermittent read errors fail both.
+    scan_log(*volume.open_file(kLogName, StoreAccess::kReadOnly));
     return true;
   } catch (const StoreError&) {
     return false;

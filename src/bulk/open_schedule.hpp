@@ -28,6 +28,7 @@ class OpenSchedule {
       request_attempt();
       return true;
     }
+    has_probe_seen_error_ |= has_failed_probe_;
     check_time_ = now + kCheckInterval;
     return false;
   }
@@ -62,6 +63,8 @@ class OpenSchedule {
   }
 
   void record_read_error(TimePoint now) {
+    // Intermittent errors can spare a probe and fail the attempt after it.
+    has_failed_probe_ |= has_probe_seen_error_;
     if (now - std::exchange(last_read_error_time_, now) > kMaxReadOnlyTime) first_read_error_time_ = kNever;
     first_read_error_time_ = std::min(first_read_error_time_, now);
   }
@@ -85,7 +88,7 @@ class OpenSchedule {
   void record_closed_store() { max_timeout_ = kDistantPast; }
   void record_commit() {
     first_error_time_ = kNever;
-    has_failed_attempt_ = has_failed_probe_ = false;
+    has_failed_attempt_ = has_failed_probe_ = has_probe_seen_error_ = false;
   }
 
   void record_activity(TimePoint now) { idle_timeout_ = now + idle_interval_; }
@@ -103,6 +106,7 @@ class OpenSchedule {
   Volume& volume_;
   bool has_io_error_ = false;
   bool has_failed_probe_ = false;
+  bool has_probe_seen_error_ = false;  // Since the last commit.
   TimePoint check_time_{};
   Duration idle_interval_ = kIdleTimeout;
   TimePoint first_error_time_ = kNever;  // Since the last commit.
