@@ -1,5 +1,4 @@
-// A node whose copy-on-write file system stays full, because another program takes all the space that the store
-// releases.
+// A node whose file system stays full, because another program takes all the space that the store releases.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -15,9 +14,11 @@ using testing::SizeIs;
 
 constexpr std::uint64_t kAmpleBytes = 1'000'000'000;
 
-class BulkReadOnlyTest : public BulkTransferTest {
+// The parameter says whether the volumes are copy-on-write.
+class BulkReadOnlyTest : public BulkTransferTest, public testing::WithParamInterface<bool> {
  protected:
   BulkReadOnlyTest() {
+    if (!GetParam()) return;
     for (const std::size_t node : {0, 1}) get_volume(node).enable_copy_on_write();
   }
 
@@ -70,7 +71,10 @@ class BulkReadOnlyTest : public BulkTransferTest {
   }
 };
 
-TEST_F(BulkReadOnlyTest, SenderTellsARolledBackReceiverWhatWasAcknowledged) {
+// For the tests that need the store to stay read-only, which a volume that overwrites in place prevents.
+using BulkCopyOnWriteTest = BulkReadOnlyTest;
+
+TEST_P(BulkReadOnlyTest, SenderTellsARolledBackReceiverWhatWasAcknowledged) {
   const auto snapshot = take_outdated_snapshot();
   restart_on_full_disk(0);
   network_.run_for(1s);
@@ -81,7 +85,7 @@ TEST_F(BulkReadOnlyTest, SenderTellsARolledBackReceiverWhatWasAcknowledged) {
   EXPECT_THAT(consume_inbox(), IsEmpty());
 }
 
-TEST_F(BulkReadOnlyTest, RolledBackReceiverKeepsWatermarksUntilItCanCommitThem) {
+TEST_P(BulkCopyOnWriteTest, RolledBackReceiverKeepsWatermarksUntilItCanCommitThem) {
   const auto snapshot = take_outdated_snapshot();
   get_volume(1).set_capacity(0);
   network_.restart_node(1, snapshot);
@@ -95,7 +99,7 @@ TEST_F(BulkReadOnlyTest, RolledBackReceiverKeepsWatermarksUntilItCanCommitThem) 
   EXPECT_THAT(consume_inbox(), IsEmpty());
 }
 
-TEST_F(BulkReadOnlyTest, SenderDeliversItsConfirmedMessagesOnASlowChannel) {
+TEST_P(BulkCopyOnWriteTest, SenderDeliversItsConfirmedMessagesOnASlowChannel) {
   network_.set_connected(0, 1, false);
   const std::vector ids = {post_message(100'000), post_message(20), post_message(150'000)};
   restart_on_full_disk(0);
@@ -114,14 +118,14 @@ TEST_F(BulkReadOnlyTest, SenderDeliversItsConfirmedMessagesOnASlowChannel) {
 }
 
 // After a failed sync, the log can hold a commit that a power loss would remove, together with its idempotency key.
-TEST_F(BulkReadOnlyTest, SenderWithholdsACommitThatIsNotDurable) {
+TEST_P(BulkReadOnlyTest, SenderWithholdsACommitThatIsNotDurable) {
   post_with_failed_sync();
   get_volume(0).set_capacity(0);
   network_.run_for(20s);
   EXPECT_THAT(consume_inbox(), IsEmpty());
 }
 
-TEST_F(BulkReadOnlyTest, RepeatedPostArrivesOnceAfterAFailedSyncAKillAndAPowerLoss) {
+TEST_P(BulkReadOnlyTest, RepeatedPostArrivesOnceAfterAFailedSyncAKillAndAPowerLoss) {
   post_with_failed_sync();
   restart_on_full_disk(0);
   network_.run_for(5s);
@@ -133,7 +137,7 @@ TEST_F(BulkReadOnlyTest, RepeatedPostArrivesOnceAfterAFailedSyncAKillAndAPowerLo
   EXPECT_THAT(consume_inbox(), ElementsAre(id));
 }
 
-TEST_F(BulkReadOnlyTest, IncompleteCheckpointAfterAFailedSyncDoesNotCorruptTheStore) {
+TEST_P(BulkReadOnlyTest, IncompleteCheckpointAfterAFailedSyncDoesNotCorruptTheStore) {
   network_.set_connected(0, 1, false);
   const MessageId id = post_message(1000);
   post_with_failed_sync();
@@ -149,7 +153,7 @@ TEST_F(BulkReadOnlyTest, IncompleteCheckpointAfterAFailedSyncDoesNotCorruptTheSt
   EXPECT_THAT(consume_inbox(), ElementsAre(id));
 }
 
-TEST_F(BulkReadOnlyTest, SenderDeliversAfterAnIoErrorThatAFullDiskFollows) {
+TEST_P(BulkReadOnlyTest, SenderDeliversAfterAnIoErrorThatAFullDiskFollows) {
   network_.set_connected(0, 1, false);
   const MessageId id = post_message(100'000);
   post_with_failed_sync();
@@ -160,7 +164,7 @@ TEST_F(BulkReadOnlyTest, SenderDeliversAfterAnIoErrorThatAFullDiskFollows) {
 }
 
 // At 2 kbit/s, announcing the epochs takes longer than the interval between two attempts to write.
-TEST_F(BulkReadOnlyTest, SenderDeliversAfterALongSynchronization) {
+TEST_P(BulkReadOnlyTest, SenderDeliversAfterALongSynchronization) {
   network_.set_connected(0, 1, false);
   const auto streams = post_to_streams(100);
   restart_on_full_disk(0);
@@ -169,7 +173,7 @@ TEST_F(BulkReadOnlyTest, SenderDeliversAfterALongSynchronization) {
   for (const std::string& stream : streams) ASSERT_THAT(consume_inbox(stream), SizeIs(1)) << stream;
 }
 
-TEST_F(BulkReadOnlyTest, SenderDeliversWhileFreedSpaceIsTakenAgain) {
+TEST_P(BulkReadOnlyTest, SenderDeliversWhileFreedSpaceIsTakenAgain) {
   network_.set_connected(0, 1, false);
   const auto streams = post_to_streams(20);
   restart_on_full_disk(0);
@@ -185,7 +189,7 @@ TEST_F(BulkReadOnlyTest, SenderDeliversWhileFreedSpaceIsTakenAgain) {
   for (const std::string& stream : streams) ASSERT_THAT(consume_inbox(stream), SizeIs(1)) << stream;
 }
 
-TEST_F(BulkReadOnlyTest, SenderWritesAgainWithoutNewFreeSpaceAlthoughItsSessionIsBusy) {
+TEST_P(BulkCopyOnWriteTest, SenderWritesAgainWithoutNewFreeSpaceAlthoughItsSessionIsBusy) {
   network_.set_connected(0, 1, false);
   post_message(1'000'000);
   restart_on_full_disk(0);
@@ -197,7 +201,7 @@ TEST_F(BulkReadOnlyTest, SenderWritesAgainWithoutNewFreeSpaceAlthoughItsSessionI
   EXPECT_TRUE(get_status(0).is_available);
 }
 
-TEST_F(BulkReadOnlyTest, UnreadStreamLeavesCreditForTheOtherStreams) {
+TEST_P(BulkReadOnlyTest, UnreadStreamLeavesCreditForTheOtherStreams) {
   network_.set_connected(0, 1, false);
   network_.update_settings(1, {.max_bytes = 300'000});
   for (int index = 0; index < 100; ++index) post_message(2000, "unread");
@@ -214,7 +218,7 @@ TEST_F(BulkReadOnlyTest, UnreadStreamLeavesCreditForTheOtherStreams) {
   EXPECT_TRUE(ids == expected_ids);
 }
 
-TEST_F(BulkReadOnlyTest, WallClockStepAfterARebootDoesNotExpireMessages) {
+TEST_P(BulkReadOnlyTest, WallClockStepAfterARebootDoesNotExpireMessages) {
   network_.set_connected(0, 1, false);
   const MessageId id = post_message(100'000);
   network_.cut_power(0);
@@ -227,7 +231,7 @@ TEST_F(BulkReadOnlyTest, WallClockStepAfterARebootDoesNotExpireMessages) {
   EXPECT_THAT(consume_inbox(), ElementsAre(id));
 }
 
-TEST_F(BulkReadOnlyTest, StatusReportsTheStoredMessages) {
+TEST_P(BulkCopyOnWriteTest, StatusReportsTheStoredMessages) {
   network_.set_connected(0, 1, false);
   post_message(100'000);
   const BulkStatus expected_status = get_status(0);
@@ -242,7 +246,7 @@ TEST_F(BulkReadOnlyTest, StatusReportsTheStoredMessages) {
 }
 
 // At 2 kbit/s, the watermarks of all epochs take longer than the timeout for a peer that does not answer.
-TEST_F(BulkReadOnlyTest, RolledBackReceiverWaitsWhileWatermarksArrive) {
+TEST_P(BulkReadOnlyTest, RolledBackReceiverWaitsWhileWatermarksArrive) {
   const auto streams = post_to_streams(250);
   network_.run_for(2s);
   const MemoryVolume::Snapshot snapshot = get_volume(1).take_snapshot();
@@ -260,7 +264,7 @@ TEST_F(BulkReadOnlyTest, RolledBackReceiverWaitsWhileWatermarksArrive) {
 }
 
 // The free space of both nodes changes at random, so that their stores fail at every stage of the synchronization.
-TEST_F(BulkReadOnlyTest, AcknowledgedMessageDoesNotRepeatUnderAnyFreeSpace) {
+TEST_P(BulkReadOnlyTest, AcknowledgedMessageDoesNotRepeatUnderAnyFreeSpace) {
   SeededRandom random(1);
   const auto run_with_random_space = [&](Duration duration) {
     for (Duration time{}; time < duration; time += 100ms) {
@@ -291,6 +295,9 @@ TEST_F(BulkReadOnlyTest, AcknowledgedMessageDoesNotRepeatUnderAnyFreeSpace) {
     network_.run_for(2s);
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Volumes, BulkReadOnlyTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Volumes, BulkCopyOnWriteTest, testing::Values(true));
 
 }  // namespace
 }  // namespace kestrel

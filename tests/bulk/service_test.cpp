@@ -135,12 +135,31 @@ TEST_F(BulkServiceTest, ReloadAppliesBeforeTheNextCall) {
 }
 
 TEST_F(BulkServiceTest, SecondServiceCannotOpenTheStore) {
+  std::filesystem::create_directories(get_directory(0));
   auto service = start_service(0);
-  const MessageId id = service->post_message({"node-1", "log"}, {})->id;
   EXPECT_THAT(BulkService::start(make_service_options(get_directory(0), 0, 2)).error().message,
               HasSubstr("another daemon"));
+  const MessageId id = service->post_message({"node-1", "log"}, {})->id;
   service.reset();
   EXPECT_TRUE(start_service(0)->get_message_info({"node-1", "log"}, id));
+}
+
+// A start does not wait for the creation of the directory, so either service can get the lock.
+TEST_F(BulkServiceTest, ExactlyOneOfTwoFirstStartsOpensTheStore) {
+  const std::array services = {BulkService::start(make_service_options(get_directory(0), 0, 2)),
+                               BulkService::start(make_service_options(get_directory(0), 0, 2))};
+  int open_count = 0;
+  for (const auto& service : services) {
+    const BulkResult<PostReceipt> receipt =
+        service ? (*service)->post_message({"node-1", "log"}, {})
+                : tl::unexpected(BulkError{BulkErrorCode::kUnavailable, service.error().message});
+    if (receipt) {
+      ++open_count;
+    } else {
+      EXPECT_THAT(receipt.error().message, HasSubstr("another daemon"));
+    }
+  }
+  EXPECT_EQ(open_count, 1);
 }
 
 TEST_F(BulkServiceTest, RunsWithoutItsDirectoryAndOpensItLater) {

@@ -21,6 +21,7 @@ struct ContentRecord {
   int offered_count = 0;
   int withdrawn_count = 0;  // By a user, before the sender had deleted it. It may or may not arrive.
   int arrived_count = 0;
+  int last_changed_run = 0;
 };
 
 class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public OutboxFixture {
@@ -35,6 +36,11 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
     return content;
   }
 
+  void start_command() {
+    command_.emplace(sent_);
+    ++run_count_;
+  }
+
   std::string draw_content() { return make_content(draw_index(kMaxFileBytes) >> 4 * draw_index(4)); }
 
   // The new inode leaves the other links of the old one unchanged.
@@ -45,9 +51,11 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
   }
 
   // A command may send this file under the change time that it has listed, and a later one takes it for a new version.
+  // So each run during which the change time changes can add one copy.
   void allow_repetition(const fs::path& path) {
     if (path.parent_path() != sent_) return;
     ContentRecord& record = contents_.at(read_test_file(path));
+    if (std::exchange(record.last_changed_run, run_count_) == run_count_) return;
     ++record.offered_count;
     ++record.withdrawn_count;
   }
@@ -68,7 +76,7 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
     }
     const std::uint64_t action = draw_index(8);
     if (action < 3) {
-      allow_repetition(path);
+      if (action > 0 || fs::hard_link_count(path) > 1) allow_repetition(path);
       fs::remove(link_path);
       if (action > 0) fs::create_hard_link(path, link_path);
       return;
@@ -97,7 +105,7 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
     if (number >= 20 && number < 28) change_source(sent_ / fmt::format("copied-{}", draw_index(kNameCount)));
     if (number == 30 || number == 31) restart_sender();
     if (number == 32 || number == 33) restart_receiver();
-    if (number == 34) command_.emplace(sent_);
+    if (number == 34) start_command();
     if (number == 35 || number == 36) selected.requests.clear();
     if (number == 37 || number == 38) selected.replies.clear();
     if (number == 39) disk_.other_bytes = draw_index(2 * kDiskBytes);
@@ -125,7 +133,7 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
     }
     if (!command_->sender.is_idle()) return false;
     const bool is_success = std::ranges::all_of(command_->outcomes, &FileOutcome::is_delivered);
-    command_.emplace(sent_);
+    start_command();
     return is_success;
   }
 
@@ -151,12 +159,13 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
   SmallDisk disk_{inbox, kDiskBytes};
   std::map<std::string, ContentRecord> contents_;
   std::optional<FakeCommand> command_;
+  int run_count_ = 0;
 };
 
 TEST_P(RandomSourceTest, EachFileStaysOrArrivesWholeAndOnce) {
   for (const fs::path& path : {sent_, links_}) fs::create_directory(path);
   step_duration = 500ms;
-  command_.emplace(sent_);
+  start_command();
   for (int step = 0; step < kFaultyStepCount; ++step) {
     apply_random_fault();
     run_checked_step();
