@@ -22,4 +22,5 @@ a message. The padding is at least 64 KB, and about doubles the disk space of an
 which also disables that file system's checksums for it. `BulkLogSpaceTest.InboxOfSmallKeyedMessagesDrainsOnAFullDisk` and the case, also with `--btrfs`, show it.
 
 **What remains.** An acknowledgement must be durable, so it needs one block that can be written. There is none on a full file system that never overwrites
-(ZFS, or btrfs after a snapshot), or on a disk that was full before the store had a log.
+(ZFS, or btrfs after a snapshot), or on a disk that was full before the store had a log. A snapshot also holds the reserve, so releasing that frees nothing.
+The case `store-full-disk-with-snapshot` shows it on btrfs.

@@ -10,3 +10,6 @@ perhaps at the same address. Sending would be right in one case and a misdeliver
 **Change.** An alert names a peer that has stored messages and is not configured, and the manual gives the order of the steps.
 
 **Tests.** `NodeRoutesTest.AnAlertNamesAPeerThatHasMessagesAndIsNotConfigured`. The case `operator-restore-after-rename-and-new-key` shows the bug.
+
+**A peer that the backup has met** shows the same store id under its new name and key. That is no proof: the id has 32 bits, the peer states it itself, and a cloned disk has it too. Following it would
+hand messages to a key that the operator never named for them, so it is not used.

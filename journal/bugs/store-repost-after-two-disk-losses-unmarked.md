@@ -10,4 +10,13 @@
 
 **Cost.** New keyed messages of that day are marked too. Two nodes that are wiped without a contact in between equal a new pair, so nothing can mark that repeat.
 
-**Test.** `BulkRepostTest.RepeatIsMarkedIfBothNodesHaveLostItsKey`; the case of this name.
+**It recurred** in a record check (a model), after two such wipes. The random checker had excused every repeat under a new id. Two variants did have evidence and no mark:
+a restored receiver that knows the store id from before the sender's wipe, and a wiped receiver whose sender knows of its own loss. The receiver took a sender that had sent nothing
+for proof that no record was missing. Both now count the lost store as having sent. The first version also marked new keys after the sender alone was wiped.
+The cases are `store-repost-after-wipe-and-restore-unmarked`, which passes, and `store-repost-after-two-wipes-unmarked`, which cannot: a mark there would be on each keyed message of each new pair.
+
+**Marks without a repeat.** The same check counted 3,636 marks for which it knew no cause. All were on keyed messages after a loss of the sender's disk, and all but 8 also after a reboot or loss of the receiver, which is
+the cost above. The 8 follow a new store id, which can be that of an older backup. The mark says that a repeat cannot be ruled out, so the checker was wrong. Comparing posting numbers instead
+would mark fewer, but misses a repeat when a newer backup is restored after an older one.
+
+**Test.** `BulkLossEvidenceTest`, `BulkRepostTest.RepeatIsMarkedIfBothNodesHaveLostItsKey`; the case of this name.

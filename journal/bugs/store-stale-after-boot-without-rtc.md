@@ -32,3 +32,6 @@ clock is set after a reboot and had a lag at the post that no peer had seen.
 readings, and require opposite results.
 
 **Test.** `BulkLaggingClockTest`; the case of this name, also with `--second-boot`, and the five above.
+
+**A bound that is not used.** The time for which a rebooted peer's daemon has run is a lower bound of the time since the last contact. It does not help when both start together, as in the case, and a spare that has run for days
+under the peer's name would expire fresh messages. It was not attempted.

@@ -14,3 +14,6 @@ late by up to one lifetime but never withdrawn. Letting a retry take such messag
 test showed them out of order.
 
 **Test.** `BulkPeerClockTest.RemainingLifetimeCountsADowntimeThatThePeerHasNotConfirmed`. The case of this name still fails on the state.
+
+**The same holds for `remaining_lifetime_ms`** (`store-remaining-lifetime-after-clock-jump`). Until the peer answers, a jump of the wall clock between boots equals a longer or shorter downtime, so the figure is off by the jump.
+In a record check (a model), all 46 wrong figures came before the first contact after a reboot, or within a second of it.

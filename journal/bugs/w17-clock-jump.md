@@ -29,3 +29,5 @@ of a sender without a real-time clock. Letting the peer's wall clock shorten it 
 In both, the sender's clock has advanced by an hour and 5 s and the receiver's by 5 s, and both disks are the same. The brief requires delivery in A, and
 forbids it in B as stale data. A program that sees the same input answers both alike. Taking the smaller measurement would pass the case, and would deliver
 yesterday's orders in B, which is the more common history. An early expiry is reported and can be retried, so that is what remains. The same holds for a peer that was never met.
+
+**What that argument leaves open.** A third node that has not rebooted could measure the downtime, if it answers before the message's peer does. That was not attempted: one peer's clock would then expire, or revive, the messages to another.

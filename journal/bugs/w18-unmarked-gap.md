@@ -26,3 +26,5 @@ counter also shows a wipe within one boot. The cost is three syncs of the direct
 **Why the rest cannot be fixed.** Take a block-level image at time T, with the peer out of range. In one history the power fails at T. In another the node confirms a
 message, and the image is written back. Both disks are then equal byte for byte, the reboot has erased the memory, and the peer has heard nothing since T. A mark in
 the second is therefore a false gap after each power loss in the first. Likewise, a disk that is wiped across a reboot before any contact equals a new node's.
+
+That argument did not cover a database that is deleted from a directory that remains. [The file `committed`](wrong97-pre-upgrade-backup.md) now shows it.

@@ -28,6 +28,13 @@ struct BulkEnvironment {
   // each inbox stays closed until its peer answers.
   std::optional<std::uint64_t> commit_number;
   std::function<void(std::uint64_t)> save_commit_number = [](std::uint64_t) {};
+  // The last sequence number that was saved for `tag` during this boot, if it is still known. An earlier one must never
+  // be returned. Without it, every message from before a restart may have been sent.
+  std::function<std::optional<std::uint64_t>(std::uint64_t tag)> load_sent_sequence = [](std::uint64_t) {
+    return std::nullopt;
+  };
+  std::function<void(std::uint64_t tag, std::uint64_t sequence)> save_sent_sequence = [](std::uint64_t, std::uint64_t) {
+  };
 
   // The driver must call Engine::notify_channel_readable. Never called from within the channel handler.
   std::function<void(PeerId)> notify_channel_readable = [](PeerId) {};

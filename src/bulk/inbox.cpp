@@ -65,6 +65,11 @@ void Inbox::finish_catch_up(const SyncReplyFrame& frame) {
   if (!is_same_store) record.store_id = std::exchange(new_store_id_, 0);
   record.uncertain_number =
       has_watermarks() && is_same_store ? std::min(record_.uncertain_number, frame.sent_number) : frame.sent_number;
+  // What a wiped store had sent is uncertain only if this node may have lost its own disk too.
+  if (has_watermarks() && !is_same_store && frame.sent_number == kLostPostingNumber) record.uncertain_number = 0;
+  if (!has_watermarks() && context_.get_uptime() < record_.gap_timeout) {
+    record.uncertain_number = std::max(record.uncertain_number, kLostPostingNumber);
+  }
   if (has_watermarks() && record.uncertain_number < record_.uncertain_number) {
     record.held_key = context_.next_key;
     record.held_number = std::max(record_.held_number, record_.uncertain_number);

@@ -54,10 +54,10 @@ OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironm
     context_.history = header->history;
     commit_number_ = header->commit_number;
   }
-  restore_epochs(peers);
   // The header is ahead of the counter if the daemon stopped between the two, before it confirmed that commit.
   const bool is_current = header && header->boot_id == environment.boot_id && retained_state.commit_number &&
                           header->commit_number >= *retained_state.commit_number;
+  restore_epochs(peers, is_current);
   if (!is_current) begin_recovery(header.value_or(StoreHeader{}));
   set_peers(peers);
 }
@@ -115,7 +115,7 @@ void OpenStore::commit_step() {
     retained_state_.commit_number = commit_number_;
     environment_.save_commit_number(commit_number_);
   }
-  if (is_new_run) run_marker_.remove_previous_file();
+  if (is_new_run) run_marker_.record_commit();
   retain_committed_state();
 }
 
@@ -227,7 +227,7 @@ void OpenStore::restore_clock(const std::optional<StoreHeader>& header) {
   context_.clock_offset += header->store_time + elapsed;
 }
 
-void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers) {
+void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers, bool is_current) {
   std::vector<StoredEpoch> epochs;
   for (auto stored = store_.find_next_epoch(0); stored; stored = store_.find_next_epoch(stored->position + 1)) {
     peer_names_.add_stored_peer(epochs.emplace_back(*stored).peer);
@@ -249,6 +249,11 @@ void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers) {
     if (stored.epoch.outbound.is_copy_outdated && !context_.is_read_only) {
       peer.get_epochs(stored.mailbox).mark_modified(stored.epoch);
     }
+    if (Epoch& epoch = stored.epoch; stored.mailbox == Mailbox::kOutbox) {
+      const auto sequence =
+          is_current ? environment_.load_sent_sequence(context_.get_sent_tag(epoch.id)) : std::nullopt;
+      epoch.outbound.sent_sequence = std::min(sequence.value_or(kMaxSequence), epoch.last_sequence);
+    }
     peer.restore_epoch(stored.mailbox, std::move(stored.epoch));
   }
 }
@@ -265,9 +270,10 @@ void OpenStore::begin_recovery(const StoreHeader& header) {
   const bool has_new_loss = detect_lost_messages();
   // The counter names a commit that the store lacks.
   const bool lacks_commit = retained_state_.commit_number && (has_new_loss || !retained_state_.has_committed);
-  // A new or repaired store has no number, and a repaired one counts its own losses.
-  const bool is_wiped = lacks_commit && header.boot_id.empty() && header.wall_time != kUnknownWallTime;
-  if (is_wiped || (header.commit_number != 0 && (lacks_commit || run_marker_.is_restored()))) {
+  // A new store and one of format 1 have no number. Neither has a repaired one, which counts its own losses.
+  const bool precedes_first_commit = header.recovery_key == 0 && header.wall_time != kUnknownWallTime;
+  if (precedes_first_commit ? lacks_commit || run_marker_.has_commit_mark()
+                            : header.commit_number != 0 && (lacks_commit || run_marker_.is_restored())) {
     history.rollback_key = context_.recovery_key;
     history.rollback_uptime = context_.get_uptime();
   }

@@ -63,7 +63,7 @@ class OpenStore {
  private:
   PeerEndpoint& open_peer(const std::string& name);
   void restore_clock(const std::optional<StoreHeader>& header);
-  void restore_epochs(const std::vector<BulkPeer>& peers);
+  void restore_epochs(const std::vector<BulkPeer>& peers, bool is_current);
   void begin_recovery(const StoreHeader& header);
   // Updates the count of lost messages. Returns whether any are newly missing.
   bool detect_lost_messages();

@@ -24,7 +24,6 @@ EpochFrame make_epoch_frame(const Epoch& epoch) {
 }
 
 void Outbox::restore_epoch(Epoch epoch) {
-  epoch.outbound.sent_sequence = epoch.last_sequence;
   // A purged message counts too, because it can be posted again.
   sent_number_ = context_.next_key - 1;
   epoch.outbound.wall_offset = clock_.find_wall_offset(epoch);
@@ -33,6 +32,18 @@ void Outbox::restore_epoch(Epoch epoch) {
   epoch.outbound.deferred_downtime = clock_.get_deferred_downtime(epoch);
   context_.store.set_expiry_offset(epoch.key, epoch.outbound.downtime_error + epoch.outbound.deferred_downtime);
   epochs_.restore_epoch(std::move(epoch));
+}
+
+// The recovery key of a wipe is kLostPostingNumber, and that of a rollback is higher.
+std::uint64_t Outbox::get_sent_number() const {
+  if (!context_.may_have_lost_posts()) return sent_number_;
+  return std::max({sent_number_, context_.history.rollback_key, kLostPostingNumber});
+}
+
+void Outbox::record_sent_sequence(Epoch& epoch, std::uint64_t sequence) {
+  if (sequence > epoch.outbound.sent_sequence) {
+    unsaved_sent_sequences_[epoch.id] = epoch.outbound.sent_sequence = sequence;
+  }
 }
 
 void Outbox::apply_peer_clock(const PeerClockReading& reading) {
@@ -304,7 +315,7 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
   const std::optional<Epoch> previous = epochs_.load_last_epoch(stream);
   const StoreHistory& history = context_.history;
   MessageId predecessor = previous ? MessageId{previous->id, previous->last_sequence} : MessageId{};
-  if (previous ? previous->key < history.rollback_key : context_.lost_count > 0 || context_.is_rollback_recent()) {
+  if (previous ? previous->key < history.rollback_key : context_.may_have_lost_posts()) {
     predecessor = kLostPredecessor;
   }
 
@@ -322,6 +333,7 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
   while (id == 0 || epochs_.load_epoch(id)) id = context_.random.draw_integer();
   Epoch& epoch = epochs_.create_epoch(id, stream);
   epoch.outbound.is_current = epoch.outbound.has_complete_ranges = true;
+  unsaved_sent_sequences_[id] = 0;
   epoch.outbound.predecessor = predecessor;
   epoch.outbound.start_downtime = context_.downtime;
   context_.store.save_epoch_copy(epochs_.get_peer(), epoch);

@@ -21,6 +21,7 @@ class Outbox {
 
   EpochSet& get_epochs() { return epochs_; }
   [[nodiscard]] const EpochSet& get_epochs() const { return epochs_; }
+  // `epoch` must have its sent_sequence.
   void restore_epoch(Epoch epoch);
   // Corrects the lifetimes of messages from earlier boots. It must precede the sending of any of them.
   void apply_peer_clock(const PeerClockReading& reading);
@@ -68,8 +69,11 @@ class Outbox {
   void revoke_deliveries(Epoch& epoch, std::uint64_t sequence);
 
   // No message with a higher posting number has been sent.
-  [[nodiscard]] std::uint64_t get_sent_number() const { return sent_number_; }
+  [[nodiscard]] std::uint64_t get_sent_number() const;
   void record_sent_message(const MessageRow& row) { sent_number_ = std::max(sent_number_, row.payload_key); }
+  void record_sent_sequence(Epoch& epoch, std::uint64_t sequence);
+  // The sent_sequence of each epoch that has been created or sent further since the last call, by epoch id.
+  std::map<std::uint64_t, std::uint64_t> take_sent_sequences() { return std::exchange(unsaved_sent_sequences_, {}); }
 
   // Marks `row` if it is stored and its lifetime has ended. Returns the row as it is now.
   MessageRow expire_message(Epoch& epoch, const MessageRow& row);
@@ -96,6 +100,7 @@ class Outbox {
   std::uint64_t sent_number_ = 0;
   bool has_restored_epochs_ = false;
   std::set<std::uint64_t> appended_ids_;
+  std::map<std::uint64_t, std::uint64_t> unsaved_sent_sequences_;
   std::vector<std::uint64_t> evicted_ids_;
 };
 

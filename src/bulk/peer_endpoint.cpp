@@ -123,9 +123,16 @@ void PeerEndpoint::publish_changes() {
   stall_timeout_ = kNever;
   if (outbox_.get_epochs().get_usage().stored.count == 0) measurement_timeout_ = kNever;
   if (session_ && context_.now >= required_rate_time_) update_required_rate();
+  save_sent_sequences();
   if (session_) write_output();
   if (context_.is_read_only || !inbox_.is_caught_up()) return;
   for (const std::string& stream : inbox_.take_readable_streams()) environment_.notify_inbox_readable({name_, stream});
+}
+
+void PeerEndpoint::save_sent_sequences() {
+  for (const auto& [id, sequence] : outbox_.take_sent_sequences()) {
+    environment_.save_sent_sequence(context_.get_sent_tag(id), sequence);
+  }
 }
 
 // The rate matters only beside other senders.
@@ -253,6 +260,7 @@ void PeerEndpoint::write_output() {
     }
   }
   session.has_more_output = has_more;
+  save_sent_sequences();
   if (buffers_.append_output(*id_, session.number, std::move(output), has_more, context_.now, std::move(reports))) {
     environment_.notify_channel_readable(*id_);
   }

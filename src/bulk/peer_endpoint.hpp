@@ -64,6 +64,8 @@ class PeerEndpoint {
   Result<> handle_input(std::size_t max_bytes);
   Result<> handle_frame(const BulkFrame& frame, TimePoint peer_time);
   void update_required_rate();
+  // Must precede the queuing of the frames that the numbers cover.
+  void save_sent_sequences();
   void write_output();
 
   StoreContext& context_;

@@ -18,6 +18,9 @@ inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62;
 // The predecessor of an epoch whose stream may have had messages that the store has lost.
 inline constexpr MessageId kLostPredecessor{UINT64_MAX, 1};
 
+// Stands for the messages that a sender has lost in a wipe. Every posting number is higher.
+inline constexpr std::uint64_t kLostPostingNumber = 1;
+
 // For this long after the loss of a sender's disk, a stream of which neither side has a record starts with a gap.
 inline constexpr Duration kUnknownStreamGapTime = std::chrono::hours(24);
 

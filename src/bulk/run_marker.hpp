@@ -13,10 +13,12 @@ class RunMarker {
 
   // Whether the database was last written in other files, or before a run that has used these.
   [[nodiscard]] bool is_restored() const;
+  // Whether a database of this format has committed in the directory.
+  [[nodiscard]] bool has_commit_mark() const;
   // Inside a transaction: creates the next file, and records it.
   void create_file(bool has_clock_lagged);
-  // After the commit of that transaction.
-  void remove_previous_file();
+  // After the commit of that transaction: removes the previous file, and creates the commit mark.
+  void record_commit();
 
  private:
   [[nodiscard]] std::uint64_t get_birth_hash() const;

@@ -52,6 +52,10 @@ Result<> BulkSender::handle_frame(const AckFrame& frame) {
     announce_finished_epoch(frame.epoch);
     return {};
   }
+  // The saved number of an earlier run is too low if its file could be neither written nor deleted.
+  if (!epoch->outbound.is_current) {
+    outbox_.record_sent_sequence(*epoch, std::min(frame.resolved_sequence, epoch->last_sequence));
+  }
   Transfer& transfer = open_transfer(*epoch);
   const std::uint64_t consumed_sequence = epoch->outbound.consumed_sequence;
 
@@ -396,13 +400,13 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
     }
     transfer.in_flight_cost += get_message_cost(row->size);
     select_epoch(epoch, output);
-    const bool may_be_lost_key = row->key.name_hash != 0 && (context_.is_rollback_recent() || context_.lost_count > 0);
+    const bool may_be_lost_key = row->key.name_hash != 0 && context_.may_have_lost_posts();
     append_bulk_frame(output, BeginFrame{row->sequence, row->size, transfer.offset, expiry_ms, row->origin,
                                          may_be_lost_key ? 0 : row->payload_key, row->key});
     outbox_.record_sent_message(*row);
     used_window_ += kBeginWindowBytes;
     transfer.has_begun = true;
-    epoch.outbound.sent_sequence = std::max(epoch.outbound.sent_sequence, row->sequence);
+    outbox_.record_sent_sequence(epoch, row->sequence);
   }
 
   // A fragment ends at a chunk boundary where it can, so that each chunk is read once.
@@ -430,7 +434,7 @@ BulkSender::SendResult BulkSender::write_skip_frame(Epoch& epoch, Transfer& tran
   }
   select_epoch(epoch, output);
   append_bulk_frame(output, frame);
-  epoch.outbound.sent_sequence = std::max(epoch.outbound.sent_sequence, frame.last_sequence);
+  outbox_.record_sent_sequence(epoch, frame.last_sequence);
   transfer.advance_to(frame.last_sequence + 1);
   return SendResult::kSent;
 }

@@ -157,6 +157,8 @@ class BulkService::Worker {
         .has_real_time_clock = access("/sys/class/rtc/rtc0", F_OK) == 0,
         .commit_number = commit_counter_.load_number(),
         .save_commit_number = [this](std::uint64_t number) { commit_counter_.save_number(number); },
+        .load_sent_sequence = std::bind_front(&CommitCounter::load_sent_sequence, &commit_counter_),
+        .save_sent_sequence = std::bind_front(&CommitCounter::save_sent_sequence, &commit_counter_),
         .notify_channel_readable = options_.notify_channel_readable,
         .notify_inbox_readable = [this](const StreamAddress& address) { notify_readers(address); },
         .notify_timeout_changed = [this] { wakeup_.notify_thread(); },

@@ -58,6 +58,9 @@ struct StoreContext {
   [[nodiscard]] bool is_rollback_recent() const {
     return history.rollback_key != 0 && get_uptime() < history.rollback_uptime + kUnknownStreamGapTime;
   }
+  // For BulkEnvironment::save_sent_sequence. A recovery changes the tags, since it may follow runs that saved nothing.
+  [[nodiscard]] std::uint64_t get_sent_tag(std::uint64_t epoch_id) const { return epoch_id + (recovery_key << 32); }
+  [[nodiscard]] bool may_have_lost_posts() const { return lost_count > 0 || is_rollback_recent(); }
 
   [[nodiscard]] std::uint64_t get_used_bytes() const {
     return get_outbox_cost(usage) + get_total_cost(usage.inbox) + partial_cost;

@@ -34,7 +34,11 @@ bool DeliveryChecker::may_have_expired(const Stream& stream, const Message& mess
   return network_.get_elapsed_time() - message.post_time + jump >= network_.get_node(stream.source).settings.lifetime;
 }
 
-BulkResult<PostReceipt> DeliveryChecker::send_post(const Stream& stream, std::size_t index, std::size_t size) {
+BulkResult<PostReceipt> DeliveryChecker::send_post(Stream& stream, std::size_t index, std::size_t size) {
+  if (Message& message = stream.messages[index];
+      !message.id || message.is_lost_by_sender || message.was_purged_by_sender) {
+    message.append_times.push_back(network_.get_elapsed_time());
+  }
   return network_.get_core(stream.source)
       .post_message(stream.outbox, make_message(index, size), stream.has_keys ? std::to_string(index) : "",
                     network_.get_time(stream.source));
@@ -45,8 +49,10 @@ void DeliveryChecker::post_message(std::size_t stream_index, std::size_t size) {
   if (!network_.get_node(stream.source).core) return;
   const bool is_repeated = is_post_pending(stream);
   if (!is_repeated) {
-    stream.messages.push_back(
-        {.size = size, .post_time = network_.get_elapsed_time(), .clock_advance = stream.clock_advance});
+    stream.messages.push_back({.size = size,
+                               .post_time = network_.get_elapsed_time(),
+                               .clock_advance = stream.clock_advance,
+                               .clock_setback = stream.clock_setback});
   }
   const std::size_t index = stream.messages.size() - 1;
   Message& message = stream.messages.back();
@@ -71,6 +77,7 @@ void DeliveryChecker::record_receipt(Stream& stream, std::size_t index, const Po
   if (message.id != receipt.id) message.is_in_snapshot = message.is_reported_acknowledged = false;
   message.id = receipt.id;
   message.confirmed_ids.insert(receipt.id);
+  if (!receipt.is_duplicate) stream.posting_stores.emplace(receipt.id, stream.sender_store);
   message.is_post_pending = message.is_purged_by_sender = false;
   message.is_lost_by_sender &= !message.is_in_snapshot && receipt.is_duplicate;
 }
@@ -118,6 +125,7 @@ void DeliveryChecker::check_delivery(Stream& stream, const InboxMessage& receive
   }
   if (received.follows_gap && stream.is_expired_count_exact) add_violation(stream, index, "a false gap was reported");
   for (Message& other : stream.messages) other.needs_gap_mark &= !received.follows_gap;
+  check_lifetime(stream, index, received.id);
   if (message.received_id) {
     check_repeat(stream, index, received, access);
   } else {
@@ -125,15 +133,41 @@ void DeliveryChecker::check_delivery(Stream& stream, const InboxMessage& receive
   }
   stream.next_index = std::max(stream.next_index, index + 1);
   message.received_id = received.id;
+  if (const auto store = stream.posting_stores.find(received.id);
+      store != stream.posting_stores.end() && store->second.wipe_number != 0) {
+    stream.known_wipe_numbers.insert(store->second.wipe_number);
+  }
   message.is_acknowledgement_lost = message.is_acknowledgement_unrecorded = false;
+}
+
+void DeliveryChecker::check_lifetime(const Stream& stream, std::size_t index, MessageId id) {
+  const Message& message = stream.messages[index];
+  const Duration lifetime = network_.get_node(stream.source).settings.lifetime + stream.clock_setback -
+                            (message.has_sender_lost_disk ? Duration{} : message.clock_setback);
+  for (const auto& [position, arrival_time] :
+       network_.get_channel(stream.source, stream.destination).recorder.get_arrival_times()[id]) {
+    for (const Duration append_time : message.append_times) {
+      if (append_time <= arrival_time && arrival_time <= append_time + lifetime) return;
+    }
+  }
+  add_violation(stream, index, "the message arrived after its lifetime");
+}
+
+// Whether the store that posted `id` knew of its rollback, or the receiver's disk knows an earlier store of the sender.
+bool DeliveryChecker::is_sender_loss_evident(const Stream& stream, MessageId id) {
+  const auto entry = stream.posting_stores.find(id);
+  if (entry == stream.posting_stores.end()) return false;
+  const auto [wipe_number, is_rollback_detected] = entry->second;
+  return is_rollback_detected ||
+         (!stream.known_wipe_numbers.empty() && *stream.known_wipe_numbers.begin() < wipe_number);
 }
 
 void DeliveryChecker::check_repeat(const Stream& stream, std::size_t index, const InboxMessage& received,
                                    InboxAccess access) {
   const Message& message = stream.messages[index];
-  // With both disks lost, nothing can tell a repeated post from a new one.
   const bool are_both_disks_lost = message.is_acknowledgement_lost && message.has_sender_lost_disk;
-  if (are_both_disks_lost && received.id != message.received_id) return;
+  // The two disks are then those of a new sender, whose posts are no repeats.
+  if (are_both_disks_lost && received.id != message.received_id && !is_sender_loss_evident(stream, received.id)) return;
   const bool has_cause = are_both_disks_lost || message.is_repeat_requested || message.is_acknowledgement_unrecorded ||
                          (message.is_acknowledgement_lost && access == InboxAccess::kAllowRepeats);
   if (!has_cause) add_violation(stream, index, "the message arrived twice");
@@ -189,6 +223,10 @@ void DeliveryChecker::retry_expired_messages(std::size_t stream_index) {
     const auto info = std::ranges::find_if(
         page->messages, [&](const MessageInfo& other) { return message.confirmed_ids.contains(other.id); });
     message.is_retried |= !message.id;
+    // A failed post can also have stored a message under an id that was never confirmed.
+    if (info != page->messages.end() || !message.id || message.was_lost_by_sender) {
+      message.append_times.push_back(network_.get_elapsed_time());
+    }
     if (info == page->messages.end()) continue;
     message.is_retried = true;
     // A first copy that may have arrived keeps its earlier position.
@@ -321,8 +359,13 @@ void DeliveryChecker::check_states(std::size_t stream_index) {
 }
 
 void DeliveryChecker::record_snapshot(std::size_t node) {
+  for (std::size_t source = 0; source < network_.get_node_count(); ++source) {
+    snapshot_arrival_times_[{node, source}] = network_.get_channel(source, node).recorder.get_arrival_times();
+  }
   for (Stream& stream : streams_) {
+    if (stream.destination == node) stream.snapshot_known_wipe_numbers = stream.known_wipe_numbers;
     if (stream.source != node) continue;
+    stream.snapshot_wipe_number = stream.sender_store.wipe_number;
     for (Message& message : stream.messages) {
       message.is_in_snapshot = message.id && !message.is_lost_by_sender && !message.is_purged_by_sender;
     }
@@ -330,7 +373,16 @@ void DeliveryChecker::record_snapshot(std::size_t node) {
 }
 
 void DeliveryChecker::record_disk_loss(std::size_t node, bool is_wiped, bool is_detectable) {
+  for (std::size_t source = 0; source < network_.get_node_count(); ++source) {
+    network_.get_channel(source, node).recorder.get_arrival_times() =
+        is_wiped ? ArrivalRecorder::ArrivalTimes{} : snapshot_arrival_times_[{node, source}];
+  }
   for (Stream& stream : streams_) {
+    if (stream.source == node) {
+      stream.sender_store = {is_wiped ? ++wipe_count_ : is_detectable ? stream.snapshot_wipe_number : 0, is_detectable};
+    } else if (stream.destination == node) {
+      stream.known_wipe_numbers = is_wiped ? std::set<std::size_t>{} : stream.snapshot_known_wipe_numbers;
+    }
     stream.is_expired_count_exact &= stream.source != node && stream.destination != node;
     const bool has_evidence =
         is_detectable || std::ranges::any_of(stream.messages, [](const Message& message) {
@@ -363,6 +415,7 @@ void DeliveryChecker::record_clock_jump(std::size_t node, Duration jump) {
   for (Stream& stream : streams_) {
     if (stream.source != node) continue;
     stream.clock_advance += std::max(jump, Duration{});
+    stream.clock_setback += std::max(-jump, Duration{});
   }
 }
 

@@ -1,13 +1,12 @@
 // Acts as the writer and the reader of streams in a TestNetwork, and records every violation of the guarantees.
 //
-// A confirmed message may be missing only if its sender returned with a disk that lacks it, or if it was purged
-// from the outbox and not posted again. The reader is told of the first kind, unless no disk has evidence of it. A
-// message may repeat only if the reader is told so with is_possible_repeat, and in one of these cases:
-// - The reader asked for messages before the inbox had caught up.
-// - The writer retried it although it was reported as possibly arrived, after a disk was lost.
-// - No disk has a record of the acknowledgement: the receiver lost its disk, and the sender had not yet recorded the
-//   acknowledgement or lost its own disk too. If both have lost theirs, a repost under a new id may lack the mark.
-// Order is checked from the last acknowledgement that a disk records.
+// A confirmed message that the writer has not purged arrives once and within its lifetime, with two excuses:
+// - A lost disk held the only copy of the message, or the only record of its acknowledgement.
+// - The client asked for the repeat: it read before the inbox had caught up, or retried a message that was reported as
+//   possibly arrived after a disk was lost.
+// The gap or the repeat must be marked, unless neither remaining disk has evidence of the sender's loss. A lifetime
+// grows by no more than the sender's wall clock is set back between boots. Order is checked from the last
+// acknowledgement that a disk records.
 #pragma once
 
 #include "test_network.hpp"
@@ -45,17 +44,25 @@ class DeliveryChecker {
   // The node has been wiped, or rolled back to its last copy. Its messages' states must have been checked just before.
   // `is_detectable` says that the node itself can tell.
   void record_disk_loss(std::size_t node, bool is_wiped, bool is_detectable);
-  // The node's wall clock has advanced by `jump` more than the real time. Lifetimes may end that much earlier.
+  // The node's wall clock has advanced by `jump` more than the real time. Lifetimes may change by that much.
   void record_clock_jump(std::size_t node, Duration jump);
 
   // Requires a healthy network. Reads and retries until every store is empty, then checks that nothing is lost.
   void drain_streams();
 
  private:
+  // What the two nodes can know of the losses of the sender's disk.
+  struct SenderStore {
+    std::size_t wipe_number = 0;  // Stands for the store id. It is 0 if the checker does not know that.
+    bool is_rollback_detected = false;
+  };
+
   struct Message {
     std::size_t size = 0;
     Duration post_time{};
-    Duration clock_advance{};  // The stream's, at post_time.
+    Duration clock_advance{};            // The stream's, at post_time.
+    Duration clock_setback{};            // The stream's, at post_time.
+    std::vector<Duration> append_times;  // Of each post or retry that may have started a lifetime.
     bool is_post_pending = true;
     bool is_refused = false;
     std::optional<MessageId> id;  // The last one confirmed.
@@ -93,22 +100,34 @@ class DeliveryChecker {
     bool is_expired_count_exact = true;
     std::size_t retry_count = 0;
     Duration clock_advance{};  // The sum of the forward jumps of the sender's wall clock.
+    Duration clock_setback{};  // The sum of its backward jumps.
+    SenderStore sender_store{1};
+    std::size_t snapshot_wipe_number = 0;
+    std::map<MessageId, SenderStore> posting_stores;  // At the first confirmation of each id.
+    // Of the stores from which the receiver's disk, and its snapshot, have had a message.
+    std::set<std::size_t> known_wipe_numbers;
+    std::set<std::size_t> snapshot_known_wipe_numbers;
     std::map<std::size_t, std::size_t> last_retried_indexes;  // Of the last message received, by retry number.
   };
 
   [[nodiscard]] static bool is_post_pending(const Stream& stream);
   bool may_have_expired(const Stream& stream, const Message& message);
-  BulkResult<PostReceipt> send_post(const Stream& stream, std::size_t index, std::size_t size);
+  BulkResult<PostReceipt> send_post(Stream& stream, std::size_t index, std::size_t size);
   void purge_outbox_message(Stream& stream, MessageId id);
   void replace_damaged_messages(std::size_t stream_index);
   void record_receipt(Stream& stream, std::size_t index, const PostReceipt& receipt);
   void check_delivery(Stream& stream, const InboxMessage& received, InboxAccess access);
   void check_repeat(const Stream& stream, std::size_t index, const InboxMessage& received, InboxAccess access);
+  void check_lifetime(const Stream& stream, std::size_t index, MessageId id);
+  static bool is_sender_loss_evident(const Stream& stream, MessageId id);
   void check_order(Stream& stream, std::size_t index, const InboxMessage& received, InboxAccess access);
   void add_violation(const Stream& stream, std::size_t index, std::string_view description);
 
   TestNetwork& network_;
   std::vector<Stream> streams_;
+  std::size_t wipe_count_ = 1;
+  // By the receiver and the sender.
+  std::map<std::pair<std::size_t, std::size_t>, ArrivalRecorder::ArrivalTimes> snapshot_arrival_times_;
   std::vector<std::string> violations_;
 };
 

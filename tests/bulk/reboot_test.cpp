@@ -193,7 +193,7 @@ TEST(BulkRunMarkerTest, DetectsADatabaseThatIsOverwrittenInPlaceOrCopied) {
     RunMarker marker(volume, store);
     const bool is_restored = marker.is_restored();
     marker.create_file(false);
-    marker.remove_previous_file();
+    marker.record_commit();
     store.flush_log();
     return is_restored;
   };

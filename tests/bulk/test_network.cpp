@@ -43,6 +43,12 @@ void TestNetwork::start_node(std::size_t index) {
                       .read_wall_time = [this, &node] { return elapsed_time_ + node.wall_offset; },
                       .commit_number = node.commit_number,
                       .save_commit_number = [&node](std::uint64_t number) { node.commit_number = number; },
+                      .load_sent_sequence = [&node](std::uint64_t tag) -> std::optional<std::uint64_t> {
+                        if (!node.sent_sequences.contains(tag)) return std::nullopt;
+                        return node.sent_sequences.at(tag);
+                      },
+                      .save_sent_sequence = [&node](std::uint64_t tag,
+                                                    std::uint64_t sequence) { node.sent_sequences[tag] = sequence; },
                       .notify_channel_readable = [&node](PeerId peer) { node.readable_peers.insert(peer); },
                       .log_event = [&node](std::string_view line) { node.log.emplace_back(line); }});
 }
@@ -67,6 +73,7 @@ void TestNetwork::cut_power(std::size_t index, double survival_probability) {
   node.volume.drop_unsynced_writes(random_, survival_probability);
   ++node.boot_count;
   node.commit_number.reset();
+  node.sent_sequences.clear();
   node.monotonic_offset = -elapsed_time_;
   for (std::size_t other = 0; other < nodes_.size(); ++other) get_channel(index, other).in_flight.clear();
 }
@@ -117,6 +124,7 @@ void TestNetwork::run_for(Duration duration, Duration tick) {
 
 void TestNetwork::open_channel(std::size_t source, std::size_t destination) {
   get_channel(source, destination).is_open = true;
+  get_channel(source, destination).recorder.restart_stream();
   get_channel(source, destination).in_flight.clear();
   get_core(source).get_channel_handler().handle_channel_open(PeerId(destination), get_time(source));
 }
@@ -143,6 +151,7 @@ void TestNetwork::transfer_bytes(std::size_t source, std::size_t destination, Du
   }
   for (; !channel.in_flight.empty() && channel.in_flight.front().first <= elapsed_time_;
        channel.in_flight.pop_front()) {
+    channel.recorder.record_bytes(channel.in_flight.front().second, elapsed_time_);
     get_core(destination)
         .get_channel_handler()
         .write_channel_bytes(PeerId(source), channel.in_flight.front().second, get_time(source), get_time(destination));

@@ -6,6 +6,7 @@
 #include <deque>
 #include <set>
 
+#include "arrival_recorder.hpp"
 #include "bulk/core.hpp"
 #include "storage/memory_volume.hpp"
 
@@ -21,7 +22,8 @@ struct TestNode {
   MemoryVolume volume;
   std::unique_ptr<BulkCore> core;  // Null while the node is down.
   int boot_count = 0;
-  std::optional<std::uint64_t> commit_number;  // A reboot erases it.
+  std::optional<std::uint64_t> commit_number;             // A reboot erases it.
+  std::map<std::uint64_t, std::uint64_t> sent_sequences;  // By tag. A reboot erases them.
   Duration monotonic_offset{};
   Duration wall_offset{};
   std::set<PeerId> readable_peers;
@@ -40,6 +42,7 @@ struct TestChannel {
   double budget = 0;
   Duration backlog_time{};
   std::deque<std::pair<Duration, Bytes>> in_flight;
+  ArrivalRecorder recorder;
 };
 
 class TestNetwork {

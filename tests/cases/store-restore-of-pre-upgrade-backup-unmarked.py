@@ -1,41 +1,51 @@
 #!/usr/bin/env python3
 """Promise (docs/bulk.md): if the sender returns with an old copy of its files, the gap is marked as after a wipe.
 
-The backup is taken before an upgrade, from the version in OLD_BIN_DIRECTORY, and restored across a reboot. --control
-takes it from the tested version.
+The backup is the store of version 0.1.0 in tests/bulk/format_1, and is restored across a reboot. --control takes the
+backup after the upgrade.
 """
 
-import os
 from pathlib import Path
 
-from lib import harness
+from lib.harness import run_test, start_pair
 from lib_record import stop_daemon
 from lib_store import IS_CONTROL, post_confirmed
 
 FILE_NAMES = ("store.db", "store.db-wal", "payloads")
+FORMAT_1_DIRECTORY = Path(__file__).resolve().parents[1] / "bulk/format_1"
+
+
+def read_files(directory, prefix=""):
+    paths = {name: directory / (prefix + name) for name in FILE_NAMES}
+    return {name: path.read_bytes() for name, path in paths.items() if path.exists()}
+
+
+def restore_files(directory, backup):
+    directory.mkdir(parents=True, exist_ok=True)
+    for name in FILE_NAMES:
+        (directory / name).unlink(missing_ok=True)
+    for name, content in backup.items():
+        (directory / name).write_bytes(content)
 
 
 def check_gap():
-    tested_directory = harness.BIN_DIRECTORY
-    if not IS_CONTROL:
-        harness.BIN_DIRECTORY = Path(os.environ["OLD_BIN_DIRECTORY"])
-    with harness.start_pair() as (fleet, sender, receiver):
-        post_confirmed(sender, receiver, "logs", b"first")
-        assert receiver.drain_inbox(sender, "logs", timeout_s=1), "the first message did not arrive"
-        assert all(stop_daemon(node) == 0 for node in (sender, receiver))
+    with start_pair() as (fleet, sender, receiver):
         store_directory = sender.disk / "state/bulk"
-        backup = {
-            name: (store_directory / name).read_bytes() for name in FILE_NAMES if (store_directory / name).exists()
-        }
-        harness.BIN_DIRECTORY = tested_directory
+        backup = read_files(FORMAT_1_DIRECTORY, "sender-")
         fleet.set_link("mesh", sender, receiver, is_cut=True)
-        assert all(node.start_daemon() for node in (sender, receiver))
+        for node in (sender, receiver):
+            node.kill_daemon()
+            node.wipe_disk()
+        restore_files(store_directory, backup)
+        assert all(node.start_daemon(is_new_boot=True) for node in (sender, receiver))
+        if IS_CONTROL:
+            post_confirmed(sender, receiver, "other", b"after the upgrade")
+            assert stop_daemon(sender) == 0
+            backup = read_files(store_directory)
+            assert sender.start_daemon()
         post_confirmed(sender, receiver, "logs", b"lost")
         assert stop_daemon(sender) == 0
-        for name in FILE_NAMES:
-            (store_directory / name).unlink(missing_ok=True)
-        for name, content in backup.items():
-            (store_directory / name).write_bytes(content)
+        restore_files(store_directory, backup)
         fleet.set_link("mesh", sender, receiver, is_cut=False)
         assert sender.start_daemon(is_new_boot=True)
         sender.wait_for_peer(receiver)
@@ -45,4 +55,4 @@ def check_gap():
         return [] if "Kestrel-Gap" in headers else ["a confirmed message is lost, and the next has no Kestrel-Gap"]
 
 
-harness.run_test(check_gap)
+run_test(check_gap)
