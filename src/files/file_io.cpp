@@ -2,10 +2,12 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <csignal>
 #include <memory>
+#include <thread>
 
 namespace kestrel {
 namespace {
@@ -34,6 +36,32 @@ FileDescriptor open_at(int directory, const std::string& path, int flags) {
     throw FileError(make_system_error("cannot open {:?}", path).value().message, number);
   }
   return file;
+}
+
+// Returns false if `name` exists. A directory inherits S_ISGID, but a later chmod cannot keep that bit under systemd's
+// RestrictSUIDSGID or outside the directory's group. So mkdirat sets the whole mode, in a thread with its own umask.
+bool create_directory(const FileDescriptor& parent, const std::string& name, mode_t mode) {
+  int error_number = 0;
+  const auto call_mkdir = [&](mode_t initial_mode) {
+    if (mkdirat(parent.get_number(), name.c_str(), initial_mode) < 0) error_number = errno;
+  };
+  if ((mode & S_ISGID) == 0) {
+    call_mkdir(S_IRWXU);
+  } else if (find_entry(parent, name)) {
+    return false;
+  } else {
+    std::thread([&] {
+      if (unshare(CLONE_FS) == 0) umask(0);
+      call_mkdir((mode & ACCESSPERMS) | S_IRWXU);
+    }).join();
+  }
+  errno = error_number;
+  if (error_number != 0 && error_number != EEXIST) check_file_operation(-1, "create a directory");
+  return error_number == 0;
+}
+
+mode_t read_inheritable_mode(const FileDescriptor& directory) {
+  return read_file_status(directory).st_mode & (S_ISGID | ACCESSPERMS);
 }
 
 }  // namespace
@@ -190,11 +218,13 @@ FileDescriptor open_directory_beneath(const FileDescriptor& root, std::string_vi
   for (std::size_t start = 0; start < path.size();) {
     const std::string name(path.substr(start, path.find('/', start) - start));
     start += name.size() + 1;
-    const bool is_created = creation_batch != nullptr && mkdirat(directory.get_number(), name.c_str(), 0700) == 0;
-    if (creation_batch != nullptr && !is_created && errno != EEXIST) check_file_operation(-1, "create a directory");
+    const mode_t mode = creation_batch != nullptr ? read_inheritable_mode(directory) : 0;
+    const bool is_created = creation_batch != nullptr && create_directory(directory, name, mode);
     FileDescriptor child = open_entry(directory, name, O_RDONLY | O_DIRECTORY);
     if (is_created) {
-      fchmod(child.get_number(), read_file_status(directory).st_mode & 0777);  // Fails where there are no modes.
+      if (read_inheritable_mode(child) != mode && fchmod(child.get_number(), mode) < 0) {
+        fchmod(child.get_number(), mode & ACCESSPERMS);  // Fails where there are no modes.
+      }
       creation_batch->add_file(directory);
       creation_batch->add_file(child);
     }

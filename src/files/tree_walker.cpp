@@ -9,8 +9,13 @@ namespace {
 
 std::string get_argument_name(const std::string& path) {
   if (path.empty()) return "";
-  const std::filesystem::path normal = std::filesystem::absolute(path).lexically_normal();
-  return (normal.has_filename() ? normal : normal.parent_path()).filename();
+  std::filesystem::path absolute = std::filesystem::absolute(path);
+  while (absolute.has_relative_path() && (!absolute.has_filename() || absolute.filename() == ".")) {
+    absolute = absolute.parent_path();
+  }
+  // After a symbolic link, ".." is the parent of the link's target.
+  std::error_code error;
+  return (absolute.filename() == ".." ? std::filesystem::canonical(absolute, error) : absolute).filename();
 }
 
 }  // namespace
