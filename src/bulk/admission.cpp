@@ -39,8 +39,11 @@ std::uint64_t get_outbox_disk_bytes(const StoreContext& context) {
 }
 
 double get_outbox_fill_ratio(const StoreContext& context) {
-  const auto limit = static_cast<double>(std::max<std::uint64_t>(get_outbox_limit(context.settings.max_bytes), 1));
-  return 1 - static_cast<double>(get_outbox_free_bytes(context)) / limit;
+  const auto get_payload_bytes = [](std::uint64_t cost) {
+    return static_cast<double>(subtract_saturating(cost, kMessageOverheadBytes));
+  };
+  const double limit = std::max(get_payload_bytes(get_outbox_limit(context.settings.max_bytes)), 1.0);
+  return 1 - get_payload_bytes(get_outbox_free_bytes(context)) / limit;
 }
 
 BulkResult<> admit_message(StoreContext& context, std::uint64_t size, const Backlog& backlog) {
