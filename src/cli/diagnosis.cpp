@@ -176,8 +176,12 @@ Finding check_forwarding(const Config& config, const filesystem::path& sysctl_di
 }
 
 // The tunnel's interface has no carrier while the daemon is stopped.
-Finding check_stopped_routes(const Config& config, const filesystem::path& sysctl_directory) {
+Finding check_stopped_routes(const Config& config, const filesystem::path& sysctl_directory,
+                             const std::map<std::string, Interface>& interfaces) {
+  bool has_tunnel = false;
   for (const std::string family : {"ipv4", "ipv6"}) {
+    std::error_code error;
+    has_tunnel |= filesystem::exists(sysctl_directory / "net" / family / "conf" / config.node.interface, error);
     for (const std::string& interface : {std::string("all"), config.node.interface}) {
       if (read_sysctl(sysctl_directory / "net" / family / "conf" / interface / "ignore_routes_with_linkdown") == 0) {
         continue;
@@ -185,6 +189,17 @@ Finding check_stopped_routes(const Config& config, const filesystem::path& sysct
       return {"leaks", "failing", "while the daemon is stopped, overlay traffic follows the default route unencrypted",
               fmt::format("set net.{}.conf.{}.ignore_routes_with_linkdown to 0", family, interface)};
     }
+  }
+  if (!has_tunnel) {
+    return {"leaks", "failing",
+            config.node.interface + " does not exist, so overlay traffic follows the default route unencrypted",
+            "start the daemon, or run `kestreld --create-interface`"};
+  }
+  const auto tunnel = interfaces.find(config.node.interface);
+  if (tunnel != interfaces.end() && (tunnel->second.flags & IFF_UP) == 0) {
+    return {"leaks", "failing",
+            config.node.interface + " is down, so overlay traffic can follow the default route unencrypted",
+            "start or reload the daemon, or run `kestreld --create-interface`"};
   }
   return {"leaks", "ok", "overlay traffic is dropped while the daemon is stopped"};
 }
@@ -195,10 +210,11 @@ Findings diagnose_host(const Config& file_config, const filesystem::path& sysctl
   Config config = file_config;
   config.node.lan_interface = get_primary_interface_name(config.node.lan_interface);
   for (LinkConfig& link : config.links) link.interface = get_primary_interface_name(link.interface);
-  Findings findings = {check_tun_device(), check_disk(config), check_reverse_path_filter(config, sysctl_directory),
-                       check_forwarding(config, sysctl_directory), check_stopped_routes(config, sysctl_directory)};
-  const std::size_t previous_count = findings.size();
   const auto interfaces = list_interfaces();
+  Findings findings = {check_tun_device(), check_disk(config), check_reverse_path_filter(config, sysctl_directory),
+                       check_forwarding(config, sysctl_directory),
+                       check_stopped_routes(config, sysctl_directory, interfaces)};
+  const std::size_t previous_count = findings.size();
   for (const LinkConfig& link : config.links) {
     const auto finding =
         link.type == LinkType::kSerial ? check_serial_link(link) : check_udp_link(config, link, interfaces);

@@ -195,6 +195,8 @@ TEST_F(DaemonCommandTest, DoctorFindsDisabledForwardingAndIgnoredRoutes) {
   };
   EXPECT_EQ(get_state("forwarding", "ipv4/ip_forward", "0\n"), "warning");
   EXPECT_EQ(get_state("forwarding", "ipv4/ip_forward", "1\n"), "ok");
+  // The tunnel's interface does not exist yet.
+  EXPECT_EQ(get_state("leaks", "ipv6/conf/all/ignore_routes_with_linkdown", "0\n"), "failing");
   EXPECT_EQ(get_state("leaks", "ipv6/conf/kestrel0/ignore_routes_with_linkdown", "0\n"), "ok");
   EXPECT_EQ(get_state("leaks", "ipv6/conf/kestrel0/ignore_routes_with_linkdown", "1\n"), "failing");
 }
