@@ -17,4 +17,7 @@ A limit of 16 datagrams, which recognition had, is too little for a bridge that 
 `DoesNotRecognizeOtherContentOnItsPorts` expected `default` from the first byte, and now checks that boundary. A ground
 station's stream that starts inside a frame still moves to `command` once, as any flow does when it shows a controller.
 
+**A regression.** Under loss, another protocol's first `default` datagrams overtook its `position` ones that awaited a resend: in 21 of 30 flows at 30% loss.
+They now wait for those, as after a reload. That wait drops nothing here, because `default` has no deadline (`MavlinkPortOrderTest`).
+
 **Test.** `MavlinkFlowTest.GivesOneClassToShortDatagramsThatStartInsideAFrame`; the case `deadline-mavlink-reordered-at-start`.

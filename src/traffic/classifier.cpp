@@ -143,6 +143,7 @@ Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
 
 void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) {
   if (!flow.mavlink && may_be_mavlink(info)) flow.mavlink = std::make_unique<MavlinkState>();
+  const bool was_undecided = flow.mavlink && flow.mavlink->flow.is_undecided();
   if (flow.mavlink) flow.mavlink->flow.parse_datagram(info.payload);
   PacketTraits& traits = result;
   if (flow.is_mavlink()) {
@@ -177,9 +178,9 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
   if (!result.is_configured) result.traffic_class = get_udp_class(info, media_kind);
   if (result.traffic_class == TrafficClass::kPosition) traits = get_cot_traits(info.payload);
   // The rest of a stream that starts inside a frame would overtake datagrams of the default class.
-  if (!result.is_configured && result.traffic_class == TrafficClass::kDefault && flow.mavlink &&
-      flow.mavlink->flow.is_undecided()) {
-    result.traffic_class = TrafficClass::kPosition;
+  if (!result.is_configured && result.traffic_class == TrafficClass::kDefault && was_undecided) {
+    result.follows_position = !flow.mavlink->flow.is_undecided();
+    if (!result.follows_position) result.traffic_class = TrafficClass::kPosition;
   }
   if (result.traffic_class != TrafficClass::kVideo) return;
   result.is_self_repairing = media_kind == MediaKind::kSrt;

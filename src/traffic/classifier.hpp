@@ -20,6 +20,8 @@ struct Classification : PacketTraits {
   bool is_configured = false;  // A configured rule matched.
   // SRT or TCP in the video class. It resends its own losses, so it must get no discards by deadline and no shedding.
   bool is_self_repairing = false;
+  // The flow's earlier datagrams were in the position class, as possible MAVLink, and this one must not overtake them.
+  bool follows_position = false;
   // Set for a datagram of a MAVLink download that must keep its order in the flow, and so its class.
   std::optional<MavlinkCuts> download_cuts;
   bool accepts_radio_status = false;        // The flow carries an autopilot's telemetry.

@@ -102,8 +102,16 @@ void OutboundFlows::find_predecessor(Flow& flow) {
   }
 }
 
-void OutboundFlows::find_shared_predecessor(Flow& flow) {
-  Key key = flow.key;
+void OutboundFlows::find_position_predecessor(Flow& flow) {
+  const Key key{.flow = flow.key.flow, .traffic_class = TrafficClass::kPosition};
+  if (const Flow* other = find_flow(key)) {
+    flow.predecessor = {other->sender->get_description().id, other->get_end_sequence()};
+  } else {
+    find_shared_predecessor(flow, key);
+  }
+}
+
+void OutboundFlows::find_shared_predecessor(Flow& flow, Key key) {
   key.flow = {};
   const Flow* shared = find_flow(key);
   if (shared == nullptr || shared->end_sequences.empty()) return;
@@ -192,8 +200,9 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
     flow.end_sequences.resize(kSharedKeyBucketCount);
     flow.end_sequences[FlowKeyHash()(info.key) % kSharedKeyBucketCount] = flow.get_end_sequence() + 1;
   } else if (flow.get_end_sequence() == 0) {
-    find_shared_predecessor(flow);
+    find_shared_predecessor(flow, flow.key);
   }
+  if (classification.follows_position && flow.key.flow == info.key) find_position_predecessor(flow);
   if (std::exchange(flow.rule_version, state_.node.rule_version) != state_.node.rule_version && !flow.is_active &&
       flow.key.flow == info.key) {
     find_predecessor(flow);

@@ -92,8 +92,8 @@ class OutboundFlows final : public ItemListener {
     std::unique_ptr<MediaParser> media_parser;   // Only for video under the fec policy.
     std::optional<std::uint64_t> first_counter;  // Of a service flow whose packets have one.
     std::uint64_t rule_version = 0;              // When its last packet was classified.
-    // The flow that carried its packets before a reload or while it had no entry, and the sequence number up to which
-    // they go first.
+    // The flow that carried its packets before a reload, in another class or while it had no entry, and the sequence
+    // number up to which they go first.
     std::optional<std::pair<FlowId, std::uint64_t>> predecessor;
     // Only in the flow that further flows share: by the hash of their keys, the end of their packets in it.
     std::vector<std::uint64_t> end_sequences;
@@ -108,7 +108,9 @@ class OutboundFlows final : public ItemListener {
                     const std::optional<UdpTemplate>& udp_template);
   Flow& create_flow(const Key& key, Policy policy, FlowKind kind, Bytes context);
   void find_predecessor(Flow& flow);
-  void find_shared_predecessor(Flow& flow);
+  // `key` is that of the flow in the class that its earlier packets had.
+  void find_shared_predecessor(Flow& flow, Key key);
+  void find_position_predecessor(Flow& flow);
   // Returns true while packets that `flow` must not overtake are unacknowledged.
   bool waits_for_predecessor(Flow& flow);
   void unregister_flow(const Flow& flow);
