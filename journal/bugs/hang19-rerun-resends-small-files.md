@@ -11,5 +11,4 @@ first window, which takes a minute on the serial radio. Cost: one round trip and
 
 **A changed test.** `SenderTest.BatchesSmallFiles` allowed 5 requests for 2,000 files, and they now take 6. No sender
 can ask before it sends and keep that total without delaying small files until a request is full. The test keeps the
-limit of 5 for requests that carry data, and allows 2 with only queries, which is the minimum for 2,000 records. The
-total that it accepts is therefore 7.
+limit of 5 for requests that carry data, and allows 6 in all.

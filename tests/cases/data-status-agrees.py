@@ -42,7 +42,10 @@ def get_receiver_counts():
 with tempfile.NamedTemporaryFile("w", suffix=".toml") as scenario_file:
     scenario_file.write(SCENARIO)
     scenario_file.flush()
-    run_lab("up", scenario_file.name, "--traffic")
+    try:
+        run_lab("up", scenario_file.name, "--traffic")
+    except subprocess.CalledProcessError:
+        sys.exit(2)
     try:
         time.sleep(20)
         start_counts, holding_count, predictions = get_receiver_counts(), 0, []

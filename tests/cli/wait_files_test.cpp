@@ -92,7 +92,12 @@ TEST_F(WaitFilesTest, WaitsForACommandThatHasNotConnectedSinceARestart) {
   start_file_server();
   EXPECT_EQ(run_wait("60", "drone-2").exit_status, 0);
   EXPECT_TRUE(channel_.count_commands().empty());
-  EXPECT_EQ(run_wait("0.01").exit_status, kExitFailure);
+  // A request that times out on a busy host gives another message.
+  EXPECT_TRUE(wait_until([&] {
+    const ProgramResult result = run_wait("0.01");
+    EXPECT_EQ(result.exit_status, kExitFailure);
+    return result.error.find("`kestrel send` is still sending to \"drone-1\"") != std::string::npos;
+  }));
   kill(process, SIGKILL);
   waitpid(process, nullptr, 0);
   EXPECT_EQ(run_wait("60").exit_status, 0);

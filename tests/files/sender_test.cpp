@@ -83,8 +83,9 @@ TEST_F(SenderTest, BatchesSmallFiles) {
   fs::create_directories(source / "empty/directory");
   start_sender();
   expect_delivery();
+  // Each of the 2,001 entries has a query and a data record, and a request holds 1,024 records or 64 to 75 KiB.
+  EXPECT_LE(transport.post_count, 6U);
   EXPECT_LE(transport.post_count - transport.query_request_count, 5U);
-  EXPECT_LE(transport.query_request_count, 2U);
   EXPECT_TRUE(fs::is_directory(inbox / "drone/source/empty/directory"));
 }
 

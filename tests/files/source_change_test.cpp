@@ -72,6 +72,13 @@ TEST_F(SourceChangeTest, IgnoresANewLink) {
   fs::create_hard_link(path_, directory_.get_path() / "link");
   EXPECT_FALSE(run_steps(command, 1000));
   EXPECT_EQ(command.outcomes.at(0).state, FileState::kDelivered);
+  // The first rerun cannot tell the new change time from that of a restored version, but it adds no second copy.
+  for (const FileState expected_state : {FileState::kDelivered, FileState::kAlreadyDelivered}) {
+    FakeCommand rerun(path_);
+    EXPECT_FALSE(run_steps(rerun, 1000));
+    EXPECT_EQ(rerun.outcomes.at(0).state, expected_state);
+    EXPECT_TRUE(read_tree(received_) == (FileContents{{"source", read_test_file(path_)}}));
+  }
 }
 
 TEST_F(SourceChangeTest, SendsARestoredVersionAgain) {

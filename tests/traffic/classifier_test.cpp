@@ -101,7 +101,9 @@ TEST_F(ClassifierTest, KeepsEstablishedFlowsDuringAFloodOfFlows) {
   for (const std::uint16_t sequence : {0, 1}) {
     classify_udp("10.0.0.2:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}, 96, sequence));
   }
+  classify_udp("10.0.0.3:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
   const auto expect_classes = [&] {
+    EXPECT_EQ(classify_udp("10.0.0.3:5004", make_stun_request()).traffic_class, kVideo);
     EXPECT_EQ(classify_mavlink(make_mavlink_frame(kAttitude, {7, 191})).traffic_class, kCommand);
     EXPECT_EQ(classify_udp("10.0.0.2:5004", Bytes(9)).traffic_class, kVideo);
   };
@@ -150,7 +152,10 @@ TEST_F(ClassifierTest, KeepsFlowStateWhenTheRulesChange) {
   for (const std::uint16_t sequence : {0, 1}) {
     classify_udp("10.0.0.2:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}, 96, sequence));
   }
+  classify_udp("10.0.0.3:5004", make_rtp_packet(0, false, {0x67, 100, 0, 30}));
   classifier.set_rules({{.traffic_class = kVoice, .destination_ports = {{10, 10}}}});
+  EXPECT_EQ(classify_udp("10.0.0.3:5004", make_stun_request()).traffic_class, kVideo);
+  EXPECT_EQ(classify_udp("10.0.0.4:5004", make_stun_request()).traffic_class, kDefault);
   EXPECT_EQ(classify_udp("10.0.0.2:5004", Bytes(9)).traffic_class, kVideo);
   EXPECT_EQ(classify_udp("10.0.0.2:10", Bytes(9)).traffic_class, kVoice);
 }

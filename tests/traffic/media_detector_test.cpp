@@ -52,7 +52,7 @@ TEST_F(MediaDetectorTest, TakesNoOpaqueFlowForMediaBeyondItsStart) {
         Bytes record = flow % 2 == 0 ? draw_bytes(size) : Bytes(size);
         if (flow % 2 != 0) record[0] = 2 * flow + index;  // A little-endian counter.
         const TrafficClass traffic_class = classify_udp("10.0.0.2:1234", record).traffic_class;
-        ASSERT_TRUE(traffic_class == kDefault || index <= 8) << "size=" << size << " flow=" << flow;
+        ASSERT_TRUE(traffic_class == kDefault || index < 8) << "size=" << size << " flow=" << flow;
       }
     }
   }
@@ -70,7 +70,7 @@ TEST_F(MediaDetectorTest, KeepsTheClassOfRtpWhoseSourcesTakeTurns) {
 }
 
 TEST_F(MediaDetectorTest, FindsRtpAfterOtherDatagramsAndKeepsItsClass) {
-  const Bytes stun = concatenate_bytes({{0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42}, Bytes(12)});
+  const Bytes stun = make_stun_request();
   const Bytes dtls = concatenate_bytes({{22, 0xfe, 0xfd}, Bytes(40)});
   for (const Bytes& other : {stun, dtls, Bytes(20)}) {
     expire_flows();
@@ -124,8 +124,8 @@ TEST_F(MediaDetectorTest, MovesEncryptedRtpVideoToTheVideoClassBetweenFrames) {
 }
 
 TEST_F(MediaDetectorTest, RecognizesHundredsOfStreams) {
-  for (const Bytes& payload :
-       {make_rtp_packet(0, false, {0x67, 66, 0, 31}), make_rtp_packet(0, false, {1}, 96, 1), Bytes(10)}) {
+  for (const Bytes& payload : {make_rtp_packet(0, false, {0x67, 66, 0, 31}), make_stun_request(),
+                               make_rtp_packet(0, false, {1}, 96, 1), Bytes(10)}) {
     for (int port = 30'000; port < 31'000; port += 2) {
       ASSERT_EQ(classify_udp("10.0.0.2:" + std::to_string(port), payload, 34).traffic_class, kVideo);
     }

@@ -67,6 +67,9 @@ inline Bytes make_tcp_segment(std::uint16_t destination_port, std::uint8_t flags
       {encode_integer(1000, 2), encode_integer(destination_port, 2), Bytes(8), {0x60, flags}, Bytes(10), payload});
 }
 
+// In the class of its flow only if the classifier remembers an earlier RTP packet, and no evidence against that one.
+inline Bytes make_stun_request() { return concatenate_bytes({{0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42}, Bytes(12)}); }
+
 inline Bytes make_rtp_packet(std::uint32_t timestamp, bool has_marker, const Bytes& payload,
                              std::uint8_t payload_type = 96, std::uint16_t sequence = 0) {
   return concatenate_bytes({{0x80, static_cast<std::uint8_t>(payload_type | (has_marker ? 0x80 : 0))},
