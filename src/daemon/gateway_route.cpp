@@ -8,12 +8,11 @@ namespace {
 // After the main table (32766), so that the interface's own subnet is still reached directly.
 constexpr std::uint32_t kRulePriority = 32800;
 
-// Depends only on the name, so that a restarted daemon reuses the rule that a killed one left.
-std::uint32_t get_table_number(const std::string& interface_name) {
-  return 0x4000'0000U | (std::hash<std::string>()(interface_name) & 0x3fff'ffffU);
-}
-
 }  // namespace
+
+std::uint32_t get_table_number(const std::string& name) {
+  return 0x4000'0000U | (std::hash<std::string>()(name) & 0x3fff'ffffU);
+}
 
 GatewayRoute::GatewayRoute(RouteSocket& route_socket, const std::string& interface_name, const IpAddress& gateway)
     : route_socket_(route_socket),

@@ -6,6 +6,9 @@
 
 namespace kestrel {
 
+// Depends only on `name`, so that a restarted daemon reuses the rule that a killed one left.
+std::uint32_t get_table_number(const std::string& name);
+
 // The route serves sockets that are bound to the interface, and packets from its addresses that have no other route.
 // The reverse-path filter looks up the second kind for each packet that arrives.
 class GatewayRoute {

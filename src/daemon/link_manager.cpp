@@ -85,6 +85,25 @@ void LinkManager::refresh_links() {
   }
 }
 
+bool LinkManager::has_competing_gateway(const LinkConfig& config) const {
+  return std::ranges::any_of(links_, [&](const Link& other) {
+    const std::optional<IpAddress>& gateway = other.config.gateway;
+    return gateway && gateway != config.gateway && gateway->is_ipv6 == config.gateway->is_ipv6 &&
+           get_primary_interface_name(other.config.interface) == get_primary_interface_name(config.interface);
+  });
+}
+
+Result<> LinkManager::install_routes(Link& link) {
+  if (!has_competing_gateway(link.config)) {
+    link.port_route.reset();
+  } else if (!link.port_route) {
+    link.port_route.emplace(route_socket_, link.config.interface, link.config.port, *link.config.gateway);
+  }
+  return link.gateway_route->install_route(link.interface_index, addresses_).and_then([&] {
+    return link.port_route ? link.port_route->install_route(link.interface_index) : Result<>();
+  });
+}
+
 std::string LinkManager::refresh_udp_link(Link& link, LinkState& state) {
   const std::string& name = link.config.interface;
   const InterfaceState interface = name.empty() ? kUnboundInterface : monitor_.read_interface_state(name);
@@ -105,7 +124,7 @@ std::string LinkManager::refresh_udp_link(Link& link, LinkState& state) {
   if (!interface.is_up) return fmt::format("the interface {} is down", name);
 
   if (link.gateway_route) {
-    if (const Result<> result = link.gateway_route->install_route(interface.index, addresses_); !result) {
+    if (const Result<> result = install_routes(link); !result) {
       schedule_retry();
       return fmt::format("up, but the gateway is not usable: {}", result.error().message);
     }

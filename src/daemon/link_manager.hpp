@@ -7,6 +7,7 @@
 #include "daemon/gateway_route.hpp"
 #include "daemon/link_device.hpp"
 #include "daemon/loop_filter.hpp"
+#include "daemon/port_route.hpp"
 #include "platform/event_loop.hpp"
 #include "platform/interface_monitor.hpp"
 
@@ -40,12 +41,16 @@ class LinkManager {
     LinkConfig config;
     std::optional<IpAddress> multicast_group;
     std::optional<GatewayRoute> gateway_route;
+    std::optional<PortRoute> port_route;
     int interface_index = 0;  // To which the sockets are bound.
     LinkState state;
     bool is_renamed = false;  // The data plane does not have the new name yet.
     std::string condition;    // As last logged.
   };
 
+  // Whether another link has the interface of `config`, and another gateway of the same family.
+  [[nodiscard]] bool has_competing_gateway(const LinkConfig& config) const;
+  Result<> install_routes(Link& link);
   // Both return the link's condition, for the log.
   std::string refresh_udp_link(Link& link, LinkState& state);
   std::string refresh_serial_link(const Link& link, LinkState& state);

@@ -5,6 +5,7 @@
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
+#include <netinet/in.h>
 
 #include <map>
 #include <thread>
@@ -213,6 +214,12 @@ Result<> RouteSocket::change_rule(Change change, const RoutingRule& rule) {
                                              : begin_request(RTM_DELRULE, 0, header);
   if (!rule.interface_name.empty()) mnl_attr_put_strz(request, FRA_OIFNAME, rule.interface_name.c_str());
   if (rule.source) put_address(request, FRA_SRC, *rule.source);
+  if (rule.udp_source_port != 0) {
+    const fib_rule_port_range range{rule.udp_source_port, rule.udp_source_port};
+    mnl_attr_put_u8(request, FRA_IP_PROTO, IPPROTO_UDP);
+    mnl_attr_put(request, FRA_SPORT_RANGE, sizeof range, &range);
+  }
+  if (rule.skips_default_route) mnl_attr_put_u32(request, FRA_SUPPRESS_PREFIXLEN, 0);
   mnl_attr_put_u32(request, FRA_TABLE, rule.table);
   mnl_attr_put_u32(request, FRA_PRIORITY, rule.priority);
   if (send_change(change, request)) return {};

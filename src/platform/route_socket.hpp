@@ -43,6 +43,9 @@ struct RoutingRule {
   bool is_ipv6 = false;
   std::uint32_t table = 0;
   std::uint32_t priority = 0;
+  // list_rules does not read these.
+  std::uint16_t udp_source_port = 0;  // 0 matches every packet.
+  bool skips_default_route = false;
 
   bool operator==(const RoutingRule&) const = default;
 };

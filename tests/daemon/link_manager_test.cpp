@@ -109,6 +109,41 @@ TEST_F(LinkManagerTest, RestoresAndRemovesTheGatewayRoute) {
   EXPECT_THAT(run_command("ip rule; ip route show table all"), AllOf(Not(HasSubstr("32800")), Not(HasSubstr("via"))));
 }
 
+TEST_F(LinkManagerTest, RoutesEachLinkOfOneInterfaceThroughItsOwnGateway) {
+  create_interface(1, 1500);
+  run_command("ip address add fd00::2/64 dev lte0 nodad");
+  for (const auto& [prefix, destination] : {std::pair("10.1.0.", "198.51.100.1"), {"fd00::", "2001:db8::1"}}) {
+    const auto get_address = [base = prefix](int host) { return fmt::format("{}{}", base, host); };
+    const auto get_route = [](const std::string& address, std::uint16_t port) {
+      return run_command(fmt::format("ip route get {} oif lte0 ipproto udp sport {} 2>&1 || true", address, port));
+    };
+    const auto uses_gateway = [&, address = destination](std::uint16_t port, int host) {
+      const std::string text = "via " + get_address(host) + " ";
+      return get_route(address, port).find(text) != std::string::npos &&
+             get_route(address, get_alternate_port(port)).find(text) != std::string::npos;
+    };
+    const LinkConfig lte{.name = "lte", .interface = "lte0", .port = 7470, .gateway = parse_address(get_address(1))};
+    LinkConfig satellite{.name = "sat", .interface = "lte0", .port = 7471, .gateway = parse_address(get_address(3))};
+    set_links({lte});
+    set_links({lte, satellite});
+    ASSERT_TRUE(run_until([&] { return uses_gateway(7470, 1) && uses_gateway(7471, 3); }));
+    run_command("ip route add default dev lte0 via " + get_address(8));
+    EXPECT_TRUE(uses_gateway(7470, 1) && uses_gateway(7471, 3));
+    EXPECT_TRUE(uses_gateway(7472, 8));
+    EXPECT_THAT(get_route(get_address(9), 7471), Not(HasSubstr("via")));
+    run_command("ip route delete default dev lte0 via " + get_address(8));
+
+    satellite.gateway = parse_address(get_address(4));
+    set_links({lte, satellite});
+    ASSERT_TRUE(run_until([&] { return uses_gateway(7470, 1) && uses_gateway(7471, 4); }));
+    set_links({satellite});
+    ASSERT_TRUE(run_until([&] { return uses_gateway(7471, 4); }));
+    set_links({});
+    EXPECT_THAT(run_command("ip rule; ip -6 rule; ip route show table all"),
+                AllOf(Not(HasSubstr("lte0 ipproto")), Not(HasSubstr("sport")), Not(HasSubstr("via"))));
+  }
+}
+
 TEST_F(LinkManagerTest, PassesTheLooseReversePathFilterWithoutADefaultRoute) {
   run_command("echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter");
   const auto accepts_packets = [](const std::string& local) {
