@@ -78,9 +78,14 @@ void add_bulk_alerts(const Snapshot& snapshot, Alerts& alerts) {
   std::set<std::string_view> configured_names;
   for (const PeerStatus& peer : snapshot.engine.peers) configured_names.insert(peer.name);
   for (const BulkPeerStatus& peer : bulk.peers) {
-    if (peer.usage.stored.count > 0 && !configured_names.contains(peer.name)) {
+    if (peer.usage.stored.count + peer.usage.expired.count > 0 && !configured_names.contains(peer.name)) {
       alerts[{Severity::kWarning, Topic::kBulk, "messages wait for a peer that is not configured",
               "configure it again, or purge them; after a restore, start with the peer names that the backup had"}]
+          .peers.push_back(peer.name);
+    }
+    if (peer.usage.inbox.count > 0 && !configured_names.contains(peer.name)) {
+      alerts[{Severity::kWarning, Topic::kBulk, "unread messages are from a peer that is not configured",
+              "read them under that name, or purge them; `kestrel bulk list` names their streams"}]
           .peers.push_back(peer.name);
     }
     if (peer.is_inbox_closed) {
