@@ -10,6 +10,9 @@ advanced. Later it takes two packets of one source with rising sequence numbers.
 The first version compared a packet with the last eight headers, and a reviewer (a model) showed that nine talkers on one socket never matched. A new source is now hardly
 evidence against RTP (`KeepsTheClassOfRtpWhoseSourcesTakeTurns`).
 
-**Cost.** One opaque flow in ten still has its first datagram in a media class, and rarely the next few. RTP after other datagrams has its first packet in `default`.
+A second tester showed that MessagePack records, each a new source, then stayed video for 1,024 datagrams. A header that continues no stream now counts only for 500 ms, and only without
+a CSRC list, which every MessagePack map seems to have (`FlowStartTest`).
+
+**Cost.** An opaque flow that starts like an RTP header still has its first datagram in a media class, and rarely the next few. RTP after other datagrams, or from a mixer, has its first packet in `default`.
 
 **Tests.** `MediaDetectorTest.TakesNoOpaqueFlowForMediaBeyondItsStart` and `FindsRtpAfterOtherDatagramsAndKeepsItsClass`.

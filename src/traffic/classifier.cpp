@@ -150,9 +150,11 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
     const MavlinkFlow& mavlink = flow.mavlink->flow;
     const bool is_multicast = info.key.destination.is_multicast();
     if (!result.is_configured) {
-      // A receiver refuses a command under a group key, which only the command class does not use.
-      result.traffic_class = is_multicast && mavlink.has_command() ? TrafficClass::kCommand
-                                                                   : mavlink.get_datagram_class(info.payload.size());
+      // A receiver refuses a command under a group key, which only the command class does not use. It judges each
+      // datagram alone.
+      const bool is_group_command = is_multicast && (mavlink.has_command() || has_mavlink_command(info.payload));
+      result.traffic_class =
+          is_group_command ? TrafficClass::kCommand : mavlink.get_datagram_class(info.payload.size());
       if (result.traffic_class == TrafficClass::kPosition && mavlink.has_only_transfers() &&
           flow.mavlink->detect_download(info.payload.size(), now)) {
         if (mavlink.may_be_overtaken()) {
@@ -173,7 +175,7 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
   // Nor is the content: a run of floating-point numbers can have a transport stream's synchronization bytes.
   if (!result.is_configured) result.traffic_class = get_udp_class(info, flow.media.get_kind());
   const MediaKind media_kind = expects_media || result.traffic_class == TrafficClass::kVideo
-                                   ? flow.media.detect_kind(info.payload, expects_media)
+                                   ? flow.media.detect_kind(info.payload, expects_media, now)
                                    : MediaKind::kUnknown;
   if (!result.is_configured) result.traffic_class = get_udp_class(info, media_kind);
   if (result.traffic_class == TrafficClass::kPosition) traits = get_cot_traits(info.payload);
@@ -191,10 +193,7 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
 
 bool Classifier::is_command(const PacketInfo& info) const {
   if (const Rule* rule = find_rule(info)) return rule->traffic_class == TrafficClass::kCommand;
-  if (info.key.protocol != kProtocolUdp || !may_be_mavlink(info)) return false;
-  MavlinkFlow flow;
-  flow.parse_datagram(info.payload);
-  return flow.has_command();
+  return info.key.protocol == kProtocolUdp && may_be_mavlink(info) && has_mavlink_command(info.payload);
 }
 
 std::optional<Bytes> Classifier::build_radio_status(const FlowKey& flow, double fill_ratio, TimePoint now) {

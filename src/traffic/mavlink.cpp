@@ -49,13 +49,14 @@ std::optional<MavlinkFrame> parse_frame(ByteView bytes) {
       .checksum = get_available_bytes(header_size + payload_size, kChecksumSize)};
 }
 
-bool has_only_whole_frames(ByteView bytes) {
+// Returns what follows the whole frames at the start of `bytes`.
+ByteView skip_whole_frames(ByteView bytes) {
   while (!bytes.empty() && may_start_frame(bytes)) {
     const std::optional<MavlinkFrame> frame = parse_frame(bytes);
-    if (!frame || frame->size > bytes.size()) return false;
+    if (!frame || frame->size > bytes.size()) break;
     bytes = bytes.subspan(frame->size);
   }
-  return bytes.empty();
+  return bytes;
 }
 
 // CRC-16/MCRF4XX, in the byte order of a frame.
@@ -135,12 +136,17 @@ bool MavlinkFrame::is_verified_heartbeat() const {
 
 std::size_t MavlinkParser::parse_datagram(ByteView datagram,
                                           absl::FunctionRef<void(const MavlinkFrame&)> handle_frame) {
-  const bool is_aligned = !datagram.empty() && has_only_whole_frames(datagram);
+  bool is_aligned = !datagram.empty() && skip_whole_frames(datagram).empty();
   Bytes joined = std::exchange(partial_frame_, {});
   ByteView bytes = datagram;
-  if (!joined.empty() && !is_aligned) {
+  if (!joined.empty()) {
     joined.insert(joined.end(), datagram.begin(), datagram.end());
-    bytes = joined;
+    // In a stream that cuts its frames, part of a payload looks like whole frames now and then.
+    if (is_aligned && has_joined_frame_ && run_length_ > 0) {
+      const ByteView rest = skip_whole_frames(joined);
+      is_aligned = !rest.empty() && !may_start_frame(rest);
+    }
+    if (!is_aligned) bytes = joined;
   }
   std::size_t skipped_size = 0;
   cuts_ = {};
@@ -154,6 +160,7 @@ std::size_t MavlinkParser::parse_datagram(ByteView datagram,
       return find_mavlink_message_type(frame->message_id) != nullptr && (has_successor || frame->size >= bytes.size());
     };
     if (!frame || !(is_aligned || run_length_ > 0 || starts_run())) {
+      has_false_start_ |= !has_skipped_bytes_ && run_length_ < kMinRunLength;
       run_length_ = 0;
       has_skipped_bytes_ = true;
       ++skipped_size;
@@ -164,7 +171,10 @@ std::size_t MavlinkParser::parse_datagram(ByteView datagram,
     handle_frame(*frame);
     if (frame->size > bytes.size()) break;
     ++run_length_;
-    if (bytes.size() > datagram.size()) cuts_.head_size = frame->size - (bytes.size() - datagram.size());
+    if (bytes.size() > datagram.size()) {
+      cuts_.head_size = frame->size - (bytes.size() - datagram.size());
+      has_joined_frame_ = true;
+    }
     bytes = bytes.subspan(frame->size);
   }
   cuts_.has_frame_boundary = bytes.size() <= datagram.size();
@@ -181,6 +191,15 @@ bool has_mavlink_heartbeat(ByteView datagram) {
     datagram = datagram.subspan(std::min(frame->size, datagram.size()));
   }
   return false;
+}
+
+bool has_mavlink_command(ByteView datagram) {
+  bool has_command = false;
+  MavlinkParser().parse_datagram(datagram, [&](const MavlinkFrame& frame) {
+    has_command |=
+        frame.get_kind() >= MavlinkKind::kCommand && (frame.is_reliable || frame.checksum.size() == kChecksumSize);
+  });
+  return has_command;
 }
 
 Bytes build_mavlink_frame(std::uint8_t sequence, std::uint8_t system_id, std::uint8_t component_id,

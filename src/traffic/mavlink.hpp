@@ -41,6 +41,9 @@ struct MavlinkCuts {
 
 class MavlinkParser {
  public:
+  // Random bytes rarely resemble a run of this many frames.
+  static constexpr std::size_t kMinRunLength = 3;
+
   // Calls `handle_frame` for each frame that has bytes in `datagram` and a complete header. A frame that spans
   // datagrams is thus reported with each. Returns the number of bytes that belong to no frame.
   std::size_t parse_datagram(ByteView datagram, absl::FunctionRef<void(const MavlinkFrame&)> handle_frame);
@@ -48,6 +51,8 @@ class MavlinkParser {
   // Returns how many complete frames have followed each other with no other bytes between them.
   [[nodiscard]] std::size_t get_run_length() const { return run_length_; }
   [[nodiscard]] bool has_partial_frame() const { return !partial_frame_.empty(); }
+  // Bytes of no frame came before the first run, so the frames before them may have been part of a payload.
+  [[nodiscard]] bool has_false_start() const { return has_false_start_; }
   // Of the last datagram. Valid only if none of its bytes was skipped.
   [[nodiscard]] const MavlinkCuts& get_cuts() const { return cuts_; }
 
@@ -56,11 +61,17 @@ class MavlinkParser {
   MavlinkCuts cuts_;
   std::size_t run_length_ = 0;
   bool has_skipped_bytes_ = false;
+  bool has_false_start_ = false;
+  bool has_joined_frame_ = false;  // A frame has been completed from several datagrams.
 };
 
 // Returns whether the frames at the start of `datagram` include a heartbeat whose checksum is valid. A search at every
 // offset would also find one in a file that contains a telemetry log.
 bool has_mavlink_heartbeat(ByteView datagram);
+
+// Returns whether `datagram`, taken alone, has a command or control message. After bytes of no frame, only a whole
+// message counts, because a payload often resembles the start of one.
+bool has_mavlink_command(ByteView datagram);
 
 // Returns an unsigned MAVLink 1 frame, which every receiver accepts. `checksum_seed` is the message's CRC_EXTRA.
 Bytes build_mavlink_frame(std::uint8_t sequence, std::uint8_t system_id, std::uint8_t component_id,

@@ -7,7 +7,7 @@ namespace {
 
 // Random bytes resemble a run of frames now and then, so after this many datagrams only a checksum is evidence.
 constexpr std::size_t kProbeDatagramCount = 16;
-constexpr std::size_t kMinRunLength = 3;
+constexpr std::size_t kMinRunLength = MavlinkParser::kMinRunLength;
 // The end of a frame and a run, all of the largest size.
 constexpr std::size_t kMaxProbeSize = (kMinRunLength + 1) * 280;
 // Above any request or mission item.
@@ -17,6 +17,7 @@ constexpr std::size_t kMaxStateKeyCount = 512;
 constexpr std::size_t kMaxControllerCount = 64;
 constexpr std::uint32_t kHeartbeatId = 0;
 constexpr std::uint32_t kCommandAckId = 77;
+constexpr std::uint8_t kAutopilotComponentId = 1;
 
 }  // namespace
 
@@ -40,6 +41,7 @@ void MavlinkFlow::parse_datagram(ByteView datagram) {
   }
   if (!is_recognized_) {
     vehicle_systems_.reset();
+    state_systems_.reset();
     has_ground_station_ = has_controller_ = has_control_stream_ = false;
   } else if (has_controller_) {
     traffic_class_ = TrafficClass::kCommand;
@@ -62,13 +64,20 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   has_failsafe_frame_ |= frame.message_id == kHeartbeatId || frame.message_id == kCommandAckId;
   if (kind == kState) handle_state(frame.compute_state_key());
 
+  if (parser_.has_false_start() && !std::exchange(has_discarded_start_, true)) {
+    controllers_.clear();
+    has_controller_ = has_control_stream_ = false;
+  }
   // While the parser resynchronizes, payload bytes can pass for a frame, which must not change the class.
   if (!frame.is_reliable) return;
-  constexpr std::uint8_t kAutopilotComponentId = 1;
   if (frame.is_from_ground_station()) {
     has_ground_station_ = true;
   } else if (kind <= kEvent && frame.component_id == kAutopilotComponentId) {
     vehicle_systems_.set(frame.system_id);
+    if (kind == kState && !state_systems_.test(frame.system_id)) {
+      state_systems_.set(frame.system_id);
+      remove_vehicle_controllers(frame.system_id);
+    }
   }
   // A vehicle's commands to its own camera or gimbal are copied into its telemetry, and its autopilot echoes the
   // sticks.
@@ -79,10 +88,31 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
   has_control_stream_ |= is_control;
   const std::pair sender(frame.system_id, frame.component_id);
   const bool is_controller = is_control || is_command || frame.is_from_ground_station();
-  if (is_controller && controllers_.size() < kMaxControllerCount) controllers_.insert(sender);
+  if (is_controller && controllers_.size() < kMaxControllerCount) {
+    Controller& controller = controllers_[sender];
+    controller.is_ground_station |= frame.is_from_ground_station();
+    controller.has_control |= is_control;
+    controller.has_command |= is_command;
+  }
   const bool is_routed = !is_controller && !controllers_.contains(sender);
   has_controller_frame_ |= !is_routed;
   has_signed_routed_frame_ |= is_routed && frame.is_signed;
+}
+
+// A flow can start with the vehicle's echo of the sticks, or with its command to its own camera.
+void MavlinkFlow::remove_vehicle_controllers(std::uint8_t system_id) {
+  if (controllers_.size() == kMaxControllerCount) return;  // Further senders are unknown.
+  const std::size_t removed_count = std::erase_if(controllers_, [&](const auto& entry) {
+    const auto& [sender, controller] = entry;
+    return sender.first == system_id && !controller.is_ground_station &&
+           (sender.second == kAutopilotComponentId || !controller.has_control);
+  });
+  if (removed_count == 0) return;
+  has_controller_ = has_control_stream_ = false;
+  for (const auto& [sender, controller] : controllers_) {
+    has_controller_ |= controller.has_control || controller.has_command;
+    has_control_stream_ |= controller.has_control;
+  }
 }
 
 // A datagram is thinned as its rarest state is, so that frequent state beside it does not stand for that.

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <bitset>
+#include <map>
 #include <optional>
-#include <set>
 #include <unordered_map>
 
 #include "base/identifiers.hpp"
@@ -40,8 +40,16 @@ class MavlinkFlow {
   [[nodiscard]] PacketTraits get_traits(TrafficClass traffic_class) const;
 
  private:
+  // Why a sender counts as a controller.
+  struct Controller {
+    bool is_ground_station = false;
+    bool has_control = false;
+    bool has_command = false;
+  };
+
   [[nodiscard]] bool is_aligned() const { return !has_skipped_bytes_ && !has_split_frames_; }
   void handle_frame(const MavlinkFrame& frame);
+  void remove_vehicle_controllers(std::uint8_t system_id);
   void handle_state(std::uint64_t key);
 
   MavlinkParser parser_;
@@ -50,15 +58,17 @@ class MavlinkFlow {
   bool is_recognized_ = false;
   std::optional<TrafficClass> traffic_class_;
   std::bitset<256> vehicle_systems_;
+  std::bitset<256> state_systems_;  // Whose autopilot has sent state.
   bool has_ground_station_ = false;
   bool has_controller_ = false;
   bool has_control_stream_ = false;
+  bool has_discarded_start_ = false;  // The controllers from before the parser's false start are forgotten.
   // A whole frame that arrives between the two parts of another corrupts that one.
   bool has_split_frames_ = false;
   // A controller's frame has shared a datagram with a signed one of another sender, which it would take along.
   bool has_mixed_signed_senders_ = false;
   // The system and component of each ground station, and of each sender of control messages or commands.
-  std::set<std::pair<std::uint8_t, std::uint8_t>> controllers_;
+  std::map<std::pair<std::uint8_t, std::uint8_t>, Controller> controllers_;
   std::uint64_t datagram_index_ = 0;
   std::unordered_map<std::uint64_t, std::uint64_t> state_indexes_;  // Of the last datagram with each state key.
 

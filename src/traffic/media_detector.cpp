@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kSrtHeaderSize = 16;
 constexpr std::size_t kMaxSourceCount = 64;
 constexpr int kMaxDoubt = 1024;
+// However many sources share a flow, one that talks sends again sooner.
+constexpr Duration kMaxProvisionalTime = 500ms;
 
 bool is_audio_payload_type(std::uint8_t payload_type) {
   constexpr std::uint8_t kLastStaticAudioType = 23;
@@ -28,8 +30,8 @@ bool is_session_control(ByteView datagram) {
 
 }  // namespace
 
-MediaKind MediaDetector::detect_kind(ByteView datagram, bool expects_media) {
-  if (expects_media && (kind_ == MediaKind::kUnknown || is_provisional_)) verify_rtp_stream(datagram);
+MediaKind MediaDetector::detect_kind(ByteView datagram, bool expects_media, TimePoint now) {
+  if (expects_media && (kind_ == MediaKind::kUnknown || is_provisional_)) verify_rtp_stream(datagram, now);
   if (kind_ == MediaKind::kRtpAudio && detect_rtp(datagram, false) == MediaKind::kRtpVideo) {
     kind_ = MediaKind::kRtpVideo;
   }
@@ -56,7 +58,7 @@ bool MediaDetector::detect_transport_stream(ByteView datagram, bool expects_medi
 }
 
 // One random datagram in ten has a valid RTP header.
-void MediaDetector::verify_rtp_stream(ByteView datagram) {
+void MediaDetector::verify_rtp_stream(ByteView datagram, TimePoint now) {
   constexpr std::uint16_t kMaxSequenceStep = 64;
   if (is_session_control(datagram)) return;
   has_rtp_stream_ = false;
@@ -65,7 +67,9 @@ void MediaDetector::verify_rtp_stream(ByteView datagram) {
     auto source = std::ranges::find(rtp_sources_, rtp->ssrc, &Header::stream_id);
     const bool is_known = source != rtp_sources_.end();
     has_rtp_stream_ = is_known && static_cast<std::uint16_t>(rtp->sequence - source->sequence - 1) < kMaxSequenceStep;
-    doubt = is_known ? kMaxDoubt / 8 : 1;
+    if (rtp_sources_.empty()) provisional_end_time_ = now + kMaxProvisionalTime;
+    // Only a mixer lists CSRCs, but a MessagePack map and a CBOR array start like such a header.
+    if (!rtp->has_csrc && now <= provisional_end_time_) doubt = is_known ? kMaxDoubt / 8 : 1;
     if (!is_known) {
       // The first half stays, so that any number of sources that take turns is found.
       if (rtp_sources_.size() == kMaxSourceCount) rtp_sources_.erase(rtp_sources_.begin() + kMaxSourceCount / 2);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.hpp"
 #include "traffic/ip_packet.hpp"
 
 namespace kestrel {
@@ -16,7 +17,7 @@ class MediaDetector {
   // A kind other than kUnknown is final, except that video can join audio. `expects_media` says that the port or DSCP
   // is one that media tools use. An RTP header at the start of the flow is then evidence, until the next datagrams fail
   // to continue its stream.
-  MediaKind detect_kind(ByteView datagram, bool expects_media);
+  MediaKind detect_kind(ByteView datagram, bool expects_media, TimePoint now);
   [[nodiscard]] MediaKind get_kind() const { return kind_; }
 
  private:
@@ -29,7 +30,7 @@ class MediaDetector {
 
   bool detect_srt(ByteView datagram);
   bool detect_transport_stream(ByteView datagram, bool expects_media);
-  void verify_rtp_stream(ByteView datagram);
+  void verify_rtp_stream(ByteView datagram, TimePoint now);
   MediaKind detect_rtp(ByteView datagram, bool expects_media);
 
   MediaKind kind_ = MediaKind::kUnknown;
@@ -37,8 +38,9 @@ class MediaDetector {
   bool is_provisional_ = false;  // kind_ rests on one RTP header.
   bool has_rtp_stream_ = false;  // The last datagram continued one of rtp_sources_.
   // Against RTP. A datagram without its header sets the maximum, a known source that does not advance adds an eighth
-  // of that, and a new source adds 1.
+  // of that, and a new source adds 1. One with a CSRC list, or after provisional_end_time_, sets the maximum too.
   int doubt_ = 0;
+  TimePoint provisional_end_time_;
   std::uint8_t remaining_start_distance_ = 0;  // In datagrams, within which a second start confirms a transport stream.
   std::vector<Header> rtp_sources_;            // The last header of each.
   bool has_split_frame_ = false;

@@ -7,7 +7,8 @@ std::optional<RtpPacket> parse_rtp_packet(ByteView datagram) {
   const std::uint8_t flags = reader.read_byte();
   const std::uint8_t marker_and_type = reader.read_byte();
   RtpPacket packet{.payload_type = static_cast<std::uint8_t>(marker_and_type & 0x7f),
-                   .has_marker = (marker_and_type & 0x80) != 0};
+                   .has_marker = (marker_and_type & 0x80) != 0,
+                   .has_csrc = (flags & 0xf) != 0};
   const bool is_rtcp = packet.payload_type >= 64 && packet.payload_type < 96;
   if (flags >> 6 != 2 || is_rtcp) return std::nullopt;
 

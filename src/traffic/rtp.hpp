@@ -10,6 +10,7 @@ namespace kestrel {
 struct RtpPacket {
   std::uint8_t payload_type = 0;
   bool has_marker = false;
+  bool has_csrc = false;
   std::uint16_t sequence = 0;
   std::uint32_t timestamp = 0;
   std::uint32_t ssrc = 0;

@@ -122,8 +122,8 @@ TEST_F(ClassifierTest, KeepsEstablishedFlowsDuringAFloodOfFlows) {
     expect_classes();
   }
   // A flow that starts while its class is full still has its state.
-  classify_udp("10.0.0.2:14551", make_mavlink_frame(kManualControl));
-  EXPECT_EQ(classify_udp("10.0.0.2:14551", make_mavlink_frame(kAttitude, {.is_signed = true})).traffic_class, kCommand);
+  classify_udp("10.0.0.2:14551", make_mavlink_frame(kManualControl, {7, 191}));
+  EXPECT_EQ(classify_udp("10.0.0.2:14551", make_mavlink_frame(kAttitude, {7, 191})).traffic_class, kCommand);
 }
 
 TEST(FlowTableTest, BoundsItsSizeAndReusesExpiredEntries) {

@@ -1,0 +1,12 @@
+# A member refused 1 to 2% of an unaligned multicast MAVLink flow
+
+**Found by** an independent tester (a model), on a lossless link.
+
+**Cause.** A member refuses a command under a group key, and judges each datagram alone. Payload bytes near the end of one passed for the start of a command.
+
+**Fix.** After bytes of no frame, only a whole command counts. The sender applies the member's test too, and sends what still matches as a command, so nothing is refused.
+
+**Cost.** Under 0.1% of such datagrams take the `command` class, and can overtake others. A member does not find a command that follows other bytes and ends in the next datagram;
+it never found one that is cut inside its header.
+
+**Tests.** `FlowStartTest.MemberRefusesNoDatagram...` and `MemberFindsACommand...`.
