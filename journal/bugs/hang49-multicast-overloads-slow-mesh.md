@@ -40,11 +40,32 @@ Marking every frame as backlogged during a pause ended the late commands of an o
 | Eight talkers on 1.2 Mbit/s | 0.137 | 0.985 |
 | Eight vehicles' positions on 2 Mbit/s without broadcasts | 0.132 | 0.979 |
 
-**Still open.** The onset of an overload costs about half a second of commands, and several seconds if it is many times the link's rate. Commands can then be late.
-The case is `network-multicast-sudden-overload`. With the attempt at [delay probes](own-queue-taken-for-delay.md), which every path sent at once, the first row was 0.84.
-
-**Cost.** When another program's TCP first fills the link, group packets stop for a few seconds. Behind a buffer of 480 ms, 0.5 to 0.6 of the unicast copies of positions arrive,
-where 0.95 did (`network-multicast-positions-behind-deep-queue`). A rise of the delay by over 55 ms costs about a second of speech. After the jitter rises to 70 ms, some runs lose a third of the speech.
 The two messages of `LoadDetector` are new.
+
+## The onset, and relapses
+
+Counting the bytes of each kind of frame, and listing each sender's verdicts, found three more causes.
+
+| Cause | Change |
+| --- | --- |
+| A pacer read its acknowledgements only while a copy waited. Once a burst had left, nothing stopped its resends: 11 Mbit/s of them on a mesh of 2 Mbit/s. | `CopyQueue` polls while probes are out, and two overdue copies in a row suspend the resends. |
+| A new load grew by a factor of 2.6 for each sample, until the queue was 55 ms. | For its first 2 s, a limited rate has the thresholds of a regulated one. |
+| One sender took the others' queue for a longer delay or for another program's, and resumed. The rest then saw a steady queue and followed, for the rest of the run. | Senders pause while the queue exceeds 55 ms. A steady delay must last longer with more senders if it is in both directions, and at least as long as itself. `ForeignQueueDetector` replaces the rule for a queue that returns. |
+
+Two families of drawn meshes have 4 to 21 nodes, and 1.2 to 4 times their rate in group traffic. These are 60 draws of each that were not used for tuning (simulator).
+
+| Commands on time | Before | After |
+| --- | --- | --- |
+| The load starts | 0.74, with 21 runs below 0.85 | 0.83, with 11 |
+| The rate falls | 0.88, with 16 runs below 0.85 | 0.95, with 3 |
+| `network-multicast-sudden-overload`, 16 seeds | 0.76, worst 0.36 | 0.97, worst 0.92 |
+
+Attempts that were worse: keeping the tolerance after a queue has drained removed the only way back from a wrong verdict. Pings at a fixed interval for each sender sustained
+the queue that they measured. The low thresholds for every limited rate cost 3% of the voice after a rise of the delay. A larger negligible share (1/8) undid the whole gain.
+
+**Still open.** The onset costs about half a second of commands, which is the time for the first signs to return. In a few runs a wrong verdict still keeps the queue.
+
+**Cost.** When another program's TCP first fills the link, group packets stop for a few seconds. A rise of the delay by over 55 ms costs about a second of speech, and more with more senders:
+positions after a rise fell from 0.994 to 0.983 of the run. Three talkers on 500 kbit/s get 0.91 of their voice through, where they got 0.92.
 
 **Tests.** `GroupOverloadTest`, and the scenarios `multicast-beside-bulk`, `multicast-one-way-rise` and `multicast-foreign-queue`.

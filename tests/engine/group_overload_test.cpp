@@ -79,6 +79,32 @@ TEST_F(GroupOverloadTest, CopiesOfPositionsLeaveRoomForCommands) {
   }
 }
 
+TEST_F(GroupOverloadTest, ManySendersThatStartTogetherCostCommandsOnce) {
+  has_broadcasts_ = false;
+  for (const auto& [node_count, rate_kbit] : {std::pair<std::size_t, double>(9, 900), {13, 1500}, {17, 2500}}) {
+    rate_kbit_ = rate_kbit;
+    start_nodes(node_count);
+    network_->loss = 0.1;
+    network_->run_for(10s);
+    run_traffic(node_count - 1, FieldNetwork::kPositionPort, 900, 25);
+    EXPECT_GE(count_timely_commands(), 400) << node_count;
+  }
+}
+
+TEST_F(GroupOverloadTest, VoiceContinuesAfterTheJitterRises) {
+  for (const bool has_broadcasts : {true, false}) {
+    for (const Duration jitter : {60ms, 75ms, 90ms}) {
+      has_broadcasts_ = has_broadcasts;
+      jitter_ = 2ms;
+      start_nodes(7);
+      run_traffic(1, FieldNetwork::kVoicePort, 60, 1);
+      jitter_ = jitter;
+      run_traffic(1, FieldNetwork::kVoicePort, 60, 1);
+      EXPECT_GE(network_->hosts[4].arrivals.size(), 425) << jitter / 1ms << " ms, broadcasts: " << has_broadcasts;
+    }
+  }
+}
+
 TEST_F(GroupOverloadTest, SeveralTalkersContinueAfterTheDelayRises) {
   for (const auto& [delay, jitter, has_broadcasts] : {std::tuple(35ms, 24ms, true),
                                                       {45ms, 14ms, true},

@@ -9,8 +9,6 @@ namespace {
 constexpr double kInitialMediumRate = 200'000;
 constexpr double kMinInitialRate = 8000;
 constexpr double kMaxInitialRate = 64'000;
-// In bytes: the headers of a copy and of its acknowledgement.
-constexpr std::size_t kCopyOverhead = 100;
 constexpr Duration kMinTimerInterval = 2ms;
 // For one member. A longer queue is served as if its first packet had timed out.
 constexpr std::size_t kMaxQueueLength = 256;
@@ -128,6 +126,10 @@ void CopyQueue::send_due_copies() {
   }
   for (Queues* queues : {&urgent_queues_, &voice_queues_, &position_queues_}) {
     std::erase_if(*queues, [](const auto& entry) { return entry.second.empty(); });
+  }
+  // The pacer must also stop the resends of copies that have left.
+  if (std::ranges::any_of(pacers_, [](const auto& entry) { return entry.second.has_probes(); })) {
+    timer_.schedule(node_.now + GroupPacer::kPollInterval);
   }
 }
 

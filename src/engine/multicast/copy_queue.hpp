@@ -5,6 +5,9 @@
 
 namespace kestrel {
 
+// In bytes: the headers of a copy and of its acknowledgement.
+inline constexpr std::size_t kCopyOverhead = 100;
+
 void count_copy_drop(const ConnectionState& member, TrafficClass traffic_class, DropReason reason);
 
 class CopyQueue {

@@ -50,23 +50,41 @@ constexpr Duration kMinDecreaseInterval = 100ms;
 constexpr double kMinEpisodeShare = 0.1;  // Of the congested rate.
 constexpr Duration kDrainedDelay = 20ms;
 constexpr Duration kMaxPause = 100ms;
-// A queue of group packets drains or grows in this time. A longer delay stays within the range of its jitter.
-constexpr Duration kSteadyDuration = 300ms;
+// A queue of group packets drains or grows. A longer delay stays within the range of its jitter.
 constexpr Duration kSteadyRange = 30ms;
-constexpr Duration kEpisodeProbeInterval = 30ms;
+
+// The pings of all senders together must not sustain a queue, so these intervals grow with their number.
+constexpr Duration kMinProbeInterval = 30ms;
+constexpr Duration kEpisodeProbeIntervalPerSender = 12ms;
+constexpr Duration kPingPairIntervalPerSender = 20ms;
 constexpr Duration kMinPingDelay = 30ms;
+// A longer delay is neither jitter nor a run of losses.
+constexpr Duration kMaxSearchDelay = 130ms;
+constexpr Duration kJitterSearchDuration = 1s;
+constexpr Duration kJitterRenewalInterval = 500ms;
 
 constexpr Duration kLongQueueDelay = 45ms;
 constexpr Duration kMaxReturnInterval = 3s;
 constexpr double kReturnDecreaseFactor = 0.3;
+// For each of a few senders.
 constexpr double kMaxNegligibleRate = 3000;
+// For all senders together: a rate, or a share of one sender's rate before the first episode.
+constexpr double kNegligibleRate = 5000;
+constexpr double kNegligibleShare = 1.0 / 16;
+// Of that earlier rate, once the queue counts as other traffic's.
+constexpr double kRestoredShare = 0.25;
+constexpr Duration kMaxSampleGap = 2s;
 constexpr Duration kMaxPromptForeignDelay = 120ms;
+// Voice could meet its deadline at a shorter delay, so it waits for only this many senders to yield.
+constexpr double kMaxPromptSenderCount = 4;
 constexpr double kForeignHeadroom = 1.5;
 // Several cycles of a TCP sender.
 constexpr Duration kForeignQueueMemory = 15s;
 
 constexpr Duration kPacerCredit = 10ms;
 constexpr Duration kRampMemory = 300ms;
+// A rate that limits a new load grows to it within this time.
+constexpr Duration kRampDuration = 2s;
 constexpr Duration kRecentLimit = 100ms;
 constexpr Duration kMaxSampleInterval = 200ms;
 constexpr Duration kOverloadHangover = 50ms;
@@ -84,6 +102,7 @@ GroupPacer::GroupPacer(NodeContext& node, const PeerList& peers, LoadDetector& l
     : node_(node),
       peers_(peers),
       load_detector_(load_detector),
+      medium_(load_detector.get_medium(link)),
       link_(link),
       initial_rate_(initial_rate),
       state_{initial_rate},
@@ -148,16 +167,18 @@ void GroupPacer::add_bytes(std::size_t byte_count) {
   if (has_recent_queue() || pacer_.get_ready_time() <= node_.now) {
     pacer_.add_bytes(static_cast<double>(byte_count), node_.now);
   }
+  if (node_.now - send_time_ > kQueueMemory) first_send_time_ = node_.now;
   if (node_.now - std::exchange(send_time_, node_.now) > 2 * kSendRatePeriod) send_start_ = node_.now;
   sent_bytes_.add_value(static_cast<double>(byte_count), node_.now);
 }
 
-void GroupPacer::add_probe(PeerId member) {
+void GroupPacer::add_probe(PeerId member, bool is_ping) {
+  medium_.jitter.add_probe(member, is_ping, node_.now);
   if (probes_.size() < kMaxProbeCount) probes_.push_back({member, node_.now, get_send_rate()});
 }
 
 void GroupPacer::add_inbound_sample(PeerId source, Duration queue_delay) {
-  inbound_delays_ = {queue_delay - get_delay_rise(source), inbound_delays_[0]};
+  inbound_delays_ = {queue_delay - get_delay_rise(source) - get_jitter(), inbound_delays_[0]};
   inbound_time_ = node_.now;
 }
 
@@ -167,24 +188,65 @@ void GroupPacer::mark_limited() {
     return;
   }
   limit_time_ = node_.now;
+  if (!has_recent_queue() && node_.now - first_send_time_ < kRampDuration) ramp_time_ = node_.now;
   const PeerPath* path = is_regulating() ? find_path(sampled_probe_.member) : nullptr;
   if (path != nullptr) path->link.get_overhead_budget().suspend_group_resends(node_.now + kSaturationHangover);
 }
 
 void GroupPacer::update_rate() {
+  update_jitter();
   read_acknowledgements();
   review_overdue_probes();
   if ((has_recent_queue() || mean_delay_ > to_seconds(kBusyDelay)) && pause_end_ <= node_.now &&
       find_path(sampled_probe_.member) != nullptr) {
     load_detector_.send_query(link_, sampled_probe_.member);
   }
+  // Only a queue that outlasts every sender's pause can be another's.
+  if (episode_ && is_regulating() && latest_delay_ > kDefaultThresholds.probe_delay + get_tolerance() &&
+      has_many_senders()) {
+    pause_sending(kPollInterval);
+  }
+  send_due_ping_pair();
+  send_due_ping();
+}
+
+void GroupPacer::send_due_ping() {
+  const TimePoint now = node_.now;
   if (probes_.empty()) {
-    // A low rate leaves too few probes to show how the episode ends.
-    if (episode_ && node_.now - sample_time_ >= kEpisodeProbeInterval) send_ping(sampled_probe_.member);
-  } else if (get_overdue_duration(probes_.size() - 1) > (node_.now - probes_.front().send_time) / 4 + kMinPingDelay) {
-    // The probes may all be lost, and nothing follows them during a pause.
+    if (!episode_ && !foreign_detector_) return;
+    // A low rate leaves too few probes to show how the queue changes.
+    const Duration interval = scale_duration(episode_ ? kEpisodeProbeIntervalPerSender : kMinProbeInterval,
+                                             medium_.get_weighted_sender_count());
+    if (now - sample_time_ >= std::max(kMinProbeInterval, interval)) {
+      send_ping(sampled_probe_.member);
+    }
+    return;
+  }
+  // The probes may all be lost, and nothing follows them during a pause. Their resends wait for an answer too.
+  const bool may_be_lost = !has_recent_queue() && latest_delay_ <= kMinConfirmingDelay &&
+                           get_overdue_duration(1) > 0us && get_overdue_duration(0) < kMaxSearchDelay &&
+                           now - probes_.back().send_time >= kMinProbeInterval;
+  if (may_be_lost || get_overdue_duration(probes_.size() - 1) > (now - probes_.front().send_time) / 4 + kMinPingDelay) {
     send_ping(probes_.back().member);
   }
+}
+
+void GroupPacer::send_due_ping_pair() {
+  const TimePoint now = node_.now;
+  const bool is_searching = now - first_episode_time_ < kJitterSearchDuration ||
+                            (has_recent_queue() && medium_.jitter.is_jitter_suspected(now)) ||
+                            (foreign_detector_ && foreign_detector_->has_queue());
+  const Duration interval = is_searching
+                                ? scale_duration(kPingPairIntervalPerSender, std::max(2.0, medium_.get_sender_count()))
+                                : kJitterRenewalInterval;
+  const auto pair = medium_.jitter.get_probe_pair();
+  if (!pair || (!is_searching && jitter_ == 0us) || now - ping_pair_time_ < interval ||
+      now - std::max(send_time_, limit_time_) > kJitterSearchDuration || latest_delay_ > kMaxSearchDelay ||
+      get_overdue_duration(0) > kMaxSearchDelay) {
+    return;
+  }
+  ping_pair_time_ = now;
+  for (const PeerId member : *pair) send_ping(member);
 }
 
 void GroupPacer::send_ping(PeerId member) {
@@ -193,7 +255,23 @@ void GroupPacer::send_ping(PeerId member) {
   peers_[to_index(member)]->get_connection()->request_ping(*path);
   peers_[to_index(member)]->schedule_pass();
   if (probes_.size() == kMaxProbeCount) probes_.pop_back();
-  add_probe(member);
+  add_probe(member, true);
+}
+
+void GroupPacer::update_jitter() {
+  const auto find_sample = [&](PeerId member) -> std::optional<JitterDetector::Sample> {
+    const PeerPath* path = find_path(member);
+    if (path == nullptr) return std::nullopt;
+    return {{path->model.get_acknowledged_send_time(),
+             std::max(0us, path->model.delay.get_latest_queue_delay() - get_delay_rise(member))}};
+  };
+  medium_.jitter.read_samples(find_sample, node_.now);
+  if (std::exchange(jitter_, get_jitter()) >= get_jitter() || !has_recent_queue()) return;
+  // The recent episodes took this jitter for a queue.
+  state_ = uncongested_state_;
+  set_rate(state_.rate);
+  episode_.reset();
+  latest_delay_ = 0us;
 }
 
 // The lowest delay counts, so that one member's own queue slows no other.
@@ -214,14 +292,14 @@ void GroupPacer::read_acknowledgements() {
     end = std::next(probe);
   }
   probes_.erase(probes_.begin(), end);
-  if (min_delay) add_sample(*min_delay, send_time);
+  if (min_delay) add_sample(std::max(0us, *min_delay - jitter_), send_time);
 }
 
 std::optional<Duration> GroupPacer::get_overdue_duration(std::size_t index) const {
   const PeerPath* path = index < probes_.size() ? find_path(probes_[index].member) : nullptr;
   if (path == nullptr) return std::nullopt;
   const DelayEstimator& delay = path->model.delay;
-  const Duration rise = get_delay_rise(probes_[index].member);
+  const Duration rise = get_delay_rise(probes_[index].member) + jitter_;
   // Acknowledgements may return on a slower link. On a shared medium they wait in the same queue as the probes.
   const Duration round_trip =
       std::max(delay.get_min_round_trip().value_or(0us) + 2 * (delay.get_jitter() + rise),
@@ -237,14 +315,17 @@ void GroupPacer::review_overdue_probes() {
   if (inbound_delay > thresholds.inbound_delay + get_tolerance() &&
       (latest_delay_ > kMinConfirmingDelay || get_overdue_duration(0) > 0us)) {
     pause_sending(kPollInterval);
-    decrease_rate(inbound_delay, now - inbound_delay - kEpisodeProbeInterval);
+    decrease_rate(inbound_delay, now - inbound_delay - kMinProbeInterval);
   }
   if (probes_.empty()) return;
   const PeerPath& path = *find_path(probes_.front().member);
   if (!is_regulating() && now - path.link.receive_time > kMaxQueuedSilence) return;
-  const double loss = path.model.loss.get_loss();
-  const std::size_t index = thresholds.overdue_index + static_cast<std::size_t>(kOverdueIndexPerLoss * loss);
-  if (get_overdue_duration(index) > thresholds.overdue_duration + 2 * get_tolerance()) {
+  const auto loss_count = static_cast<std::size_t>(kOverdueIndexPerLoss * path.model.loss.get_loss());
+  // So many copies in a row are probably queued, and their resends would multiply the queue before the pause starts.
+  if (get_overdue_duration(1 + loss_count) > 0us) {
+    path.link.get_overhead_budget().suspend_group_resends(now + kPollInterval);
+  }
+  if (get_overdue_duration(thresholds.overdue_index + loss_count) > thresholds.overdue_duration + 2 * get_tolerance()) {
     pause_sending(kPollInterval);
   }
 }
@@ -258,10 +339,12 @@ void GroupPacer::pause_sending(Duration duration) {
 
 void GroupPacer::add_sample(Duration delay, TimePoint send_time) {
   const Thresholds& thresholds = get_thresholds(is_regulating() || is_ramping());
+  if (node_.now - sample_time_ > kMaxSampleGap) foreign_detector_.reset();
   const Duration interval = std::min(kMaxSampleInterval, node_.now - std::exchange(sample_time_, node_.now));
   update_average(mean_delay_, to_seconds(delay), kErrorWeight);
   // One sample may have met a burst.
   const Duration lasting_delay = std::min(delay, std::exchange(latest_delay_, delay));
+  if (accept_foreign_queue(delay, send_time)) return;
   if (episode_ && delay <= kDrainedDelay && send_time > episode_->start_time) {
     finish_episode();
   }
@@ -301,6 +384,11 @@ void GroupPacer::decrease_rate(Duration delay, TimePoint send_time) {
   const TimePoint now = node_.now;
   if (send_time < decrease_time_ || now - decrease_time_ < kMinDecreaseInterval) return;
   const double send_rate = std::min(get_rate(), std::max(sampled_probe_.send_rate, get_send_rate()));
+  if (!has_recent_queue()) {
+    uncongested_state_ = state_;
+    uncongested_send_rate_ = send_rate;
+    if (now - first_episode_time_ > kMaxReturnInterval) first_episode_time_ = now;
+  }
   if (!episode_) {
     episode_ = {state_, now, send_time, latest_delay_, latest_delay_, delay};
     state_.congested_rate = send_rate;
@@ -310,6 +398,16 @@ void GroupPacer::decrease_rate(Duration delay, TimePoint send_time) {
   state_.queue_time = state_.busy_time = decrease_time_ = now;
 }
 
+// A queue that the other senders share delays the acknowledgements too.
+bool GroupPacer::is_queue_shared(Duration delay) const {
+  const PeerPath* path = find_path(sampled_probe_.member);
+  if (path == nullptr) return true;
+  const DelayEstimator& estimator = path->model.delay;
+  const Duration reverse_delay = path->model.get_feedback_delay() - estimator.get_min_round_trip().value_or(0us) -
+                                 estimator.get_latest_queue_delay();
+  return reverse_delay > delay / 3;
+}
+
 bool GroupPacer::accept_steady_delay(Duration delay, TimePoint send_time) {
   Episode& episode = *episode_;
   if (std::chrono::abs(delay - episode.steady_delay) > kSteadyRange) {
@@ -317,7 +415,10 @@ bool GroupPacer::accept_steady_delay(Duration delay, TimePoint send_time) {
     episode.steady_delay = episode.min_delay = delay;
   }
   episode.min_delay = std::min(episode.min_delay, delay);
-  if (send_time - episode.steady_time < kSteadyDuration) return false;
+  double sender_count = is_queue_shared(delay) ? medium_.get_weighted_sender_count() : 1;
+  if (delay < kMaxPromptForeignDelay) sender_count = std::min(sender_count, kMaxPromptSenderCount);
+  // The longer a queue of group packets, the longer its peak.
+  if (send_time - episode.steady_time < std::max(get_yield_duration(sender_count), delay)) return false;
   default_delay_rise_ += episode.min_delay;
   for (auto& [member, rise] : delay_rises_) rise += episode.min_delay;
   latest_delay_ -= episode.min_delay;
@@ -330,14 +431,14 @@ bool GroupPacer::accept_steady_delay(Duration delay, TimePoint send_time) {
   return true;
 }
 
-// A queue of group packets returns only after seconds of growth. One that returns at once lowers the rate sharply, and
-// one that returns at the minimum rate is other traffic's.
+// A queue of group packets returns only after seconds of growth. One that returns at once lowers the rate sharply.
+// With few senders, one that returns at the minimum rate is other traffic's.
 void GroupPacer::finish_episode() {
   const Episode episode = *std::exchange(episode_, std::nullopt);
   foreign_time_ = kDistantPast;
   if (episode.max_delay <= kLongQueueDelay && episode.previous_state.rate > kNearMinRate) return;
   if (node_.now - std::exchange(overload_time_, node_.now) > kMaxReturnInterval) return;
-  if (episode.previous_state.rate <= kMaxNegligibleRate) {
+  if (episode.previous_state.rate <= kMaxNegligibleRate && !has_many_senders()) {
     return tolerate_queue(std::max(episode.max_delay, kLongQueueDelay));
   }
   if (load_detector_.has_load(link_)) return;
@@ -345,8 +446,28 @@ void GroupPacer::finish_episode() {
   state_.congested_rate = state_.rate;
 }
 
+bool GroupPacer::accept_foreign_queue(Duration delay, TimePoint send_time) {
+  const double sender_count = medium_.get_weighted_sender_count();
+  const double negligible_rate =
+      std::max(kNearMinRate, std::max(kNegligibleRate, kNegligibleShare * uncongested_send_rate_) / sender_count);
+  const bool is_paused = episode_ && pause_end_ > node_.now - kPollInterval;
+  if (!has_recent_queue() || (state_.rate > negligible_rate && !is_paused)) {
+    foreign_detector_.reset();
+    return false;
+  }
+  if (!foreign_detector_) foreign_detector_.emplace(node_.now);
+  const std::optional<Duration> peak_delay = foreign_detector_->add_sample(
+      {send_time, delay, sender_count, medium_.get_inbound_bytes(), negligible_rate}, node_.now);
+  if (!peak_delay) return false;
+  foreign_detector_.reset();
+  episode_.reset();
+  tolerate_queue(*peak_delay);
+  set_rate(std::max(state_.rate, kRestoredShare * uncongested_send_rate_));
+  return true;
+}
+
 void GroupPacer::tolerate_queue(Duration delay) {
-  foreign_delay_ = scale_duration(delay, kForeignHeadroom);
+  foreign_delay_ = std::max(get_tolerance(), scale_duration(delay, kForeignHeadroom));
   foreign_time_ = node_.now;
   state_ = {state_.rate};
 }

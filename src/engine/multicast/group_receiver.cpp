@@ -172,6 +172,12 @@ void GroupReceiver::handle_grant(PeerId peer, ByteView message) {
   change_subscription(*source);
 }
 
+// A sender's other members are probably this node's too.
+void GroupReceiver::record_inbound_load(PeerId sender, LinkId link, std::size_t size, bool is_copy) {
+  members_.get_load_detector().get_medium(link).add_inbound_packet(
+      sender, size * (is_copy ? members_.get_member_count() : 1), node_.now);
+}
+
 void GroupReceiver::handle_unicast_packet(const Delivery& delivery) {
   if (members_.get_load_detector().handle_message(delivery)) return;
   std::optional<GroupPacket> packet = decode_group_packet(delivery.bytes);
@@ -180,6 +186,7 @@ void GroupReceiver::handle_unicast_packet(const Delivery& delivery) {
   }
   Source* source = find_source(delivery.peer);
   if (source == nullptr) return node_.count_rejected_frame(FrameError::kMalformed);
+  record_inbound_load(delivery.peer, delivery.link, delivery.bytes.size() + kCopyOverhead, true);
   if (packet->origin) return add_repeated_packet(*source, *packet, delivery.link);
   source->own_copy_time = node_.now;
   // While broadcasts arrive too, they may still bring the packets before this one.
@@ -305,6 +312,9 @@ void GroupReceiver::handle_broadcast_frame(const ReceivedFrame& received) {
       if (Broadcaster* broadcaster = members_.find_broadcaster(received.link.get_id(), is_directed)) {
         broadcaster->add_inbound_sample(source.peer.get_id(), queue_delay);
       }
+    }
+    if (!frame->entries.empty()) {
+      record_inbound_load(source.peer.get_id(), received.link.get_id(), received.bytes.size(), frame->is_directed);
     }
     // The sender learns of a queue only after the gaps that it causes.
     if (queue_delay <= kCongestedQueueDelay) source.prompt_time = node_.now;

@@ -89,6 +89,7 @@ class GroupReceiver {
   [[nodiscard]] Subscription make_subscription(const Source& source) const;
   void review_source(Source& source);
   void review_medium();
+  void record_inbound_load(PeerId sender, LinkId link, std::size_t size, bool is_copy);
   void handle_loss(PeerId origin);
   void track_link(Source& source, const GroupFrame& frame, LinkId local_link);
   void add_repeated_packet(const Source& repeater, const GroupPacket& packet, LinkId link);

@@ -18,6 +18,7 @@ constexpr Duration kRenewalInterval = 500ms;
 void LoadDetector::measure_own_load() {
   const TimePoint now = node_.now;
   if (now - measurement_time_ < kMinMeasurementInterval) return;
+  for (auto& [link, load] : links_) load.medium.expire_senders(now);
   std::uint64_t byte_count = 0;
   for (const TrafficClass traffic_class : {TrafficClass::kVideo, TrafficClass::kDefault, TrafficClass::kBulk}) {
     byte_count += node_.counters[to_index(traffic_class)].delivered_bytes;

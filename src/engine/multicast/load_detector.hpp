@@ -3,6 +3,7 @@
 // Those classes keep a short queue and fill what others give up, so group packets must not yield to that queue.
 #pragma once
 
+#include "engine/multicast/shared_medium.hpp"
 #include "engine/node/peer.hpp"
 
 namespace kestrel {
@@ -14,6 +15,7 @@ class LoadDetector {
   // Call about twice a second.
   void measure_own_load();
   [[nodiscard]] bool has_load(LinkId link) const;
+  SharedMedium& get_medium(LinkId link) { return links_[link].medium; }
   // Asks the member that last reported a load on `link`, or else `member`, unless a query has just left.
   void send_query(LinkId link, PeerId member);
   // Returns false if `delivery` is neither a query nor a report.
@@ -25,6 +27,7 @@ class LoadDetector {
     TimePoint report_time = kDistantPast;
     PeerId reporter{};
     TimePoint query_time = kDistantPast;
+    SharedMedium medium;
   };
 
   void send_message(PeerId peer, LinkId link, std::uint8_t type);
