@@ -15,6 +15,8 @@ constexpr Duration kVideoStartDuration = 3s;
 
 // Covers the interval of sparse commands, such as a heartbeat.
 constexpr Duration kCommandProtectionTime = 10s;
+// Of video beside commands on a slow path. No longer than a period in which DelayEstimator can confirm a longer route.
+constexpr Duration kMaxBusyDuration = 1s;
 // Outlasts a pause between two uploads.
 constexpr Duration kYieldDuration = 10s;
 // With less, each sender sees the others' queue in time.
@@ -67,10 +69,21 @@ SendForecast CongestionController::add_frame(std::size_t wire_size, Tier tier, T
   min_drain_time_ =
       std::max(min_drain_time_, now) +
       from_seconds(static_cast<double>(wire_size) / std::max(estimator_.get_capacity(), estimator_.get_bandwidth()));
+  if (estimator_.get_drain_time() <= now) busy_start_ = now;
   estimator_.add_frame(wire_size, now);
+  if (tier == Tier::kVideo) schedule_drain(now);
   const Duration own_queue_delay = estimator_.get_drain_time() - now;
   const bool is_load = tier == Tier::kVideo || (tier == Tier::kUrgent && !is_sparse(TrafficClass::kVoice, now));
-  return {own_queue_delay, is_load && own_queue_delay > get_queue_limit(now) * 2 / 3, is_paced};
+  const Duration limit = tier == Tier::kUrgent ? get_queue_limit(now) : get_load_queue_limit(now);
+  return {own_queue_delay, is_load && own_queue_delay > limit * 2 / 3, is_paced};
+}
+
+// A queue that never empties becomes part of the base delay, and the model then adds a new one on top of it. The path
+// stays idle for one queue limit, so that any frame of the next burst measures a lower base if there is one.
+void CongestionController::schedule_drain(TimePoint now) {
+  if (!has_video_beside_slow_commands(now) || now - busy_start_ < kMaxBusyDuration) return;
+  drain_end_ = estimator_.get_drain_time() + get_load_queue_limit(now);
+  busy_start_ = drain_end_;
 }
 
 void CongestionController::reserve_rate(double rate, double peak_rate, TimePoint now) {
@@ -86,6 +99,10 @@ void CongestionController::protect_commands(Duration slack, TimePoint now) {
 
 bool CongestionController::has_commands(TimePoint now) const { return now - command_time_ <= kCommandProtectionTime; }
 
+bool CongestionController::has_video_beside_slow_commands(TimePoint now) const {
+  return now - slow_command_time_ <= kCommandProtectionTime && now - video_time_ < 1s;
+}
+
 bool CongestionController::is_yielding(TimePoint now) const {
   return now - yield_time_ <= kYieldDuration && jitter_ >= kMinYieldingJitter;
 }
@@ -98,6 +115,11 @@ Duration CongestionController::get_queue_limit(TimePoint now) const {
   const Duration frame_time = from_seconds(kLargeFrameBytes / std::max(estimator_.get_capacity(), kMinLargeFrameRate));
   return std::clamp(scale_duration(command_slack_, tuning.command_slack_share) - frame_time,
                     from_seconds(tuning.min_queue_seconds), limit);
+}
+
+Duration CongestionController::get_load_queue_limit(TimePoint now) const {
+  const Duration limit = get_queue_limit(now);
+  return has_video_beside_slow_commands(now) ? std::min(limit, from_seconds(tuning.video_queue_seconds)) : limit;
 }
 
 double CongestionController::get_link_rate(TimePoint now) const {
@@ -161,18 +183,20 @@ bool CongestionController::is_sparse(TrafficClass traffic_class, TimePoint now) 
 TimePoint CongestionController::get_ready_time(TrafficClass traffic_class, TimePoint now) const {
   // The lower classes must not take what voice and positions give up.
   if (traffic_class != TrafficClass::kCommand && urgent_.get_ready_time() > now) return urgent_.get_ready_time();
-  const Duration limit = get_queue_limit(now);
   const TimePoint drain_time = estimator_.get_drain_time();
   if (get_tier(traffic_class) == Tier::kUrgent) {
     const Duration margin = is_sparse(traffic_class, now) ? from_seconds(tuning.command_queue_seconds) : 0us;
-    return drain_time - limit - margin - (is_reserved(now) ? kReservedUrgentMargin : 0us);
+    return drain_time - get_queue_limit(now) - margin - (is_reserved(now) ? kReservedUrgentMargin : 0us);
   }
+  if (drain_end_ > now) return drain_end_;
+  const Duration limit = get_load_queue_limit(now);
   if (traffic_class == TrafficClass::kVideo) {
     // Frames that leave together share a turn on a Wi-Fi medium, and a wake-up.
     const bool extends_burst = burst_time_ == now && burst_frame_count_ < tuning.burst_frame_count;
     if (is_reserved(now)) {
+      const double scale = has_video_beside_slow_commands(now) ? 1 : get_delay_scale();
       return std::max(get_reserved_ready_time(extends_burst),
-                      min_drain_time_ - from_seconds(tuning.video_queue_seconds * get_delay_scale()));
+                      min_drain_time_ - from_seconds(tuning.video_queue_seconds * scale));
     }
     return drain_time - (extends_burst ? limit : limit * 2 / 3);
   }
@@ -218,7 +242,7 @@ void CongestionController::update_standing_queue(const CongestionSample& sample,
 }
 
 void CongestionController::update_bandwidth(const CongestionSample& sample, TimePoint now) {
-  const Duration limit = get_queue_limit(now);
+  const Duration limit = get_load_queue_limit(now);
   if (sample.forecast.is_limited && sample.queue_delay == 0us) {
     estimator_.probe_bandwidth(limit, get_control_delay(round_trip_), now);
   }
@@ -236,7 +260,7 @@ void CongestionController::update_bandwidth(const CongestionSample& sample, Time
   const bool has_load = now - video_time_ < 1s || elastic_bytes_.get_rate(now) >= kMaxIncidentalRate ||
                         !is_sparse(TrafficClass::kVoice, now);
   frame.sparse_rate = has_load ? 0 : sample.send_rate;
-  frame.is_overestimate_costly = has_commands(now) && now - video_time_ < 1s;
+  frame.is_overestimate_costly = (has_commands(now) && now - video_time_ < 1s) || has_video_beside_slow_commands(now);
   estimator_.add_sample(frame);
 }
 

@@ -44,6 +44,8 @@ class CongestionController {
   void reserve_rate(double rate, double peak_rate, TimePoint now);
   // Commands depend on this path, and can wait in its queue for `slack`.
   void protect_commands(Duration slack, TimePoint now);
+  // Commands have only slow paths, including this one, so any queue of video adds to their age.
+  void protect_slow_commands(TimePoint now) { slow_command_time_ = now; }
   // Voice or positions may use this path, and must not wait for a long frame.
   void protect_urgent_traffic(TimePoint now) { urgent_time_ = now; }
   // The peer's commands share this path's queue with the load of several nodes.
@@ -60,7 +62,7 @@ class CongestionController {
   [[nodiscard]] TimePoint get_ready_time(TrafficClass traffic_class, TimePoint now) const;
   // True for commands, and for voice and positions while they are too few to make a queue.
   [[nodiscard]] bool is_sparse(TrafficClass traffic_class, TimePoint now) const;
-  // Returns the longest queue that video may make.
+  // Returns the longest queue that real-time traffic may make, unless it is sparse.
   [[nodiscard]] Duration get_queue_limit(TimePoint now) const;
   [[nodiscard]] const BandwidthEstimator& get_estimator() const { return estimator_; }
   // Returns the rate at which admitted video may catch up, or 0.
@@ -95,11 +97,15 @@ class CongestionController {
  private:
   [[nodiscard]] bool is_reserved(TimePoint now) const { return now < reservation_end_; }
   [[nodiscard]] bool has_commands(TimePoint now) const;
+  [[nodiscard]] bool has_video_beside_slow_commands(TimePoint now) const;
+  // Returns the queue limit of video and elastic traffic, which is at most get_queue_limit().
+  [[nodiscard]] Duration get_load_queue_limit(TimePoint now) const;
   [[nodiscard]] Duration get_foreign_queue_delay() const;
   [[nodiscard]] TimePoint get_reserved_ready_time(bool extends_burst) const;
   [[nodiscard]] double estimate_own_share(double send_rate, TimePoint now) const;
   [[nodiscard]] Duration get_burst_wait(const CongestionSample& sample, TimePoint now) const;
   [[nodiscard]] Duration get_elastic_target(const CongestionSample& sample, TimePoint now) const;
+  void schedule_drain(TimePoint now);
   void update_standing_queue(const CongestionSample& sample, Duration interval, TimePoint now);
   void update_bandwidth(const CongestionSample& sample, TimePoint now);
   void update_contention(const CongestionSample& sample, Duration interval, TimePoint now);
@@ -121,6 +127,9 @@ class CongestionController {
   double contention_ = 0;  // In seconds.
   Duration command_slack_{};
   TimePoint command_time_ = kDistantPast;
+  TimePoint slow_command_time_ = kDistantPast;
+  TimePoint busy_start_ = kDistantPast;  // Since when the modeled queue has not been empty.
+  TimePoint drain_end_ = kDistantPast;   // Until then video and elastic traffic wait, so that the queue empties.
   TimePoint urgent_time_ = kDistantPast;
   TimePoint yield_time_ = kDistantPast;
   TimePoint other_load_time_ = kDistantPast;

@@ -197,7 +197,11 @@ void PathSelector::protect_command_paths() {
   const auto is_radio = [](const PathOption& option) {
     return option.path->link.get_traits().is_reserved_for_commands;
   };
-  if (paths.is_extended || paths.usable.empty() || std::ranges::any_of(paths.usable, is_radio)) return;
+  if (paths.is_extended) {
+    for (const PathOption& option : paths.usable) option.path->model.congestion.protect_slow_commands(state_.get_now());
+    return;
+  }
+  if (paths.usable.empty() || std::ranges::any_of(paths.usable, is_radio)) return;
   const Duration slack = state_.node.get_class(TrafficClass::kCommand).deadline -
                          std::ranges::min(paths.usable, {}, &PathOption::base_delay).base_delay;
   for (const PathOption& option : paths.usable) {

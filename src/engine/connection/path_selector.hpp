@@ -59,7 +59,7 @@ class PathSelector {
   void invalidate_cache() { is_cached_.fill(false); }
   const ClassPaths& get_paths(TrafficClass traffic_class);
 
-  // Call for each command. If it has only one path, or only slow ones, other traffic stays below their bottlenecks.
+  // Call for each command. Unless a fast radio carries it, other traffic keeps the queues of its paths short.
   void protect_command_paths();
 
   // Call after each delay sample of `path`. Starts and ends its pause.
