@@ -3,7 +3,8 @@
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the
 code at the time of writing. *(Replaced: ...)* marks a value that a later decision changed, and [docs/](../docs) describes the present.
 
-[bugs/](bugs) has one entry for each bug: who found it, its cause, the fix, the attempts that failed, and its test.
+[bugs/](bugs) has one entry for each bug: who found it, its cause, the fix, the attempts that failed, and its test. Bugs with one cause share an entry, and
+[bugs.toml](../tests/cases/bugs.toml) names the entry of each ID.
 
 ## Deadlines and commands
 
@@ -88,5 +89,6 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | --- | --- |
 | [baseline.md](baseline.md) | The results of the commits that later work is measured against. |
 | [audit.md](audit.md) | The promises, checked from outside. |
+| [promise-exceptions.md](promise-exceptions.md) | What became of each exception in the first release's manual. |
 | [upgrade.md](upgrade.md) | A running fleet of the first release, upgraded with a backlog. |
 | [dependency-review.md](dependency-review.md) | The code, read against the documentation of its dependencies. |

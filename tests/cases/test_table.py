@@ -13,6 +13,10 @@ class TableTest(unittest.TestCase):
         names = {name for bug in load_bugs().values() for name in bug["cases"]}
         self.assertEqual(names, set(list_case_paths()))
 
+    def test_every_bug_has_a_journal_entry(self):
+        names = {path.stem for path in (ROOT_DIRECTORY / "journal/bugs").glob("*.md")}
+        self.assertEqual([bug_id for bug_id, bug in load_bugs().items() if bug.get("journal") not in names], [])
+
     def test_readme_lists_exactly_the_open_bugs(self):
         section = (ROOT_DIRECTORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
         open_ids = {bug_id for bug_id, bug in load_bugs().items() if bug.get("is_open")}
