@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Run `kestrel doctor` there."
 
+      - alert: KestrelSettingsNotApplied
+        expr: kestrel_daemon_problems > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not applied its configuration. `kestrel status` says why."
+
       - alert: KestrelPeerUnreachable
         expr: kestrel_peer_connected == 0
         for: 30s
