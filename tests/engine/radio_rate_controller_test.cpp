@@ -61,6 +61,33 @@ TEST_F(RadioRateControllerTest, FollowsTheRadioDownAndUp) {
   EXPECT_EQ(pacer_.get_rate(), kConfiguredRate);
 }
 
+// Each sample's net delay is as short as before the dip, so every one without a queue suggests a recovery.
+TEST_F(RadioRateControllerTest, FalseRecoveriesDuringADipDoNotHideItsEnd) {
+  make_sample_ = [&](Duration queue_delay) { return RadioQueueSample{PeerId{0}, now_, queue_delay, queue_delay}; };
+  for (const double dip_rate : {1250, 2500, 4000}) {
+    for (const Duration dip_duration : {4s, 8s, 16s}) {
+      run_for(100s);
+      radio_rate_ = dip_rate;
+      run_for(dip_duration);
+      radio_rate_ = 8000;
+      run_for(dip_duration + 2s);
+      EXPECT_GE(pacer_.get_rate(), kUnsteadyRate) << dip_rate << " B/s for " << to_seconds(dip_duration) << " s";
+    }
+  }
+}
+
+TEST_F(RadioRateControllerTest, FalseRecoveriesEndOnARadioThatStaysSlow) {
+  make_sample_ = [&](Duration queue_delay) { return RadioQueueSample{PeerId{0}, now_, queue_delay, queue_delay}; };
+  run_for(10s);
+  radio_rate_ = 3000;
+  run_for(90s);
+  for (int second = 0; second < 200; ++second) {
+    run_for(1s);
+    ASSERT_LT(pacer_.get_rate(), 1.1 * radio_rate_);
+    ASSERT_LT(busy_time_ - now_, 100ms);
+  }
+}
+
 TEST_F(RadioRateControllerTest, OnlyARiseThatExplainsTheQueueRestoresTheRate) {
   for (const Duration rise : {100ms, 5ms}) {
     make_sample_ = [&](Duration queue_delay) { return RadioQueueSample{PeerId{0}, now_, queue_delay + 100ms}; };

@@ -21,9 +21,10 @@ constexpr Duration kConfirmedRateLifetime = 60s;
 constexpr double kSlowGrowth = 0.01;
 constexpr double kFastGrowth = 0.15;
 constexpr double kMinRecoveryFactor = 1.5;
-// A short delay during a dip can be an outlier, so the evidence counts more than once. It is limited, in case the route
-// or the peer's clock has changed instead.
-constexpr int kMaxRecoveryCount = 3;
+// A short delay during a dip can be an outlier, or come from a change of the route or of the peer's clock. After this
+// many recoveries that did not regain the rate, the next waits, twice as long each time.
+constexpr int kPromptRecoveryCount = 3;
+constexpr Duration kMinRecoveryBackoff = 500ms;
 // Queued frames merge into long air packets, which arrive late and are lost together. At the full rate the queue of a
 // stall stands until its report arrives, so a radio that has had a queue keeps some idle time, in which the next
 // drains.
@@ -93,13 +94,18 @@ void RadioRateController::detect_recovery(Duration net_delay, double frame_size,
     clear_rate_ = std::max(clear_rate_, rate);
     clear_delay_ = net_delay;
     recovery_count_ = 0;
+    next_recovery_time_ = now;
     return;
   }
   const double rate = frame_size / (frame_size / clear_rate_ + std::max(0.0, to_seconds(net_delay - clear_delay_)));
-  if (service_rate_ == 0 || rate < kMinRecoveryFactor * service_rate_) return;
+  if (service_rate_ == 0 || rate < kMinRecoveryFactor * service_rate_ || now < next_recovery_time_) return;
   service_rate_ = rate;
   growth_time_ = now - from_seconds(2 * kHeadroom / kSlowGrowth);
-  if (++recovery_count_ == kMaxRecoveryCount) clear_rate_ = 0;
+  if (++recovery_count_ < kPromptRecoveryCount) return;
+  const Duration backoff = kMinRecoveryBackoff * (1 << (recovery_count_ - kPromptRecoveryCount));
+  next_recovery_time_ = now + backoff;
+  // The probe at the end of a confirmed rate's lifetime would come sooner.
+  if (backoff > kConfirmedRateLifetime) clear_rate_ = 0;
 }
 
 void RadioRateController::handle_delay_rise(Duration rise, Pacer& pacer) {

@@ -57,6 +57,7 @@ class RadioRateController {
   // The highest rate that the radio has carried without a queue, and the net delay at that rate.
   double clear_rate_ = 0;
   Duration clear_delay_{};
+  TimePoint next_recovery_time_ = kDistantPast;
   int recovery_count_ = 0;            // Since the radio last carried that rate.
   double service_rate_ = 0;           // As last measured, or 0.
   double unqueued_service_rate_ = 0;  // The same when a sample last met no queue.
