@@ -8,7 +8,8 @@
 
 **That fix was incomplete.** With real daemons on a busy host, the original case still failed in 6 of 13 runs, which no simulation showed. A trace had three false recoveries within the dip. The third erased the
 earlier rate for good, and the low one was then confirmed for 60 s. After the third, each further recovery now waits twice as long as the last, from 0.5 s, and the earlier rate is forgotten only
-once that wait exceeds 60 s. The case then passed 12 of 12 runs. The cost is up to seven more overshoots, in the first minute of a lasting fall.
+once that wait exceeds 60 s. The case then passed 12 of 12 runs. But a radio that is slow from the start seems to carry a high rate until its queue is reported, and retrying
+that cost 0.85 points of commands in `slow-radio`. Only a rate that was sustained for 1 s is retried. The cost is up to seven more overshoots, in the first minute of a lasting fall.
 
 **Left.** A multipoint radio, and one that never carried a higher rate, still find more capacity only by probing after 60 s.
 

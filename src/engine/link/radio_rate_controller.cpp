@@ -24,6 +24,7 @@ constexpr double kMinRecoveryFactor = 1.5;
 // A short delay during a dip can be an outlier, or come from a change of the route or of the peer's clock. After this
 // many recoveries that did not regain the rate, the next waits, twice as long each time.
 constexpr int kPromptRecoveryCount = 3;
+constexpr Duration kMinSustainedDuration = 1s;
 constexpr Duration kMinRecoveryBackoff = 500ms;
 // Queued frames merge into long air packets, which arrive late and are lost together. At the full rate the queue of a
 // stall stands until its report arrives, so a radio that has had a queue keeps some idle time, in which the next
@@ -91,6 +92,11 @@ void RadioRateController::handle_backlog(double max_rate, Duration turn_wait, Pa
 // A frame takes longer on a slow radio, so a delay as short as before a dip shows its end without a probe.
 void RadioRateController::detect_recovery(Duration net_delay, double frame_size, TimePoint now) {
   if (const double rate = sent_bytes_.get_rate(now); rate >= (1 - kHeadroom) * clear_rate_) {
+    if ((1 - kHeadroom) * rate > candidate_rate_ || queue_time_ > candidate_time_) {
+      candidate_rate_ = rate;
+      candidate_time_ = now;
+    }
+    if (now - candidate_time_ > kMinSustainedDuration) sustained_rate_ = candidate_rate_;
     clear_rate_ = std::max(clear_rate_, rate);
     clear_delay_ = net_delay;
     recovery_count_ = 0;
@@ -99,13 +105,14 @@ void RadioRateController::detect_recovery(Duration net_delay, double frame_size,
   }
   const double rate = frame_size / (frame_size / clear_rate_ + std::max(0.0, to_seconds(net_delay - clear_delay_)));
   if (service_rate_ == 0 || rate < kMinRecoveryFactor * service_rate_ || now < next_recovery_time_) return;
+  const bool was_sustained = sustained_rate_ >= kMinRecoveryFactor * service_rate_;
   service_rate_ = rate;
   growth_time_ = now - from_seconds(2 * kHeadroom / kSlowGrowth);
   if (++recovery_count_ < kPromptRecoveryCount) return;
   const Duration backoff = kMinRecoveryBackoff * (1 << (recovery_count_ - kPromptRecoveryCount));
   next_recovery_time_ = now + backoff;
-  // The probe at the end of a confirmed rate's lifetime would come sooner.
-  if (backoff > kConfirmedRateLifetime) clear_rate_ = 0;
+  // A rate that was never sustained may only have preceded its queue. After the longest wait, a probe comes sooner.
+  if (!was_sustained || backoff > kConfirmedRateLifetime) clear_rate_ = 0;
 }
 
 void RadioRateController::handle_delay_rise(Duration rise, Pacer& pacer) {

@@ -57,6 +57,10 @@ class RadioRateController {
   // The highest rate that the radio has carried without a queue, and the net delay at that rate.
   double clear_rate_ = 0;
   Duration clear_delay_{};
+  // The rate that has been carried without a queue since `candidate_time_`, and the last that was for long enough.
+  double candidate_rate_ = 0;
+  TimePoint candidate_time_;
+  double sustained_rate_ = 0;
   TimePoint next_recovery_time_ = kDistantPast;
   int recovery_count_ = 0;            // Since the radio last carried that rate.
   double service_rate_ = 0;           // As last measured, or 0.
