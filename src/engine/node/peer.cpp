@@ -173,9 +173,9 @@ void Peer::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classi
   counters_[class_index].offered_bytes += packet.size();
   const bool is_sparse = node_.now - std::exchange(offer_times_[class_index], node_.now) > kMinSparseGap;
   schedule_pass();
-  if (!connection_) return hold_packet({{packet.begin(), packet.end()}, classification, ingress_time});
+  if (!connection_) return hold_packet({{packet.begin(), packet.end()}, info.key, classification, ingress_time});
   if (is_sparse && node_.now - handshake_request_time_ > kHandshakeRequestLifetime) {
-    unconfirmed_packet_ = {{packet.begin(), packet.end()}, classification, ingress_time};
+    unconfirmed_packet_ = {{packet.begin(), packet.end()}, info.key, classification, ingress_time};
   }
   connection_->get_outbound_flows().offer_ip_packet(packet, info, classification, ingress_time);
 }
@@ -226,8 +226,9 @@ void Peer::release_held_packets() {
       count_unsent_packet(held);
       continue;
     }
-    connection_->get_outbound_flows().offer_ip_packet(held.bytes, *parse_ip_packet(held.bytes), held.classification,
-                                                      held.ingress_time);
+    PacketInfo info = *parse_ip_packet(held.bytes);
+    info.key = held.key;
+    connection_->get_outbound_flows().offer_ip_packet(held.bytes, info, held.classification, held.ingress_time);
   }
 }
 

@@ -90,6 +90,7 @@ class Peer {
  private:
   struct HeldPacket {
     Bytes bytes;
+    FlowKey key;  // With the ports that the classifier gives a later fragment.
     Classification classification;
     TimePoint ingress_time;
     bool has_reached_new_peer = false;  // The peer answered it at once with a request for a handshake.
