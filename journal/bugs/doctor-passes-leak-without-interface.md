@@ -7,3 +7,5 @@
 **Fix.** It fails if the interface is missing or down.
 
 **Test.** `DaemonCommandTest.DoctorFindsDisabledForwardingAndIgnoredRoutes`.
+
+**Case.** `operator-doctor-passes-leak-without-interface`.

@@ -21,3 +21,5 @@ station's stream that starts inside a frame still moves to `command` once, as an
 They now wait for those, as after a reload. That wait drops nothing here, because `default` has no deadline (`MavlinkPortOrderTest`).
 
 **Test.** `MavlinkFlowTest.GivesOneClassToShortDatagramsThatStartInsideAFrame`; the case `deadline-mavlink-reordered-at-start`.
+
+**Case.** `traffic-other-protocol-on-mavlink-port-reordered`.

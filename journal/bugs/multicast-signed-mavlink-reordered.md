@@ -6,3 +6,5 @@
 
 **Not attempted.** Sending the whole flow by unicast would keep its order, but above the rate of unicast copies some members would get no telemetry at all. Keeping the command in
 the broadcast stream needs a sequence number that only a unicast copy may fill, which listeners would take for loss.
+
+**Case.** `traffic-multicast-signed-mavlink-reordered`.

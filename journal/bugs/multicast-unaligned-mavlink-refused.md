@@ -10,3 +10,5 @@
 it never found one that is cut inside its header.
 
 **Tests.** `FlowStartTest.MemberRefusesNoDatagram...` and `MemberFindsACommand...`.
+
+**Case.** `traffic-multicast-unaligned-mavlink-refused`.

@@ -16,3 +16,5 @@ a CSRC list, which every MessagePack map seems to have (`FlowStartTest`).
 **Cost.** An opaque flow that starts like an RTP header still has its first datagram in a media class, and rarely the next few. RTP after other datagrams, or from a mixer, has its first packet in `default`.
 
 **Tests.** `MediaDetectorTest.TakesNoOpaqueFlowForMediaBeyondItsStart` and `FindsRtpAfterOtherDatagramsAndKeepsItsClass`.
+
+**Case.** `traffic-msgpack-records-taken-for-rtp`.

@@ -10,3 +10,5 @@ points at one of the two routers, and follow its other routes. Other links get n
 **Limit.** A daemon that is killed leaves these rules. If it then starts with only one of the two links, they remain until a reboot.
 
 **Test.** `LinkManagerTest.RoutesEachLinkOfOneInterfaceThroughItsOwnGateway`.
+
+**Case.** `operator-two-gateways-on-one-interface`.

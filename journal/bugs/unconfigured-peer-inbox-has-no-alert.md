@@ -7,3 +7,5 @@
 **Fix.** It counts expired ones too, and unread ones have an alert with their own remedy.
 
 **Test.** `UnconfiguredPeerAlertTest`.
+
+**Case.** `operator-unconfigured-peer-inbox-has-no-alert`.

@@ -13,3 +13,5 @@ frames takes a datagram as the continuation of its partial frame wherever that p
 **A changed test.** `KeepsEstablishedFlowsDuringAFloodOfFlows` showed a flow's state by an autopilot's echo followed by its attitude, which is this bug. It uses another component now.
 
 **Tests.** `FlowStartTest.VehicleFlowLeaves...`, `PayloadThatResemblesACommandFrame...` and `NoisyTelemetryStays...`.
+
+**Cases.** `traffic-vehicle-flow-becomes-command-after-restart` and `traffic-serial-telemetry-becomes-command`.
