@@ -7,7 +7,8 @@
 **Fix.** Each such link also has a table of its own, with rules for its two source ports. They precede the main table's default route, which DHCP usually
 points at one of the two routers, and follow its other routes. Other links get no new rule.
 
-**Limit.** A daemon that is killed leaves these rules. If it then starts with only one of the two links, they remain until a reboot.
+**A regression.** A reviewer (a model) showed that the rules of a killed daemon sent a link to a gateway that the file no longer had (`operator-stale-port-rules-after-kill`).
+Each new link now empties its table first (`DisablesThePortRouteOfAKilledDaemon`). The rules remain until a reboot, and select nothing.
 
 **Test.** `LinkManagerTest.RoutesEachLinkOfOneInterfaceThroughItsOwnGateway`.
 

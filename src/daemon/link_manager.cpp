@@ -63,6 +63,9 @@ void LinkManager::update_config(const Config& config) {
     Link& link = links.emplace_back();
     link.config = link_config;
     link.multicast_group = group;
+    if (!link_config.interface.empty()) {
+      PortRoute::remove_leftover_routes(route_socket_, link_config.interface, link_config.port);
+    }
     if (link_config.gateway) link.gateway_route.emplace(route_socket_, link_config.interface, *link_config.gateway);
   }
   for (const Link& link : links_) callbacks_.set_link_state(link.config.name, {});

@@ -15,7 +15,19 @@ namespace {
 constexpr std::uint32_t kMainRulePriority = 32700;
 constexpr std::uint32_t kGatewayRulePriority = 32701;
 
+std::uint32_t get_port_table_number(const std::string& interface_name, std::uint16_t port) {
+  return get_table_number(fmt::format("{}:{}", interface_name, port));
+}
+
 }  // namespace
+
+void PortRoute::remove_leftover_routes(RouteSocket& route_socket, const std::string& interface_name,
+                                       std::uint16_t port) {
+  for (const bool is_ipv6 : {false, true}) {
+    route_socket.change_route(Change::kRemove, {.destination = {.address = {.is_ipv6 = is_ipv6}},
+                                                .table = get_port_table_number(interface_name, port)});
+  }
+}
 
 PortRoute::PortRoute(RouteSocket& route_socket, const std::string& interface_name, std::uint16_t port,
                      const IpAddress& gateway)
@@ -24,7 +36,7 @@ PortRoute::PortRoute(RouteSocket& route_socket, const std::string& interface_nam
       port_(port),
       route_{.destination = {.address = {.is_ipv6 = gateway.is_ipv6}},
              .gateway = gateway,
-             .table = get_table_number(fmt::format("{}:{}", interface_name, port))} {}
+             .table = get_port_table_number(interface_name, port)} {}
 
 PortRoute::~PortRoute() {
   if (route_.interface_index == 0) return;
@@ -33,10 +45,6 @@ PortRoute::~PortRoute() {
 }
 
 Result<> PortRoute::install_route(int interface_index) {
-  if (route_.interface_index == 0) {
-    // A killed daemon may have left a route through another gateway.
-    route_socket_.change_route(Change::kRemove, {.destination = route_.destination, .table = route_.table});
-  }
   route_.interface_index = interface_index;
   const std::string primary_name = get_primary_interface_name(interface_name_);
   const bool is_ipv6 = route_.gateway->is_ipv6;

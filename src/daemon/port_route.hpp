@@ -13,6 +13,9 @@ class PortRoute {
   PortRoute& operator=(const PortRoute&) = delete;
   ~PortRoute();
 
+  // Empties the table that a killed daemon may have left for these values, so that its rules select no route.
+  static void remove_leftover_routes(RouteSocket& route_socket, const std::string& interface_name, std::uint16_t port);
+
   // Must be repeated after each change of the host's network, as for a GatewayRoute.
   Result<> install_route(int interface_index);
 

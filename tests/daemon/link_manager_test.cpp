@@ -1,6 +1,7 @@
 #include "daemon/link_manager.hpp"
 
 #include <gmock/gmock.h>
+#include <net/if.h>
 
 #include <map>
 
@@ -141,6 +142,18 @@ TEST_F(LinkManagerTest, RoutesEachLinkOfOneInterfaceThroughItsOwnGateway) {
     set_links({});
     EXPECT_THAT(run_command("ip rule; ip -6 rule; ip route show table all"),
                 AllOf(Not(HasSubstr("lte0 ipproto")), Not(HasSubstr("sport")), Not(HasSubstr("via"))));
+  }
+}
+
+TEST_F(LinkManagerTest, DisablesThePortRouteOfAKilledDaemon) {
+  create_interface(1, 1500);
+  run_command("ip route add default via 10.1.0.8");
+  RouteSocket route_socket;
+  for (const std::optional<IpAddress>& gateway : {parse_address("10.1.0.3"), std::optional<IpAddress>()}) {
+    PortRoute leftover(route_socket, "lte0", 7470, *parse_address("10.1.0.1"));
+    ASSERT_TRUE(leftover.install_route(static_cast<int>(if_nametoindex("lte0"))));
+    set_links({{.name = "lte", .interface = "lte0", .port = 7470, .gateway = gateway}});
+    EXPECT_THAT(run_command("ip route get 198.51.100.1 oif lte0 ipproto udp sport 7470"), HasSubstr("via 10.1.0.8"));
   }
 }
 
