@@ -141,7 +141,7 @@ Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
   return result;
 }
 
-void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) {
+void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) const {
   if (!flow.mavlink && may_be_mavlink(info)) flow.mavlink = std::make_unique<MavlinkState>();
   const bool was_undecided = flow.mavlink && flow.mavlink->flow.is_undecided();
   if (flow.mavlink) flow.mavlink->flow.parse_datagram(info.payload);
@@ -152,7 +152,7 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
     if (!result.is_configured) {
       // A receiver refuses a command under a group key, which only the command class does not use. It judges each
       // datagram alone.
-      const bool is_group_command = is_multicast && (mavlink.has_command() || has_mavlink_command(info.payload));
+      const bool is_group_command = is_multicast && (mavlink.has_command() || is_command(info));
       result.traffic_class =
           is_group_command ? TrafficClass::kCommand : mavlink.get_datagram_class(info.payload.size());
       if (result.traffic_class == TrafficClass::kPosition && mavlink.has_only_transfers() &&

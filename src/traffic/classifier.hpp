@@ -82,7 +82,7 @@ class Classifier {
 
   [[nodiscard]] const Rule* find_rule(const PacketInfo& info) const;
   Classification apply_rules(const PacketInfo& info, TimePoint now);
-  static void classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now);
+  void classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) const;
 
   std::vector<Rule> rules_;
   FlowTable<Flow> flows_;

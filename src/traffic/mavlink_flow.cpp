@@ -18,6 +18,8 @@ constexpr std::size_t kMaxControllerCount = 64;
 constexpr std::uint32_t kHeartbeatId = 0;
 constexpr std::uint32_t kCommandAckId = 77;
 constexpr std::uint8_t kAutopilotComponentId = 1;
+// SYS_STATUS, ATTITUDE, RC_CHANNELS and VFR_HUD. A script with the autopilot's component id can send other state.
+constexpr std::uint32_t kAutopilotStateIds[] = {1, 30, 65, 74};
 
 }  // namespace
 
@@ -74,7 +76,7 @@ void MavlinkFlow::handle_frame(const MavlinkFrame& frame) {
     has_ground_station_ = true;
   } else if (kind <= kEvent && frame.component_id == kAutopilotComponentId) {
     vehicle_systems_.set(frame.system_id);
-    if (kind == kState && !state_systems_.test(frame.system_id)) {
+    if (std::ranges::count(kAutopilotStateIds, frame.message_id) > 0 && !state_systems_.test(frame.system_id)) {
       state_systems_.set(frame.system_id);
       remove_vehicle_controllers(frame.system_id);
     }

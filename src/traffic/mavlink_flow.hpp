@@ -58,7 +58,7 @@ class MavlinkFlow {
   bool is_recognized_ = false;
   std::optional<TrafficClass> traffic_class_;
   std::bitset<256> vehicle_systems_;
-  std::bitset<256> state_systems_;  // Whose autopilot has sent state.
+  std::bitset<256> state_systems_;  // That have sent state which only an autopilot has.
   bool has_ground_station_ = false;
   bool has_controller_ = false;
   bool has_control_stream_ = false;

@@ -37,6 +37,35 @@ TEST_F(FlowStartTest, ControllerKeepsTheCommandClassBesideAnAutopilotsState) {
   }
 }
 
+TEST_F(FlowStartTest, ScriptWithTheAutopilotsComponentIdKeepsTheCommandClass) {
+  constexpr std::uint32_t kSetPositionTarget = 84;
+  // HEARTBEAT, SYSTEM_TIME, GLOBAL_POSITION_INT, VISION_POSITION_ESTIMATE, TIMESYNC, FOLLOW_TARGET and LANDING_TARGET.
+  for (const std::uint32_t other_id : {0, 2, 33, 102, 111, 144, 149}) {
+    for (const std::uint32_t id :
+         std::initializer_list<std::uint32_t>{kSetPositionTarget, kManualControl, kCommandLong}) {
+      expire_flows();
+      for (const std::uint32_t message_id : {id, other_id, id}) {
+        EXPECT_EQ(classify_mavlink(make_mavlink_frame(message_id)).traffic_class, kCommand) << id << " " << other_id;
+      }
+    }
+  }
+}
+
+TEST_F(FlowStartTest, SenderDivertsOnlyTheMulticastDatagramsThatAMemberWouldRefuse) {
+  const Bytes heartbeat = build_mavlink_frame(0, 1, 1, kHeartbeat, 50, Bytes(9));
+  const Bytes command = make_mavlink_frame(kCommandLong, kGroundStation);
+  const Bytes log_data = make_mavlink_frame(kLogData, {}, concatenate_bytes({command, {0xfd}}));
+  const std::vector<Bytes> halves = {{log_data.begin(), log_data.begin() + 10},
+                                     {log_data.begin() + 10, log_data.end()}};
+  for (const auto& [destination, expected_class] :
+       {std::pair("239.1.1.1:14550", kCommand), {"239.1.1.1:15000", kPosition}}) {
+    classify_udp(destination, heartbeat);
+    classify_udp(destination, halves[0]);
+    EXPECT_EQ(classify_udp(destination, halves[1]).traffic_class, expected_class) << destination;
+    EXPECT_EQ(classifier.is_command(info), expected_class == kCommand) << destination;
+  }
+}
+
 TEST_F(FlowStartTest, PayloadThatResemblesACommandFrameDoesNotMakeAVehiclesFlowAControllers) {
   const Bytes command = make_mavlink_frame(kCommandLong, kGroundStation);
   const Bytes state = make_mavlink_frame(kAttitude);
