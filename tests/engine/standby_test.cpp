@@ -175,6 +175,22 @@ TEST_F(StandbyTest, StaysWithTheStandbyThatAReloadRenames) {
   for (const std::uint16_t port : kPorts) expect_only_post(2, port, 50, 50);
 }
 
+// The first post has no fast path, so nothing else moves commands and voice during the handshake.
+TEST_F(StandbyTest, FlowingPacketsStayWithARenamedStandbyBesideASlowFirstPost) {
+  for (const std::uint16_t port : {FieldNetwork::kCommandPort, FieldNetwork::kVoicePort}) {
+    start_network();
+    network_->start_nodes();
+    delays_ = {std::nullopt, 20ms};
+    expect_only_post(2, port, 250, 50);
+    delays_[0] = 300ms;
+    expect_only_post(2, port, 500, 500);
+    FieldNetwork::Host& host = network_->hosts[0];
+    host.settings.peers[1].name = "renamed";
+    host.engine->update_settings(host.settings, host.get_now());
+    expect_only_post(2, port, 50, 45);
+  }
+}
+
 TEST_F(StandbyTest, AnOutageOfBothPostsMovesNoIdleClassWithALongerFailoverDelay) {
   start_network();
   network_->start_nodes();
