@@ -5,7 +5,8 @@
 **Cause.** The routing table and its rules belonged to the interface, and followed the main table.
 
 **Fix.** Each such link also has a table of its own, with rules for its two source ports. They precede the main table's default route, which DHCP usually
-points at one of the two routers, and follow its other routes. Other links get no new rule.
+points at one of the two routers, and follow its other routes. A reviewer (a model) showed the same fault where only one of the two links has a `gateway`
+(`operator-gateway-ignored-beside-default-route`), so that link gets them too. A link that is alone on its interface gets no new rule.
 
 **A regression.** A reviewer (a model) showed that the rules of a killed daemon sent a link to a gateway that the file no longer had (`operator-stale-port-rules-after-kill`).
 Each new link now empties its table first (`DisablesThePortRouteOfAKilledDaemon`). The rules remain until a reboot, and select nothing.

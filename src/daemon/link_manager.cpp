@@ -91,7 +91,7 @@ void LinkManager::refresh_links() {
 bool LinkManager::has_competing_gateway(const LinkConfig& config) const {
   return std::ranges::any_of(links_, [&](const Link& other) {
     const std::optional<IpAddress>& gateway = other.config.gateway;
-    return gateway && gateway != config.gateway && gateway->is_ipv6 == config.gateway->is_ipv6 &&
+    return gateway != config.gateway && (!gateway || gateway->is_ipv6 == config.gateway->is_ipv6) &&
            get_primary_interface_name(other.config.interface) == get_primary_interface_name(config.interface);
   });
 }

@@ -48,7 +48,7 @@ class LinkManager {
     std::string condition;    // As last logged.
   };
 
-  // Whether another link has the interface of `config`, and another gateway of the same family.
+  // Whether another link has the interface of `config`, and the host's routes or another gateway of the same family.
   [[nodiscard]] bool has_competing_gateway(const LinkConfig& config) const;
   Result<> install_routes(Link& link);
   // Both return the link's condition, for the log.

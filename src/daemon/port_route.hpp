@@ -1,4 +1,4 @@
-// The default route of one link whose interface has another link with another gateway.
+// The default route of one link whose interface has another link with another next hop.
 #pragma once
 
 #include "platform/route_socket.hpp"

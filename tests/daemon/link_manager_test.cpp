@@ -132,6 +132,8 @@ TEST_F(LinkManagerTest, RoutesEachLinkOfOneInterfaceThroughItsOwnGateway) {
     EXPECT_TRUE(uses_gateway(7470, 1) && uses_gateway(7471, 3));
     EXPECT_TRUE(uses_gateway(7472, 8));
     EXPECT_THAT(get_route(get_address(9), 7471), Not(HasSubstr("via")));
+    set_links({{.name = "lte", .interface = "lte0", .port = 7470}, satellite});
+    EXPECT_TRUE(uses_gateway(7470, 8) && uses_gateway(7471, 3));
     run_command("ip route delete default dev lte0 via " + get_address(8));
 
     satellite.gateway = parse_address(get_address(4));
