@@ -190,11 +190,13 @@ void RouteSocket::wait_for_local_route(const IpAddress& address) {
 Result<> RouteSocket::change_route(Change change, const Route& route) {
   const bool is_ipv6 = route.destination.address.is_ipv6;
   const std::uint8_t scope = route.gateway || is_ipv6 ? RT_SCOPE_UNIVERSE : RT_SCOPE_LINK;
+  // IPv4 routes with equal attributes share a cache entry, and TCP refuses one that a multicast lookup has filled.
+  const std::uint8_t type = !is_ipv6 && route.destination.address.is_multicast() ? RTN_MULTICAST : RTN_UNICAST;
   const rtmsg header{.rtm_family = get_family(is_ipv6),
                      .rtm_dst_len = route.destination.length,
                      .rtm_protocol = RTPROT_STATIC,
                      .rtm_scope = change == Change::kAdd ? scope : std::uint8_t{RT_SCOPE_NOWHERE},
-                     .rtm_type = RTN_UNICAST};
+                     .rtm_type = type};
   nlmsghdr* request = change == Change::kAdd ? begin_request(RTM_NEWROUTE, NLM_F_CREATE, header)
                                              : begin_request(RTM_DELROUTE, 0, header);
   put_address(request, RTA_DST, route.destination.get_network_address());
