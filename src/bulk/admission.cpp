@@ -26,6 +26,17 @@ std::uint64_t get_outbox_free_bytes(const StoreContext& context) {
                   subtract_saturating(get_outbox_limit(max_bytes), get_outbox_cost(context.usage)));
 }
 
+// Returns the cost that the outbox must leave free with a new message of `cost`, or 0 if it does leave that. It is that
+// of its largest message, so that of two full nodes the one with the larger message can receive all of the other's.
+std::uint64_t find_missing_headroom(StoreContext& context, std::uint64_t cost) {
+  const std::uint64_t headroom = subtract_saturating(context.settings.max_bytes, get_outbox_cost(context.usage) + cost);
+  if (cost > headroom) return cost;
+  if (context.max_outbox_cost > headroom) {
+    context.max_outbox_cost = std::min(get_message_cost(context.store.find_max_outbox_size()), kMaxMessageCost);
+  }
+  return context.max_outbox_cost > headroom ? context.max_outbox_cost : 0;
+}
+
 }  // namespace
 
 // To keep receiving, the outbox also leaves disk space: an eighth of its cost, and at least that of its mean message,
@@ -59,6 +70,15 @@ BulkResult<> admit_message(StoreContext& context, std::uint64_t size, const Back
             : fmt::format("no space for a message of {} bytes: the store holds {} bytes, bulk.max_bytes is {}, and "
                           "the outbox may use {}",
                           size, context.get_used_bytes(), max_bytes, get_outbox_limit(max_bytes))});
+  }
+
+  if (const std::uint64_t headroom = find_missing_headroom(context, cost); headroom > 0) {
+    ++context.counters.storage_refusal_count;
+    return tl::unexpected(BulkError{
+        BulkErrorCode::kStorageFull,
+        fmt::format("no space for a message of {} bytes: the outbox holds {} bytes, bulk.max_bytes is {}, and {} must "
+                    "stay free to receive a message as large as the outbox's largest",
+                    size, get_outbox_cost(context.usage), max_bytes, headroom)});
   }
 
   const double capacity = backlog.rate * to_seconds(context.settings.lifetime);

@@ -76,6 +76,7 @@ std::optional<MessageId> Outbox::append_message(const std::string& stream, ByteV
                        .may_have_arrived = id.epoch != 0};
   context_.write_payload(row.payload_key, 0, payload);
   context_.charge_disk(kMessageOverheadBytes);
+  context_.max_outbox_cost = std::max(context_.max_outbox_cost, get_message_cost(row.size));
   append_row(*epoch, row);
   ++context_.counters.posted.count;
   context_.counters.posted.bytes += payload.size();

@@ -424,6 +424,11 @@ std::uint64_t Store::sum_message_costs(std::uint64_t epoch_key, SequenceRange ra
   return query.fetch_row() ? query.get_integer(0) : 0;
 }
 
+std::uint64_t Store::find_max_outbox_size() {
+  Query query = database_.start_query("SELECT max(size) FROM messages WHERE state != ?", to_index(RowState::kReceived));
+  return query.fetch_row() ? query.get_integer(0) : 0;
+}
+
 void Store::save_message(std::uint64_t epoch_key, const MessageRow& row) {
   const MessageColumns columns = {epoch_key,           row.sequence,
                                   row.origin.epoch,    row.origin.sequence,

@@ -88,6 +88,8 @@ class Store {
   std::optional<MessageRow> find_retried_message(std::uint64_t epoch_key, MessageId origin);
   // What the rows of `range` count toward max_bytes.
   std::uint64_t sum_message_costs(std::uint64_t epoch_key, SequenceRange range);
+  // Reads every row.
+  std::uint64_t find_max_outbox_size();
   void save_message(std::uint64_t epoch_key, const MessageRow& row);
   void delete_message(std::uint64_t epoch_key, std::uint64_t sequence);
 
