@@ -1,8 +1,9 @@
 // The boundary between the engine and the bulk protocol.
 //
 // The engine provides a channel to each peer: one reliable, ordered byte stream in each direction, striped over all
-// paths. A channel outlives link outages and rekeying. It is replaced when either daemon restarts, and the bytes in
-// flight are then lost. The channel has no receive-side back pressure; the bulk protocol grants its own credit.
+// paths. A channel outlives link outages and rekeying. It is replaced when either daemon restarts, or when other
+// data waits behind the bytes that a dead path had in flight. The bytes in flight are then lost. The channel has no
+// receive-side back pressure; the bulk protocol grants its own credit.
 #pragma once
 
 #include <optional>
@@ -46,6 +47,10 @@ class ChannelHandler {
 
   // Whether messages are at risk of expiring at the present rate. Called after handle_channel_state.
   [[nodiscard]] virtual bool has_urgent_backlog(PeerId /*peer*/) const { return false; }
+
+  // Whether data that is independent of the bytes read until `time` has become ready after it. If a dead path has left
+  // more of those bytes than the others can soon carry, the engine then replaces the channel.
+  virtual bool has_waiting_data(PeerId /*peer*/, TimePoint /*time*/) { return false; }
 };
 
 }  // namespace kestrel

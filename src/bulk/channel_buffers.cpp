@@ -171,6 +171,12 @@ void ChannelBuffers::handle_channel_state(PeerId peer, const ChannelState& state
   if (channel.contended_run_length == kMinContendedRunLength) channel.contention_end_time = now + kContentionMemory;
 }
 
+bool ChannelBuffers::has_waiting_data(PeerId peer, TimePoint time) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = channels_.find(peer);
+  return entry != channels_.end() && entry->second.stream_start_time > time;
+}
+
 double ChannelBuffers::Channel::get_recent_rate() const {
   const int count = current_rates.count + previous_rates.count;
   if (count < kMinMeanSampleCount) return std::max(current_rates.max_rate, previous_rates.max_rate);
@@ -261,6 +267,11 @@ bool ChannelBuffers::append_output(PeerId peer, std::uint64_t session, Bytes fra
   channel->refill_bytes = refill_bytes;
   if (channel->get_output_bytes() < refill_bytes) mark_pending(peer, *channel, now);
   return was_empty && channel->get_output_bytes() > 0;
+}
+
+void ChannelBuffers::record_stream_start(PeerId peer, std::uint64_t session, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (Channel* channel = find_session(peer, session)) channel->stream_start_time = now;
 }
 
 void ChannelBuffers::reset_session(PeerId peer, std::uint64_t session, TimePoint now) {

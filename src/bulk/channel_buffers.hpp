@@ -54,6 +54,7 @@ class ChannelBuffers final : public ChannelHandler {
   void write_channel_bytes(PeerId peer, ByteView bytes, TimePoint peer_time, TimePoint now) override;
   void handle_channel_state(PeerId peer, const ChannelState& state, TimePoint now) override;
   [[nodiscard]] bool has_urgent_backlog(PeerId peer) const override;
+  bool has_waiting_data(PeerId peer, TimePoint time) override;
 
   // When take_pending_peers should next be called.
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -61,7 +62,7 @@ class ChannelBuffers final : public ChannelHandler {
   std::vector<PeerId> take_pending_peers();
   [[nodiscard]] ChannelSnapshot get_snapshot(PeerId peer, TimePoint now) const;
 
-  // The next three have no effect if `session` has ended.
+  // The next four have no effect if `session` has ended.
 
   // Returns about `max_bytes` at most. The peer is pending again if input remains.
   std::vector<InputBlock> take_input(PeerId peer, std::uint64_t session, std::size_t max_bytes, TimePoint now);
@@ -70,6 +71,8 @@ class ChannelBuffers final : public ChannelHandler {
   // The frames in `reports` overtake the others, so that an upload does not delay the peer's acknowledgements.
   bool append_output(PeerId peer, std::uint64_t session, Bytes frames, bool has_more, TimePoint now,
                      Bytes reports = {});
+  // A stream that had nothing to send has a message.
+  void record_stream_start(PeerId peer, std::uint64_t session, TimePoint now);
   void reset_session(PeerId peer, std::uint64_t session, TimePoint now);
 
   // Below `rate`, in bytes per second, the backlog is urgent.
@@ -120,6 +123,7 @@ class ChannelBuffers final : public ChannelHandler {
     std::size_t input_bytes = 0;
     TimePoint backlog_start_time = kNever;  // Since when input_bytes has been large.
 
+    TimePoint stream_start_time = kDistantPast;
     FrameQueue output;
     FrameQueue reports;
     std::size_t refill_bytes = 0;  // The peer becomes pending when output_bytes falls below this.

@@ -223,6 +223,7 @@ void PeerEndpoint::write_output() {
       outbox_.get_epochs().get_epoch_count() + inbox_.get_epochs().get_epoch_count() == 0) {
     return;
   }
+  if (session.sender.has_waiting_stream()) buffers_.record_stream_start(*id_, session.number, context_.now);
   const std::size_t target = channel.target_output_bytes;
   // Control frames may pass the target, so messages do not hold them back. They are made from the current state when
   // there is room, so a slow channel carries only the latest.

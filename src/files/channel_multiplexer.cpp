@@ -74,4 +74,8 @@ void ChannelMultiplexer::handle_channel_state(PeerId peer, const ChannelState& s
   }
 }
 
+bool ChannelMultiplexer::has_waiting_data(PeerId peer, TimePoint time) {
+  return std::ranges::any_of(handlers_, [&](ChannelHandler* handler) { return handler->has_waiting_data(peer, time); });
+}
+
 }  // namespace kestrel

@@ -19,6 +19,7 @@ class ChannelMultiplexer final : public ChannelHandler {
   // Divides the rate between the handlers that have bytes to send.
   void handle_channel_state(PeerId peer, const ChannelState& state, TimePoint now) override;
   [[nodiscard]] bool has_urgent_backlog(PeerId peer) const override { return handlers_[0]->has_urgent_backlog(peer); }
+  bool has_waiting_data(PeerId peer, TimePoint time) override;
 
  private:
   static constexpr std::size_t kHandlerCount = 2;

@@ -246,6 +246,20 @@ TEST_F(BulkSpaceTest, ShortMessageDoesNotWaitForWhatAFasterLinkLeftInTheQueue) {
   EXPECT_EQ(consume_inbox(), ids);
 }
 
+TEST_F(BulkSpaceTest, OnlyAStreamThatHasStartedSinceCountsAsWaiting) {
+  network_.get_channel(0, 1).rate = 100'000;
+  post_message(1'000'000);
+  network_.run_for(3s);
+  const TimePoint time = network_.get_time(0);
+  for (const char* stream : {"log", "orders"}) {
+    EXPECT_FALSE(network_.get_core(0).get_channel_handler().has_waiting_data(PeerId{1}, time));
+    network_.run_for(1s);
+    post_message(100, stream);
+    network_.run_for(1s);
+  }
+  EXPECT_TRUE(network_.get_core(0).get_channel_handler().has_waiting_data(PeerId{1}, time));
+}
+
 TEST_F(BulkSpaceTest, PartialMessageOfALostPeerEndsWithItsLifetimeOrAPurge) {
   network_.get_channel(0, 1).rate = 100'000;
   for (const int ending : {0, 1, 2}) {

@@ -120,7 +120,10 @@ void TestHost::set_channel_size(std::uint64_t byte_count) {
   });
 }
 
-void TestHost::handle_channel_open(PeerId peer, TimePoint /*now*/) { channels[peer_indexes_.at(peer)] = {}; }
+void TestHost::handle_channel_open(PeerId peer, TimePoint /*now*/) {
+  channels[peer_indexes_.at(peer)] = {};
+  ++channel_open_count;
+}
 
 std::size_t TestHost::read_channel_bytes(PeerId peer, MutableByteView output, TimePoint /*now*/) {
   Channel& channel = channels.at(peer_indexes_.at(peer));

@@ -56,6 +56,8 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   EngineSettings settings;
   double drift = 0;  // Set only while the engine is stopped, or at time zero.
   bool has_busy_links = false;
+  bool has_waiting_stream = false;  // The result of ChannelHandler::has_waiting_data.
+  std::size_t channel_open_count = 0;
   Duration pass_interval{};  // If positive, timers run only at its multiples.
   Duration wall_clock_error{};
   std::map<std::size_t, Channel> channels;
@@ -73,6 +75,7 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   std::size_t read_channel_bytes(PeerId peer, MutableByteView output, TimePoint now) override;
   void write_channel_bytes(PeerId peer, ByteView bytes, TimePoint peer_time, TimePoint now) override;
   void handle_channel_state(PeerId /*peer*/, const ChannelState& /*state*/, TimePoint /*now*/) override {}
+  bool has_waiting_data(PeerId /*peer*/, TimePoint /*time*/) override { return has_waiting_stream; }
 
   void attach_engine();
 

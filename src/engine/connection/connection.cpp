@@ -184,7 +184,10 @@ std::optional<FrameError> Connection::handle_frame(const ReceivedFrame& frame, c
         if (PeerPath* path = state_.find_path(record.path_id)) path->model.envelope.handle_span_spread(record.spread);
       },
       [&](const ChallengeRecord& record) { path_table_.handle_challenge(record, header.path_id); },
-      [&](const FlowRecord& record) { is_accepted &= inbound_.add_record(record); },
+      [&](const FlowRecord& record) {
+        outbound_.replace_channel(read_channel_generation(record));
+        is_accepted &= inbound_.add_record(record);
+      },
       [&](const DemandRecord& record) {
         allocation_reporter_.handle_record(record);
         if (!record.is_running && frame.link.allocator.get_lease()) request_ack(Tier::kUrgent);

@@ -226,6 +226,8 @@ struct ConnectionState {
   Session* session = nullptr;
   ClockOffsetEstimator clock;
   std::array<Discards, kRealTimeClassCount> discards;
+  // Increases when either side replaces the bulk channel. The flows of earlier generations deliver nothing.
+  std::uint64_t channel_generation = 0;
   std::array<AppliedLimit, kRealTimeClassCount> applied_limits;
   std::vector<std::unique_ptr<PeerPath>> paths;
   std::array<std::unique_ptr<InboundPath>, kPathIdCount> inbound_paths;

@@ -20,6 +20,11 @@ constexpr std::size_t kSlotWorkBytes = 16;
 
 }  // namespace
 
+std::uint64_t read_channel_generation(const FlowRecord& description) {
+  if (description.kind != FlowKind::kChannel || description.context.empty()) return 0;
+  return ByteReader(description.context).read_varint(UINT32_MAX);
+}
+
 std::unique_ptr<FlowReceiver> FlowReceiver::create_receiver(ReceiveContext& context, const FlowRecord& description) {
   auto receiver = std::make_unique<FlowReceiver>(context, description);
   const bool is_channel = description.kind == FlowKind::kChannel;
@@ -35,6 +40,7 @@ FlowReceiver::FlowReceiver(ReceiveContext& context, const FlowRecord& descriptio
       state_(context.state),
       traffic_class_(get_flow_class(description.flow)),
       kind_(description.kind),
+      channel_generation_(read_channel_generation(description)),
       is_coded_(description.is_coded),
       is_parity_reliable_(description.is_coded && !is_real_time(traffic_class_)),
       ip_id_(static_cast<std::uint16_t>(state_.node.jitter.draw_integer())),
@@ -319,6 +325,7 @@ void FlowReceiver::deliver_payload(std::uint64_t sequence, ByteView payload, boo
     delivery.bytes = ByteView(packet).first(build_udp_packet(*udp_template_, ip_id_++, payload, packet));
   }
   if (is_real_time(traffic_class_)) state_.record_delivery_window(traffic_class_, window);
+  if (is_replaced_channel()) return;
   if (kind_ == FlowKind::kChannel) {
     if (node.channel_handler != nullptr) {
       node.channel_handler->write_channel_bytes(

@@ -23,6 +23,9 @@ struct ReceiveContext {
   TimePoint newest_timestamp;  // Of all frames.
 };
 
+// Returns 0 for a flow of another kind.
+std::uint64_t read_channel_generation(const FlowRecord& description);
+
 class FlowReceiver {
  public:
   // Returns null if the description is invalid.
@@ -41,6 +44,9 @@ class FlowReceiver {
   TimePoint deliver_packets();
 
   [[nodiscard]] bool is_waiting() const { return next_sequence_ < slots_.get_end(); }
+  [[nodiscard]] bool is_replaced_channel() const {
+    return kind_ == FlowKind::kChannel && channel_generation_ != state_.channel_generation;
+  }
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
 
  private:
@@ -75,6 +81,7 @@ class FlowReceiver {
   ConnectionState& state_;
   TrafficClass traffic_class_;
   FlowKind kind_;
+  std::uint64_t channel_generation_;
   bool is_coded_;
   const bool is_parity_reliable_;  // The sender does not repeat what acknowledged parity can recover.
   std::optional<UdpTemplate> udp_template_;

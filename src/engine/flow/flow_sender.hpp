@@ -67,6 +67,9 @@ class FlowSender {
   [[nodiscard]] TrafficClass get_class() const { return get_flow_class(description_.id); }
   [[nodiscard]] bool is_idle() const { return packets_.empty() && unconfirmed_.empty(); }
   [[nodiscard]] std::uint64_t get_oldest_sequence() const { return packets_.get_begin(); }
+  [[nodiscard]] TimePoint get_oldest_ingress_time() const {
+    return packets_.empty() ? kNever : packets_[packets_.get_begin()].ingress_time;
+  }
   [[nodiscard]] std::uint64_t get_next_sequence() const { return packets_.get_end(); }
   [[nodiscard]] bool has_unsent_packets() const { return !packets_.empty() && packets_[packets_.get_end() - 1].is_new; }
   // More unsent packets would only wait for the next frame.

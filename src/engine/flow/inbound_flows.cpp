@@ -47,9 +47,8 @@ void InboundFlows::run_pass() {
   recent_flow_ = nullptr;
   std::erase_if(flows_, [&](auto& entry) {
     const Flow& flow = entry.second;
-    if (get_flow_class(flow.id) == TrafficClass::kBulk || now - flow.receiver->get_receive_time() < kIdleFlowLifetime) {
-      return false;
-    }
+    const bool is_permanent = get_flow_class(flow.id) == TrafficClass::kBulk && !flow.receiver->is_replaced_channel();
+    if (is_permanent || now - flow.receiver->get_receive_time() < kIdleFlowLifetime) return false;
     if (flow.is_listed) std::erase(waiting_flows_, &flow);
     return true;
   });

@@ -1,5 +1,6 @@
 #include "engine/flow/outbound_flows.hpp"
 
+#include "base/arithmetic.hpp"
 #include "engine/scheduler/bundle_sender.hpp"
 #include "engine/scheduler/retransmit_sender.hpp"
 
@@ -12,6 +13,11 @@ constexpr std::size_t kSharedKeyBucketCount = 1024;
 constexpr Duration kIdleFlowLifetime = 20s;
 constexpr Duration kPredecessorCheckInterval = 2ms;
 constexpr Duration kChannelDrainInterval = 100ms;
+// The channel is blocked if its oldest byte has this age, and the live paths need the drain time for what exceeds the
+// size.
+constexpr Duration kMinBlockedChannelAge = 2s;
+constexpr Duration kMaxChannelDrainTime = 3s;
+constexpr double kMinBlockedChannelBytes = 16'384;
 // A lone sender meets less of other senders' queue than this, and sends above this share of the bandwidth.
 constexpr Duration kMaxLoneContention = 500us;
 constexpr double kMinLoneShare = 0.8;
@@ -431,6 +437,7 @@ void OutboundFlows::handle_grant(const GrantRecord& record) {
 }
 
 void OutboundFlows::run_pass() {
+  if (is_channel_blocked()) replace_channel(state_.channel_generation + 1);
   for (std::size_t index = 0; index < kClassCount; ++index) {
     const auto traffic_class = static_cast<TrafficClass>(index);
     // Urgent frames stay small, because large ones are lost more often on some radios.
@@ -524,11 +531,13 @@ bool OutboundFlows::read_channel() {
       state_.schedule_wakeup(state_.get_now() + kChannelDrainInterval);
       return false;
     }
-    unregister_flow(*channel_);
-    flows_.erase(FlowId(std::exchange(channel_, nullptr)->sender->get_description().id));
-    channel_period_start_ = kNever;
+    remove_channel_flow();
   }
-  if (channel_ == nullptr) channel_ = &create_flow({{}, TrafficClass::kBulk}, policy, FlowKind::kChannel, {});
+  if (channel_ == nullptr) {
+    Bytes context(state_.channel_generation == 0 ? 0 : get_varint_size(state_.channel_generation));
+    if (!context.empty()) ByteWriter(context).write_varint(state_.channel_generation);
+    channel_ = &create_flow({{}, TrafficClass::kBulk}, policy, FlowKind::kChannel, std::move(context));
+  }
   std::size_t size = kMaxPayloadSize;
   for (const PathOption& option : paths.usable) {
     size = std::min(size, context_.writer.get_max_record_size(*option.path, TrafficClass::kBulk));
@@ -545,8 +554,40 @@ bool OutboundFlows::read_channel() {
     ++totals.offered_packets;
     totals.offered_bytes += size;
   });
+  channel_offered_bytes_ += size;
   offer_packet(*channel_, {.payload = ByteView(segment).first(size), .ingress_time = state_.get_now()});
   return true;
+}
+
+void OutboundFlows::remove_channel_flow() {
+  std::erase(active_flows_[to_index(TrafficClass::kBulk)], channel_);
+  unregister_flow(*channel_);
+  flows_.erase(FlowId(std::exchange(channel_, nullptr)->sender->get_description().id));
+  channel_period_start_ = kNever;
+  channel_offered_bytes_ = 0;
+}
+
+// Whether other data waits behind what a fast path had in flight when it died.
+bool OutboundFlows::is_channel_blocked() {
+  if (channel_ == nullptr) return false;
+  const TimePoint now = state_.get_now();
+  const TimePoint oldest_time = channel_->sender->get_oldest_ingress_time();
+  if (oldest_time > path_loss_time_ || now - oldest_time < kMinBlockedChannelAge) return false;
+  const double capacity = sum_live_capacity(state_, now);
+  const std::uint64_t missing_bytes =
+      subtract_saturating(channel_offered_bytes_, channel_->sender->get_acknowledged_bytes());
+  return capacity > 0 &&
+         static_cast<double>(missing_bytes) > kMinBlockedChannelBytes + capacity * to_seconds(kMaxChannelDrainTime) &&
+         state_.node.channel_handler->has_waiting_data(state_.peer, oldest_time);
+}
+
+void OutboundFlows::replace_channel(std::uint64_t generation) {
+  if (generation <= state_.channel_generation) return;
+  state_.channel_generation = generation;
+  if (channel_ != nullptr) remove_channel_flow();
+  is_channel_readable_ = true;
+  ChannelHandler* handler = state_.node.channel_handler;
+  if (handler != nullptr) handler->handle_channel_open(state_.peer, state_.get_now());
 }
 
 void OutboundFlows::report_channel_state() {
@@ -558,6 +599,7 @@ void OutboundFlows::report_channel_state() {
   const std::ptrdiff_t previous_count = std::exchange(live_path_count_, live_count);
   const bool is_reachable = live_count > 0;
   const bool has_lost_path = live_count < previous_count;
+  if (has_lost_path) path_loss_time_ = now;
   const bool has_changed = has_lost_path || (is_reachable && previous_count == 0);
   const bool is_backlogged = is_channel_readable_ && is_reachable && channel_ != nullptr;
   const std::uint64_t acknowledged_bytes = is_backlogged ? channel_->sender->get_acknowledged_bytes() : 0;

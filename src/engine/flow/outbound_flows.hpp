@@ -37,6 +37,8 @@ class OutboundFlows final : public ItemListener {
                        TimePoint ingress_time);
   void offer_service_packet(const ServicePacket& packet);
   void mark_channel_readable() { is_channel_readable_ = true; }
+  // If `generation` is later than the connection's, drops the channel's bytes in flight and opens a new channel.
+  void replace_channel(std::uint64_t generation);
 
   // Sends what the paths allow.
   void run_pass();
@@ -129,6 +131,8 @@ class OutboundFlows final : public ItemListener {
   void merge_light_ranks(std::span<Flow*> flows);
   void send_class(TrafficClass traffic_class);
   bool read_channel();
+  void remove_channel_flow();
+  bool is_channel_blocked();
   void report_channel_state();
   void retire_idle_flows();
   [[nodiscard]] double get_committed_rate(const BlockSender& stream) const;
@@ -148,7 +152,9 @@ class OutboundFlows final : public ItemListener {
 
   Flow* channel_ = nullptr;
   bool is_channel_readable_ = true;
+  std::uint64_t channel_offered_bytes_ = 0;  // To channel_.
   std::ptrdiff_t live_path_count_ = 0;
+  TimePoint path_loss_time_ = kDistantPast;
   TimePoint channel_period_start_ = kNever;
   std::uint64_t channel_period_bytes_ = 0;
 };
