@@ -17,9 +17,9 @@ TEST(BulkSmallQuotaTest, TwoFullOutboxesEmptyEachOther) {
       const std::uint64_t max_bytes = 100'000 + random.draw_integer() % 100'000;
       network.update_settings(node, {.max_bytes = max_bytes});
       // The sizes fall, so that small messages can take what the first one has left. Each fits the other's quota.
-      for (double size = 20'000 + 70'000 * random.draw_uniform(); size > 10; size *= 0.8) {
+      for (std::size_t size = 20'000 + random.draw_integer() % 70'000; size > 10; size = size * 4 / 5) {
         if (random.draw_uniform() < 0.1) network.restart_node(node);
-        const Bytes payload(static_cast<std::size_t>(size));
+        const Bytes payload(size);
         const auto receipt =
             network.get_core(node).post_message(get_address(node), payload, {}, network.get_time(node));
         ASSERT_TRUE(receipt || receipt.error().code == BulkErrorCode::kStorageFull);
