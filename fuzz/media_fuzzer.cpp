@@ -19,7 +19,7 @@ void run_input(ByteView input) {
     }
     if ((kind & 2) != 0) payload = make_rtp_packet(kind >> 4, (kind & 4) != 0, payload, (kind & 8) != 0 ? 33 : 96);
     payload.shrink_to_fit();
-    detector.detect_kind(payload, (kind & 16) != 0, now += 100ms);
+    detector.detect_kind(payload, (kind & 16) != 0, now += (kind & 64) != 0 ? 200ms : 1ms);
     for (const Bytes& packet : fragment_udp_datagram(5600, payload, (kind & 32) != 0 ? 100 : 1500, 1)) {
       const MediaInfo info = parser.parse_packet(parse_ip_packet(packet).value());
       KESTREL_CHECK(!info.has_auxiliary_data || !parser.get_auxiliary_payload().empty());

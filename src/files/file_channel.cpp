@@ -277,7 +277,12 @@ void FileChannel::reset_stream(Peer& peer) {
   held_bytes_ -= peer.stream.held_bytes;
   peer.stream = {.generation = ++last_serial_number_};
   for (auto& [id, session] : peer.sessions) {
-    session.state.pending_count = session.requests.size();
+    // The receiver would discard the data that follows a lost request, and the sender's query would wait behind it.
+    if (session.state.pending_count > session.requests.size()) {
+      session.requests.clear();
+      session.state.pending_count = 0;
+      session.state.queued_bytes = 0;
+    }
     notify_listener(id);
   }
 }

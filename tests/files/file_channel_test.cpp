@@ -122,15 +122,20 @@ TEST_F(FileChannelTest, TransportsTakeTurnsAndGetTheirOwnReplies) {
   EXPECT_TRUE(wait_until([&] { return notification_count_ > 0; }));
 }
 
-TEST_F(FileChannelTest, ANewChannelLosesOnlyTheRequestsThatWereBegun) {
+TEST_F(FileChannelTest, ANewChannelLosesOnlyTheRequestsOfATransportThatHadBegunOne) {
   for (const std::uint8_t byte : {1, 2, 3}) ASSERT_TRUE(transport_->post_request(Bytes(5000, byte)));
   move_packet(sender_, receiver_, 7000);
+  const std::unique_ptr<FileTransport> other = sender_.open_transport("post", [] {});
+  ASSERT_TRUE(other->post_request(Bytes(5000, 4)));
   const FileChannel::Requester stale = receiver_.select_requester().value();
   open_channel();
   receiver_.post_reply(stale, {1});
-  EXPECT_EQ(transport_->take_state(), (TransportState{{}, 1, 5000, true}));
-  answer_requests();
-  EXPECT_THAT(transport_->take_state()->replies, ElementsAre(Bytes{3}));
+  EXPECT_EQ(transport_->take_state(), (TransportState{{}, 0, 0, true}));
+  EXPECT_EQ(other->take_state(), (TransportState{{}, 1, 5000, true}));
+  ASSERT_TRUE(transport_->post_request({5}));
+  EXPECT_THAT(answer_requests(), testing::UnorderedElementsAre(4, 5));
+  EXPECT_THAT(transport_->take_state()->replies, ElementsAre(Bytes{5}));
+  EXPECT_THAT(other->take_state()->replies, ElementsAre(Bytes{4}));
 }
 
 TEST_F(FileChannelTest, DropsRequestsBeyondTheMemoryLimitAndRecovers) {
