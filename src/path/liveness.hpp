@@ -27,7 +27,14 @@ class Liveness {
 
   // The peer acknowledged `largest`, which is newer than any frame that it acknowledged before.
   void handle_progress(std::uint64_t largest, TimePoint now) {
-    while (!awaited_.empty() && awaited_.front().last_packet_number <= largest) awaited_.pop_front();
+    std::size_t missed_count = 0;
+    bool is_overdue = false;
+    for (; !awaited_.empty() && awaited_.front().last_packet_number <= largest; awaited_.pop_front()) {
+      // The last trial has its answer, however late. An outage counts as only a few losses.
+      if (is_overdue && missed_count++ < kMinTrialCount) update_average(answer_loss_, 1, kAnswerLossWeight);
+      is_overdue = awaited_.front().overdue_time + feedback_delay_ < now;
+    }
+    update_average(answer_loss_, 0, kAnswerLossWeight);
     progress_time_ = now;
     is_alive_ = true;
   }
@@ -36,7 +43,7 @@ class Liveness {
   // missing acknowledgements.
   [[nodiscard]] TimePoint get_failure_time(double loss, bool has_fades) const {
     if (!is_alive_ || awaited_.size() < kMinTrialCount) return kNever;
-    const double round_trip_loss = std::clamp(1 - (1 - loss) * (1 - loss), 0.01, 0.8);
+    const double round_trip_loss = std::clamp(std::max(1 - (1 - loss) * (1 - loss), answer_loss_), 0.01, 0.8);
     const auto trial_count =
         std::max(kMinTrialCount, static_cast<std::size_t>(std::log(kFalseAlarmRate) / std::log(round_trip_loss)) + 1);
     if (awaited_.size() < trial_count) return kNever;
@@ -82,6 +89,7 @@ class Liveness {
   static constexpr Duration kMinSilenceInFades = 200ms;
   static constexpr std::size_t kMinTrialCount = 3;
   static constexpr std::size_t kMaxTrialCount = 256;
+  static constexpr double kAnswerLossWeight = 1.0 / 32;
   static constexpr double kFalseAlarmRate = 0.002;
 
   struct Trial {
@@ -93,6 +101,7 @@ class Liveness {
   SequenceRing<Trial> awaited_;
   DecayingSum failures_{10s};
   Duration feedback_delay_ = 200ms;
+  double answer_loss_ = 0;  // The share of trials without an answer of their own. The way back may lose more.
   bool is_alive_ = false;
   TimePoint send_time_ = kDistantPast;
   TimePoint progress_time_ = kDistantPast;

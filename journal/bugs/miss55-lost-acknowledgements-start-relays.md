@@ -1,0 +1,13 @@
+# Multicast voice was shed after the loss of one direction rose
+
+**Found by** a reviewer (a model). After the vehicles' transmissions on a mesh of 1 Mbit/s began to lose 30%, a talker lost up to a fifth of its voice.
+
+**Cause.** The group pacer, which was suspected, yielded to a real queue. The post's paths lost nothing, so three missing acknowledgements failed one, and that happened about once a second. The post then searched for
+relays, and routes on the same mesh took 300 kbit/s.
+
+**Fix.** `Liveness` measures the share of its trials that get no answer of their own, and uses it where it exceeds the estimate from the forward loss. In the simulator the worst pair went from 0.979 to 0.995 as the mean of
+16 seeds, and from 0.91 to 0.98 in the worst.
+
+**Cost.** A path whose acknowledgements lose 30% needs six missing ones to fail, where it needed three. The families `failover`, `link-pair`, `lone-link` and `mesh-fleet` showed no difference on 24 seeds.
+
+**Test.** `AnswerLossTest`.
