@@ -91,6 +91,16 @@ TEST_F(GroupOverloadTest, ManySendersThatStartTogetherCostCommandsOnce) {
   }
 }
 
+TEST_F(GroupOverloadTest, MembersThatStartTogetherLeaveRoomForCommands) {
+  for (const auto& [node_count, rate_kbit] : {std::pair<std::size_t, double>(11, 480), {13, 600}, {15, 680}}) {
+    rate_kbit_ = rate_kbit;
+    start_nodes(node_count);
+    run_traffic(0, FieldNetwork::kPositionPort, 0, 1);
+    run_traffic(0, FieldNetwork::kPositionPort, 0, 1);
+    EXPECT_GE(count_timely_commands(), 400) << node_count;
+  }
+}
+
 TEST_F(GroupOverloadTest, VoiceContinuesAfterTheJitterRises) {
   for (const bool has_broadcasts : {true, false}) {
     for (const Duration jitter : {60ms, 75ms, 90ms}) {

@@ -80,7 +80,9 @@ Duration OverheadBudget::get_turn_interval(OverheadPurpose purpose) const {
   const double min_factor = purpose <= OverheadPurpose::kFirstContact
                                 ? std::clamp(peer_count / kMaxSpeedupPeerCount, 1 / kMaxSpeedup, 1.0)
                                 : 1;
-  const double factor = std::clamp(queue_delay_ / kNominalQueueDelay, min_factor, kMaxSlowdown);
+  double factor = std::clamp(queue_delay_ / kNominalQueueDelay, min_factor, kMaxSlowdown);
+  // A quarter of the rates still fills a mesh of 1 Mbit/s, and nothing waits for an idle peer.
+  if (purpose >= OverheadPurpose::kFirstContact) factor *= std::max(1.0, queue_delay_ / kCongestedQueueDelay);
   const Duration interval = from_seconds(
       std::max(peer_count, purpose == OverheadPurpose::kKeepalive ? static_cast<double>(remote_peer_count_) : 0) /
       limit.medium_rate);
