@@ -50,22 +50,32 @@ Counting the bytes of each kind of frame, and listing each sender's verdicts, fo
 | --- | --- |
 | A pacer read its acknowledgements only while a copy waited. Once a burst had left, nothing stopped its resends: 11 Mbit/s of them on a mesh of 2 Mbit/s. | `CopyQueue` polls while probes are out, and two overdue copies in a row suspend the resends. |
 | A new load grew by a factor of 2.6 for each sample, until the queue was 55 ms. | For its first 2 s, a limited rate has the thresholds of a regulated one. |
-| One sender took the others' queue for a longer delay or for another program's, and resumed. The rest then saw a steady queue and followed, for the rest of the run. | Senders pause while the queue exceeds 55 ms. A steady delay must last longer with more senders if it is in both directions, and at least as long as itself. `ForeignQueueDetector` replaces the rule for a queue that returns. |
+| One sender took the others' queue for a longer delay or for another program's, and resumed. The rest then saw a steady queue and followed, for the rest of the run. | A steady delay must last longer with more senders if it is in both directions, and at least as long as itself. Among more than three, senders pause while the queue exceeds 55 ms, and `ForeignQueueDetector` replaces the rule for a queue that returns. |
 
-Two families of drawn meshes have 4 to 21 nodes, and 1.2 to 4 times their rate in group traffic. These are 60 draws of each that were not used for tuning (simulator).
+The first version counted every node that had sent a group packet in 15 s, without a bound. A reviewer (a model) found that with 40 members that each sent a position a second, a rise of the delay from 10 to 75 ms stopped
+voice for 2.7 s where it had stopped for 0.4 s. Behind another program's TCP, voice fell from 92% to 75%. A sender now has a weight by its peak rate, from 0 at the pacer's minimum rate to 1 at that of a talker. The sum is at most
+10, and at most 4 for a delay that voice could still use. That gap is now 0.5 s on real daemons.
 
-| Commands on time | Before | After |
-| --- | --- | --- |
-| The load starts | 0.74, with 21 runs below 0.85 | 0.83, with 11 |
-| The rate falls | 0.88, with 16 runs below 0.85 | 0.95, with 3 |
-| `network-multicast-sudden-overload`, 16 seeds | 0.76, worst 0.36 | 0.97, worst 0.92 |
+Drawn meshes have 4 to 25 nodes. The overloads are 1.2 to 4 times the rate. Each family was drawn twice, and only the first set was used for tuning (simulator).
+
+| On time | Draws in a set | First set, before | After | Second set, before | After |
+| --- | --- | --- | --- | --- | --- |
+| Commands, an overload starts | 60 | 0.84, 21 runs below 0.85 | 0.94, 6 | 0.89, 13 | 0.91, 6 |
+| Commands, the rate falls | 60 | 0.80, 30 | 0.89, 8 | 0.80, 25 | 0.87, 11 |
+| Voice, the delay rises | 30 | 0.957 | 0.957 | 0.978 | 0.975 |
+| Voice behind TCP | 30 | 0.902 | 0.895 | 0.892 | 0.887 |
+| Positions behind TCP | 30 | 0.986 | 0.973 | 0.970 | 0.948 |
+
+On 16 seeds, the commands of `network-multicast-sudden-overload` rose from 0.75, and 0.25 in the worst, to 0.97 and 0.94.
 
 Attempts that were worse: keeping the tolerance after a queue has drained removed the only way back from a wrong verdict. Pings at a fixed interval for each sender sustained
-the queue that they measured. The low thresholds for every limited rate cost 3% of the voice after a rise of the delay. A larger negligible share (1/8) undid the whole gain.
+the queue that they measured. The low thresholds for every limited rate cost 3% of the voice after a rise of the delay. A larger negligible share (1/8) undid the whole gain. With no wait for other senders, or with the rule
+for a returning queue among many, most of the gain after a fall of the rate was lost (0.82 and 0.83).
 
-**Still open.** The onset costs about half a second of commands, which is the time for the first signs to return. In a few runs a wrong verdict still keeps the queue.
+**Still open.** The onset costs about half a second of commands, which is the time for the first signs to return. In about one drawn overload of eight, commands stay below 0.85, and single draws are worse than before. In those
+that were traced, one sender took the queue for a longer delay or for another program's, and others then followed.
 
-**Cost.** When another program's TCP first fills the link, group packets stop for a few seconds. A rise of the delay by over 55 ms costs about a second of speech, and more with more senders:
-positions after a rise fell from 0.994 to 0.983 of the run. Three talkers on 500 kbit/s get 0.91 of their voice through, where they got 0.92.
+**Cost.** When another program's TCP fills the link, positions yield until the verdict, which can take a few seconds: the table has the mean, and the worst meshes with a deep queue lose a fifth in 15 s. Several talkers wait
+up to 180 ms longer after a rise of the delay.
 
-**Tests.** `GroupOverloadTest`, and the scenarios `multicast-beside-bulk`, `multicast-one-way-rise` and `multicast-foreign-queue`.
+**Tests.** `GroupOverloadTest`, and the scenarios `multicast-beside-bulk`, `multicast-one-way-rise`, `multicast-many-members-rise` and `multicast-foreign-queue`. The case `network-multicast-sudden-overload` shows what is open.

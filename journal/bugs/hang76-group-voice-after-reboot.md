@@ -10,4 +10,6 @@ The demand of voice was not used, because its searches are outside the overhead 
 
 **Cost.** Once for each start, up to 8 s of handshakes and relay queries for offline peers, also on metered links.
 
-**Test.** `GroupRestartTest`.
+**Not changed.** A listener holds the first packet of a stream whose start it has missed until just before its deadline, because `StreamMerger` waits for the earlier ones.
+
+**Tests.** `GroupRestartTest`, and the case `network-group-voice-misses-relayed-member-after-restart`, in which the gap is now 1.1 s.

@@ -11,10 +11,13 @@ subtracts it, and returns to its earlier rate.
 | Voice on time (simulator) | Before | After |
 | --- | --- | --- |
 | The case, 16 seeds | 0.93, worst 0.62 | 0.98, worst 0.97 |
-| 60 drawn meshes with a rise to between 20 and 85 ms | 0.937 | 0.977 |
+| 60 drawn meshes with a rise to between 30 and 80 ms | 0.94 | 0.98 |
+| Three talkers in a group of 25 without broadcasts, 6 seeds | 0.73 | 0.93 |
 
 **Attempts.** A quicker verdict on any lasting delay also accepted the queues of several senders. Pairs of changing members rarely showed both signs for one of them.
 
+**Still open.** A large group without broadcasts still loses up to 15% of its voice, and 4% of its positions where it lost none. The probable cause is that the pairs of pings are rarer with each sender.
+
 **Cost.** Two pings every 500 ms while such jitter lasts. A rise costs about 0.3 s of speech. With one member, only the slower test for another program's queue applies.
 
-**Test.** `GroupOverloadTest.VoiceContinuesAfterTheJitterRises`.
+**Test.** `GroupOverloadTest.VoiceContinuesAfterTheJitterRises`. The case `network-unicast-voice-shed-after-jitter-rise` shows what is open.

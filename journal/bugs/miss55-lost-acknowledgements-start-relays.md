@@ -6,8 +6,9 @@
 relays, and routes on the same mesh took 300 kbit/s.
 
 **Fix.** `Liveness` measures the share of its trials that get no answer of their own, and uses it where it exceeds the estimate from the forward loss. In the simulator the worst pair went from 0.979 to 0.995 as the mean of
-16 seeds, and from 0.91 to 0.98 in the worst.
+16 seeds, and from 0.91 to 0.98 in the worst. On 30 seeds of a later version, all pairs together went from 0.976 to 0.997, and from 0.76 to 0.96 in the worst.
 
 **Cost.** A path whose acknowledgements lose 30% needs six missing ones to fail, where it needed three. The families `failover`, `link-pair`, `lone-link` and `mesh-fleet` showed no difference on 24 seeds.
+Neither did the relay scenarios on 30, nor the `air-` ones other than `air-fairness`, which was not compared.
 
 **Test.** `AnswerLossTest`.

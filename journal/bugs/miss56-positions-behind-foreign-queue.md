@@ -4,7 +4,7 @@
 
 **Cause.** The pacer accepted only a delay that was steady, or that returned after it had drained. A deep TCP queue does neither, and each member's path has adopted a different part of it.
 
-**Change.** `ForeignQueueDetector` accepts any queue whose mean does not fall while the senders yield. The case now has 0.86 as the mean of 24 seeds, and 0.74 in the worst.
+**Change.** `ForeignQueueDetector` accepts any queue whose mean does not fall while the senders yield. On 16 seeds, the case rose from 0.56, and 0.34 in the worst, to 0.82 and 0.72.
 
 **Still open.** Group packets stop for a few seconds before each verdict, and the queue's growth needs several. Three or six times the accepted delay as the tolerance gained little.
 

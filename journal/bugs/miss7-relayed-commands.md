@@ -14,7 +14,8 @@ The mean is now 99.98%, and 1 seed fails.
 **Cost.** A route that has really failed carries up to 100 ms more of repeats.
 
 **Open.** In seed 1 the only fast route fails falsely while two slower ones, with no time to spare, stay alive. The plan is then not empty, so the rule does not apply, and 3 of
-1,400 commands are lost. Keeping the entry of every route that leaves the plan has not been tried.
+1,400 commands are lost. Keeping the entry of every route that leaves the plan has not been tried. Since
+[lost acknowledgements count in the failure detection](miss55-lost-acknowledgements-start-relays.md), `relay-fleet` misses its bound in none of 30 seeds, where it missed in one. That is too few to show a change.
 
 `relay-serial-hop` has 99.93% as the mean of 12 seeds, and 99.64% in the worst, which is 2 of 560 commands. The route was alive at the miss that was
 examined.
