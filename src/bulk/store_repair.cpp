@@ -75,6 +75,12 @@ class StoreCopier {
     for (const auto find_next : {find_next_name_copy, find_next_peer_name}) {
       scan_readable_rows(std::bind_front(find_next, std::ref(source_.get_database())), [&](const PeerName& record) {
         save_peer_name(target_.get_database(), record);
+        // Only the evidence of the peer's wipes is kept. Its next answer supplies the rest.
+        PeerRecord peer;
+        try_reading([&] { peer = source_.load_peer(record.storage_name); });
+        if (header && peer.store_id != 0) {
+          target_.save_peer(record.storage_name, {.store_id = peer.store_id, .gap_timeout = peer.gap_timeout});
+        }
         return record.key;
       });
     }

@@ -153,13 +153,14 @@ void DeliveryChecker::check_lifetime(const Stream& stream, std::size_t index, Me
   add_violation(stream, index, "the message arrived after its lifetime");
 }
 
-// Whether the store that posted `id` knew of its rollback, or the receiver's disk knows an earlier store of the sender.
-bool DeliveryChecker::is_sender_loss_evident(const Stream& stream, MessageId id) {
-  const auto entry = stream.posting_stores.find(id);
-  if (entry == stream.posting_stores.end()) return false;
-  const auto [wipe_number, is_rollback_detected] = entry->second;
-  return is_rollback_detected ||
-         (!stream.known_wipe_numbers.empty() && *stream.known_wipe_numbers.begin() < wipe_number);
+// Whether a disk shows the loss that separates the store which posted `first_id` from the one which posted `id`: the
+// sender has detected its rollback, or the receiver knows a store id from before the sender's wipe.
+bool DeliveryChecker::is_sender_loss_evident(const Stream& stream, MessageId first_id, MessageId id) {
+  if (!stream.posting_stores.contains(first_id) || !stream.posting_stores.contains(id)) return false;
+  const std::size_t first_number = stream.posting_stores.at(first_id).wipe_number;
+  const auto [wipe_number, is_rollback_detected] = stream.posting_stores.at(id);
+  if (wipe_number <= first_number) return is_rollback_detected;
+  return !stream.known_wipe_numbers.empty() && *stream.known_wipe_numbers.begin() <= first_number;
 }
 
 void DeliveryChecker::check_repeat(const Stream& stream, std::size_t index, const InboxMessage& received,
@@ -167,7 +168,9 @@ void DeliveryChecker::check_repeat(const Stream& stream, std::size_t index, cons
   const Message& message = stream.messages[index];
   const bool are_both_disks_lost = message.is_acknowledgement_lost && message.has_sender_lost_disk;
   // The two disks are then those of a new sender, whose posts are no repeats.
-  if (are_both_disks_lost && received.id != message.received_id && !is_sender_loss_evident(stream, received.id)) return;
+  if (are_both_disks_lost && received.id != message.received_id &&
+      !is_sender_loss_evident(stream, *message.received_id, received.id))
+    return;
   const bool has_cause = are_both_disks_lost || message.is_repeat_requested || message.is_acknowledgement_unrecorded ||
                          (message.is_acknowledgement_lost && access == InboxAccess::kAllowRepeats);
   if (!has_cause) add_violation(stream, index, "the message arrived twice");

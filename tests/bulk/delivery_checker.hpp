@@ -119,7 +119,7 @@ class DeliveryChecker {
   void check_delivery(Stream& stream, const InboxMessage& received, InboxAccess access);
   void check_repeat(const Stream& stream, std::size_t index, const InboxMessage& received, InboxAccess access);
   void check_lifetime(const Stream& stream, std::size_t index, MessageId id);
-  static bool is_sender_loss_evident(const Stream& stream, MessageId id);
+  static bool is_sender_loss_evident(const Stream& stream, MessageId first_id, MessageId id);
   void check_order(Stream& stream, std::size_t index, const InboxMessage& received, InboxAccess access);
   void add_violation(const Stream& stream, std::size_t index, std::string_view description);
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "bulk/store.hpp"
 #include "format_1_store.hpp"
 #include "transfer_fixture.hpp"
 
@@ -96,6 +97,23 @@ TEST_P(BulkLossEvidenceTest, DeletedDatabaseMarksTheGapBeforeTheFirstContact) {
   if (is_rebooted) network_.cut_power(0);
   restore_store_files(network_, 0, {});
   EXPECT_TRUE(has_gap_before_next_post("log"));
+}
+
+TEST_P(BulkLossEvidenceTest, RepairKeepsTheEvidenceOfASendersWipe) {
+  const bool has_contact_before_repair = GetParam();
+  post_message(10, "damaged");
+  deliver_message("first");
+  network_.cut_power(0);
+  network_.restart_node(0, {});
+  if (has_contact_before_repair) network_.run_for(2s, 100ms);
+  network_.set_connected(0, 1, false);
+  network_.kill_node(1);
+  Database(kDatabaseName, get_volume(1).get_vfs_name(StoreAccess::kReadWrite))
+      .execute_script("PRAGMA locking_mode = EXCLUSIVE; UPDATE epochs SET checksum = checksum + 1");
+  network_.start_node(1);
+  network_.run_for(3s, 100ms);
+  ASSERT_EQ(get_status(1).counters.corrupt_store_count, 1);
+  EXPECT_TRUE(has_gap_before_next_post("new"));
 }
 
 // The open session has no link, so its output queue takes only the first of the messages.
