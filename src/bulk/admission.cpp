@@ -28,16 +28,23 @@ std::uint64_t get_outbox_free_bytes(const StoreContext& context) {
 
 // Returns the cost that the outbox must leave free with a new message of `cost`, or 0 if it does leave that. It is that
 // of its largest message, so that of two full nodes the one with the larger message can receive all of the other's.
-std::uint64_t find_missing_headroom(StoreContext& context, std::uint64_t cost) {
+std::uint64_t get_missing_headroom(const StoreContext& context, std::uint64_t cost) {
   const std::uint64_t headroom = subtract_saturating(context.settings.max_bytes, get_outbox_cost(context.usage) + cost);
-  if (cost > headroom) return cost;
-  if (context.max_outbox_cost > headroom) {
-    context.max_outbox_cost = std::min(get_message_cost(context.store.find_max_outbox_size()), kMaxMessageCost);
-  }
-  return context.max_outbox_cost > headroom ? context.max_outbox_cost : 0;
+  const std::uint64_t max_cost = std::max(context.max_outbox_cost, cost);
+  return max_cost > headroom ? max_cost : 0;
 }
 
 }  // namespace
+
+void update_max_outbox_cost(StoreContext& context) {
+  const std::uint64_t max_bytes = context.settings.max_bytes;
+  context.max_outbox_cost = std::min(context.max_outbox_cost, get_outbox_cost(context.usage));
+  // Otherwise the outbox limit leaves enough, whatever the exact cost is.
+  const bool is_limiting = context.max_outbox_cost > max_bytes - get_outbox_limit(max_bytes);
+  if (is_limiting && !context.is_read_only && std::exchange(context.is_max_outbox_cost_outdated, false)) {
+    context.max_outbox_cost = std::min(get_message_cost(context.store.find_max_outbox_size()), kMaxMessageCost);
+  }
+}
 
 // To keep receiving, the outbox also leaves disk space: an eighth of its cost, and at least that of its mean message,
 // so that of two full nodes the one with the larger messages can receive. It also leaves what its rows gain by a retry.
@@ -54,7 +61,10 @@ double get_outbox_fill_ratio(const StoreContext& context) {
     return static_cast<double>(subtract_saturating(cost, kMessageOverheadBytes));
   };
   const double limit = std::max(get_payload_bytes(get_outbox_limit(context.settings.max_bytes)), 1.0);
-  return 1 - get_payload_bytes(get_outbox_free_bytes(context)) / limit;
+  const std::uint64_t headroom = std::max(context.max_outbox_cost, get_message_cost(1));
+  const std::uint64_t free_bytes =
+      subtract_saturating(context.settings.max_bytes, get_outbox_cost(context.usage) + headroom);
+  return 1 - get_payload_bytes(std::min(get_outbox_free_bytes(context), free_bytes)) / limit;
 }
 
 BulkResult<> admit_message(StoreContext& context, std::uint64_t size, const Backlog& backlog) {
@@ -72,7 +82,8 @@ BulkResult<> admit_message(StoreContext& context, std::uint64_t size, const Back
                           size, context.get_used_bytes(), max_bytes, get_outbox_limit(max_bytes))});
   }
 
-  if (const std::uint64_t headroom = find_missing_headroom(context, cost); headroom > 0) {
+  update_max_outbox_cost(context);
+  if (const std::uint64_t headroom = get_missing_headroom(context, cost); headroom > 0) {
     ++context.counters.storage_refusal_count;
     return tl::unexpected(BulkError{
         BulkErrorCode::kStorageFull,

@@ -27,4 +27,7 @@ std::uint64_t get_outbox_disk_bytes(const StoreContext& context);
 // Counts a refusal in `context.counters`.
 BulkResult<> admit_message(StoreContext& context, std::uint64_t size, const Backlog& backlog);
 
+// Makes StoreContext::max_outbox_cost exact if it limits the outbox, which reads every row.
+void update_max_outbox_cost(StoreContext& context);
+
 }  // namespace kestrel

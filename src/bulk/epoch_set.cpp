@@ -151,6 +151,8 @@ void EpochSet::detach_message(Epoch& epoch, const MessageRow& row) {
 
 void EpochSet::delete_message(Epoch& epoch, const MessageRow& row) {
   context_.store.get_payloads().delete_payload(row.payload_key);
+  context_.is_max_outbox_cost_outdated |=
+      mailbox_ == Mailbox::kOutbox && get_message_cost(row.size) >= context_.max_outbox_cost;
   detach_message(epoch, row);
 }
 

@@ -1,6 +1,7 @@
 #include "bulk/open_store.hpp"
 
 #include "base/strings.hpp"
+#include "bulk/admission.hpp"
 #include "bulk/checksum.hpp"
 #include "bulk/stop_record.hpp"
 
@@ -106,6 +107,7 @@ void OpenStore::commit_step() {
     peer->update_store(kStepInputBytes / active_peers_.size());
     peer->get_inbox().update_catch_up_timeout(peer->get_channel().is_reachable);
   }
+  update_max_outbox_cost(context_);
   const bool is_new_run =
       is_first_step_ && !context_.is_read_only && (!retained_state_.has_committed || run_marker_.is_restored());
   if (is_new_run) run_marker_.create_file(context_.has_clock_lagged);

@@ -44,6 +44,7 @@ struct StoreContext {
   std::uint64_t unwritten_bytes =
       0;  // The rest of the messages that are being received, to which disk_budget is promised.
   std::uint64_t max_outbox_cost = kMaxMessageCost;  // An upper bound on the cost of each outbox message.
+  bool is_max_outbox_cost_outdated = true;
   bool has_reserve = false;
   // In this transaction.
   std::size_t batch_message_count = 0;

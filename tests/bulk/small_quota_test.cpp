@@ -1,10 +1,48 @@
-// Two nodes with small quotas fill their outboxes for each other during an outage.
+// Quotas in which the size or the overhead of one message is significant.
 #include <gtest/gtest.h>
 
 #include "transfer_fixture.hpp"
 
 namespace kestrel {
 namespace {
+
+using SmallQuotaTest = BulkTransferTest;
+
+TEST_F(SmallQuotaTest, FillRatioIsOneExactlyWhenNoPayloadFits) {
+  network_.set_connected(0, 1, false);
+  for (std::uint64_t max_bytes = 1; max_bytes < 2000; max_bytes += 9) {
+    network_.update_settings(0, {.max_bytes = max_bytes});
+    network_.run_for(1s);
+    const double fill_ratio = get_status(0).outbox_fill_ratio;
+    EXPECT_EQ(fill_ratio == 1, !try_post(1).has_value()) << "max_bytes=" << max_bytes;
+  }
+}
+
+TEST_F(SmallQuotaTest, FillRatioCountsTheHeadroomOfTheLargestMessage) {
+  network_.set_connected(0, 1, false);
+  network_.update_settings(0, {.max_bytes = 100'000});
+  for (const std::size_t large_size : {10'000, 26'000, 45'000}) {
+    const MessageId id = post_message(large_size);
+    for (const bool is_purged : {false, true}) {
+      if (is_purged) {
+        ASSERT_TRUE(network_.get_core(0).purge_messages({.id = id}, {}, network_.get_time(0)));
+      }
+      for (const std::size_t size : {5000, 100, 1}) {
+        for (bool is_stored = true; is_stored;) {
+          const bool is_full = get_status(0).outbox_fill_ratio == 1;
+          is_stored = try_post(size).has_value();
+          ASSERT_TRUE(size == 1 ? is_full != is_stored : !is_full || !is_stored) << "large_size " << large_size;
+        }
+      }
+      EXPECT_GT(get_status(0).used_bytes + (is_purged ? 25'000 : std::max<std::size_t>(large_size, 25'000)), 99'700);
+      network_.restart_node(0);
+      network_.run_for(1s, 100ms);
+      EXPECT_EQ(get_status(0).outbox_fill_ratio, 1);
+    }
+    ASSERT_TRUE(network_.get_core(0).purge_messages({}, {}, network_.get_time(0)));
+    EXPECT_EQ(get_status(0).outbox_fill_ratio, 0);
+  }
+}
 
 TEST(BulkSmallQuotaTest, TwoFullOutboxesEmptyEachOther) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {
