@@ -169,8 +169,9 @@ void DeliveryChecker::check_repeat(const Stream& stream, std::size_t index, cons
   const bool are_both_disks_lost = message.is_acknowledgement_lost && message.has_sender_lost_disk;
   // The two disks are then those of a new sender, whose posts are no repeats.
   if (are_both_disks_lost && received.id != message.received_id &&
-      !is_sender_loss_evident(stream, *message.received_id, received.id))
+      !is_sender_loss_evident(stream, *message.received_id, received.id)) {
     return;
+  }
   const bool has_cause = are_both_disks_lost || message.is_repeat_requested || message.is_acknowledgement_unrecorded ||
                          (message.is_acknowledgement_lost && access == InboxAccess::kAllowRepeats);
   if (!has_cause) add_violation(stream, index, "the message arrived twice");
