@@ -13,6 +13,7 @@
 #include "daemon/lan_manager.hpp"
 #include "daemon/link_manager.hpp"
 #include "daemon/overlay_filter.hpp"
+#include "daemon/slowdown_marker.hpp"
 #include "daemon/tun_routes.hpp"
 #include "files/service.hpp"
 #include "platform/file_lock.hpp"
@@ -66,6 +67,7 @@ class Daemon {
   OverlayFilter overlay_filter_;
   std::string tunnel_error_;
   bool is_reload_refused_ = false;
+  SlowdownMarker slowdown_marker_{config_.node.state_directory};
   DataPlane data_plane_;
   LinkManager link_manager_;
   LanManager lan_manager_{loop_, std::bind_front(&DataPlane::set_lan_device, &data_plane_)};
@@ -98,7 +100,12 @@ Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr
            .handle_fatal_error =
                [this](Error error) {
                  loop_.post_task([this, error = std::move(error)] { exit_result_ = tl::unexpected(error); });
-               }}),
+               },
+           .record_autopilot_slowdown =
+               [this](bool is_slowed) {
+                 loop_.post_task([this, is_slowed] { slowdown_marker_.record_change(is_slowed); });
+               },
+           .has_inherited_autopilot_slowdown = [this] { return slowdown_marker_.is_inherited(); }}),
       link_manager_(loop_,
                     {.set_link_state = std::bind_front(&DataPlane::set_link_state, &data_plane_),
                      .set_loop_filter = std::bind_front(&DataPlane::set_loop_filter, &data_plane_),

@@ -29,6 +29,9 @@ struct DataPlaneCallbacks {
   std::function<void(std::shared_ptr<LinkDevice>)> release_device;
   std::function<void(const PingReply&)> handle_ping_reply;
   std::function<void(Error)> handle_fatal_error;
+  // See EngineOutput.
+  std::function<void(bool)> record_autopilot_slowdown = [](bool) {};
+  std::function<bool()> has_inherited_autopilot_slowdown = [] { return false; };
 };
 
 // Returns the number of CPUs on which this thread may run.
@@ -82,6 +85,10 @@ class Shard final : private EngineOutput {
   void log_event(std::string_view message) override;
   std::optional<Duration> read_wall_clock_offset() override;
   void handle_ping_reply(const PingReply& reply) override { shared_.callbacks.handle_ping_reply(reply); }
+  void record_autopilot_slowdown(bool is_slowed) override { shared_.callbacks.record_autopilot_slowdown(is_slowed); }
+  [[nodiscard]] bool has_inherited_autopilot_slowdown() const override {
+    return shared_.callbacks.has_inherited_autopilot_slowdown();
+  }
   void post_shard_task(std::size_t shard, ShardTask&& task) override;
 
   [[nodiscard]] bool is_primary() const { return id_.index == kPrimaryShard; }

@@ -65,6 +65,12 @@ class EngineOutput {
 
   virtual void handle_ping_reply(const PingReply& /*reply*/) {}
 
+  // RADIO_STATUS has begun to slow a local autopilot, or has restored the last one. Calls alternate, starting with
+  // true.
+  virtual void record_autopilot_slowdown(bool /*is_slowed*/) {}
+  // Returns true if the previous run ended between those two calls.
+  [[nodiscard]] virtual bool has_inherited_autopilot_slowdown() const { return false; }
+
   // The driver passes `task` to Engine::handle_shard_task of another shard, in order, and after that shard has got
   // the settings that this one has.
   virtual void post_shard_task(std::size_t /*shard*/, ShardTask&& /*task*/) {}

@@ -199,7 +199,14 @@ bool Classifier::is_command(const PacketInfo& info) const {
 std::optional<Bytes> Classifier::build_radio_status(const FlowKey& flow, double fill_ratio, TimePoint now) {
   Flow* state = flows_.find_value(flow, now);
   if (state == nullptr || !state->is_mavlink() || flow.destination.is_multicast()) return std::nullopt;
-  const std::optional<Bytes> frame = state->mavlink->reporter.update_queue(fill_ratio, now);
+  RadioStatusReporter& reporter = state->mavlink->reporter;
+  const bool had_slowdown = reporter.has_slowdown();
+  // A slowed autopilot has a new flow after a restart of the daemon, or of the program that forwards its MAVLink.
+  if (!reporter.has_started() && (std::exchange(has_inherited_slowdown_, false) || has_slowed_autopilot())) {
+    reporter.assume_slowdown();
+  }
+  const std::optional<Bytes> frame = reporter.update_queue(fill_ratio, now);
+  slowed_flow_count_ += static_cast<int>(reporter.has_slowdown()) - static_cast<int>(had_slowdown);
   return frame ? std::optional(build_feedback_packet(reverse_flow(flow), *frame)) : std::nullopt;
 }
 

@@ -58,6 +58,11 @@ class Classifier {
   std::optional<Bytes> build_radio_status(const FlowKey& flow, double fill_ratio, TimePoint now);
   std::optional<Bytes> build_keyframe_request(const FlowKey& flow, TimePoint now);
 
+  // An earlier run left an autopilot slowed. New flows then get the reports that restore its rates.
+  void inherit_autopilot_slowdown() { has_inherited_slowdown_ = true; }
+  // True while an autopilot's flow of this run still needs such reports, or has ended without them.
+  [[nodiscard]] bool has_slowed_autopilot() const { return slowed_flow_count_ > 0; }
+
  private:
   struct FirstFragment {
     FlowKey key;
@@ -88,6 +93,8 @@ class Classifier {
   FlowTable<Flow> flows_;
   FlowCache<FirstFragment> first_fragments_;
   RtcpDirectory rtcp_;
+  int slowed_flow_count_ = 0;
+  bool has_inherited_slowdown_ = false;  // Until the first autopilot's flow starts.
 };
 
 // Returns rules that match every packet on MAVLink's ports, for a filter that sees only headers. No other packet is a

@@ -17,6 +17,8 @@ constexpr int kMaxRecoveryReportCount = 100;
 
 }  // namespace
 
+void RadioStatusReporter::assume_slowdown() { recovery_report_count_ = kMaxRecoveryReportCount; }
+
 std::optional<Bytes> RadioStatusReporter::update_queue(double fill_ratio, TimePoint now) {
   // The minimum ignores a burst of telemetry that drains before the next one.
   min_fill_ratio_ = std::min(min_fill_ratio_, fill_ratio);

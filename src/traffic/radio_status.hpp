@@ -13,6 +13,11 @@ class RadioStatusReporter {
   // Call this for each packet of the flow, with FlowQueue::get_fill_ratio. Returns a RADIO_STATUS frame at most four
   // times a second, from when a queue stands until the autopilot has had enough reports to restore its rates.
   std::optional<Bytes> update_queue(double fill_ratio, TimePoint now);
+  // The autopilot may have been slowed by any amount before this reporter's first report.
+  void assume_slowdown();
+  // True until the autopilot has had enough reports to restore its rates.
+  [[nodiscard]] bool has_slowdown() const { return recovery_report_count_ > 0; }
+  [[nodiscard]] bool has_started() const { return interval_start_ != kDistantPast; }
 
  private:
   TimePoint interval_start_ = kDistantPast;

@@ -62,6 +62,7 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   Duration wall_clock_error{};
   std::map<std::size_t, Channel> channels;
   std::vector<PingReply> ping_replies;
+  bool is_autopilot_slowed = false;  // Outlives a restart.
 
  private:
   void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram, TrafficClass traffic_class) override;
@@ -70,6 +71,8 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   void deliver_packet(ByteView packet, TimePoint expiry_time) override;
   std::optional<Duration> read_wall_clock_offset() override;
   void handle_ping_reply(const PingReply& reply) override { ping_replies.push_back(reply); }
+  void record_autopilot_slowdown(bool is_slowed) override { is_autopilot_slowed = is_slowed; }
+  [[nodiscard]] bool has_inherited_autopilot_slowdown() const override { return is_autopilot_slowed; }
 
   void handle_channel_open(PeerId peer, TimePoint now) override;
   std::size_t read_channel_bytes(PeerId peer, MutableByteView output, TimePoint now) override;

@@ -244,7 +244,10 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
   }
   queue_packet(flow, offered, traits);
   if (classification.accepts_radio_status) {
-    deliver_feedback(state_.node.classifier.build_radio_status(info.key, flow.queue.get_fill_ratio(now), now));
+    Classifier& classifier = state_.node.classifier;
+    const bool was_slowed = classifier.has_slowed_autopilot();
+    deliver_feedback(classifier.build_radio_status(info.key, flow.queue.get_fill_ratio(now), now));
+    if (classifier.has_slowed_autopilot() != was_slowed) state_.node.output.record_autopilot_slowdown(!was_slowed);
   }
 }
 
