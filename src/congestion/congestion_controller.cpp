@@ -19,7 +19,7 @@ constexpr Duration kCommandProtectionTime = 10s;
 constexpr Duration kMaxBusyDuration = 1s;
 // Outlasts a pause between two uploads.
 constexpr Duration kYieldDuration = 10s;
-// With less, each sender sees the others' queue in time.
+// With less, each sender on a direct path sees the others' queue in time.
 constexpr Duration kMinYieldingJitter = 3ms;
 constexpr Duration kMaxYieldingFrameDuration = 1ms;
 constexpr Duration kMaxFrameDurationBesideVoice = 15ms;
@@ -104,7 +104,7 @@ bool CongestionController::has_video_beside_slow_commands(TimePoint now) const {
 }
 
 bool CongestionController::is_yielding(TimePoint now) const {
-  return now - yield_time_ <= kYieldDuration && jitter_ >= kMinYieldingJitter;
+  return now - yield_time_ <= kYieldDuration && (is_relayed_ || jitter_ >= kMinYieldingJitter);
 }
 
 double CongestionController::get_delay_scale() const { return std::clamp(to_seconds(round_trip_) / 0.2, 1.0, 3.0); }

@@ -50,6 +50,9 @@ class CongestionController {
   void protect_urgent_traffic(TimePoint now) { urgent_time_ = now; }
   // The peer's commands share this path's queue with the load of several nodes.
   void yield_to_commands(TimePoint now) { yield_time_ = now; }
+  // The path is a route through relays, so each frame is queued again on every hop.
+  void mark_relayed() { is_relayed_ = true; }
+  [[nodiscard]] bool is_relayed() const { return is_relayed_; }
   // This path has only small frames, and the load of other peers fills its link's queue.
   void mark_other_load(TimePoint now) { other_load_time_ = now; }
   // Elastic data is waiting. Only then does its rate grow.
@@ -140,6 +143,7 @@ class CongestionController {
   TimePoint video_time_ = kDistantPast;
   TimePoint burst_time_ = kDistantPast;
   int burst_frame_count_ = 0;
+  bool is_relayed_ = false;
   bool is_pair_allowed_ = false;  // Every second burst of elastic traffic is a pair.
 };
 

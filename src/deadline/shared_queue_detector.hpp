@@ -33,6 +33,7 @@ class SharedQueueDetector {
 
   // Returns when the queue was last seen, or expected, to hold Kestrel's load.
   [[nodiscard]] TimePoint get_filling_time() const { return std::max(filling_time_, fan_out_time_); }
+  [[nodiscard]] bool is_filled(TimePoint now) const { return now - filling_time_ < kMaxLoadGap; }
   // True if the load of other peers than `peer` fills it. A path accounts for its own.
   [[nodiscard]] bool is_filled_by_others(PeerId peer, TimePoint now) const {
     return now - (peer == filling_peer_ ? other_filling_time_ : filling_time_) < kMaxLoadGap;

@@ -19,6 +19,7 @@ class LossEstimator {
     update_average(overflow_loss_, is_lost && is_congested ? 1 : 0, weight);
     if (!is_congested) {
       update_average(loss_, is_lost ? 1 : 0, weight);
+      update_average(observed_loss_, is_lost ? 1 : 0, weight);
       if (was_lost_ && interval < kAdjacentInterval) {
         update_average(loss_after_loss_, is_lost ? 1 : 0, std::clamp(3 * weight, 0.004, 0.02));
       }
@@ -28,6 +29,8 @@ class LossEstimator {
   }
 
   [[nodiscard]] double get_loss() const { return loss_; }
+  // The same without the prior, so it is 0 until a frame is lost.
+  [[nodiscard]] double get_observed_loss() const { return observed_loss_; }
   [[nodiscard]] double get_overflow_loss() const { return overflow_loss_; }
 
   // Returns the correlation between the losses of adjacent frames: 0 for independent loss, and near 1 in fades.
@@ -44,6 +47,7 @@ class LossEstimator {
   // The prior counts as four samples.
   double loss_ = 0.3;
   double sample_count_ = 4;
+  double observed_loss_ = 0;
   double overflow_loss_ = 0;
   double loss_after_loss_ = 0;
   bool was_lost_ = false;

@@ -66,7 +66,7 @@ void Path::add_frame(SentFrame frame, std::optional<Duration> ack_allowance) {
                                                    kMaxRadioPauseInterval);
   }
   const TimePoint failure_time = liveness.get_last_failure_time();
-  frame.is_in_outage =
+  frame.is_in_outage |=
       !liveness.is_alive() && failure_time != kDistantPast && frame.send_time - failure_time > kMaxFadeDuration;
   frame.forecast = congestion.add_frame(frame.wire_size, frame.tier, frame.send_time);
   log.add_frame(frame);
@@ -217,7 +217,7 @@ void Path::add_queue_sample(const SentFrame& frame, Duration raw_delay, TimePoin
                              .expected = {rise, rise + jitter},
                              .is_ping_sized = frame.wire_size <= kMaxClearFrameSize && !frame.has_lower_tier(),
                              .is_starved = may_measure && congestion.is_elastic_starved(now),
-                             .is_yielding = congestion.is_yielding(now),
+                             .is_yielding = congestion.is_yielding(now) && !congestion.is_relayed(),
                              .has_urgent_backlog = congestion.has_urgent_backlog(now)},
                             now);
     // More samples would mean more reductions, for the senders that already have the least.
@@ -244,6 +244,10 @@ void Path::handle_item_outcome(const SentItem& item, std::uint64_t packet_number
   listener_.handle_item_outcome(item, packet_number, has_arrived);
 }
 
+bool Path::is_overflowing() const {
+  return delay.get_latest_queue_delay() > scale_duration(kOverflowQueueDelay, get_delay_scale());
+}
+
 void Path::handle_frame_outcome(const SentFrame& frame, std::optional<bool> is_lost) {
   if (is_lost && get_capacity() == 0) {
     reported_bytes_.add_value(frame.wire_size, liveness.get_progress_time());
@@ -253,7 +257,7 @@ void Path::handle_frame_outcome(const SentFrame& frame, std::optional<bool> is_l
   // Abandoned frames count too, because a black hole that takes most frames also fails the path.
   mtu.add_outcome(frame.wire_size, !frame.is_acknowledged);
   if (!is_lost || frame.wire_size > mtu.get_mtu()) return;
-  const bool is_congested = delay.get_latest_queue_delay() > scale_duration(kOverflowQueueDelay, get_delay_scale());
+  const bool is_congested = is_overflowing();
   loss.add_outcome(*is_lost, is_congested, frame.send_time);
   if (policer_.get_excess_loss() > 0.1) overload_.confirm_policer(get_radio_loss());
   if (const auto rate = overload_.add_outcome(frame.wire_size, *is_lost, loss.has_fades(), frame.send_time,

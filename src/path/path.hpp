@@ -71,6 +71,8 @@ class Path : private SendLog::Observer {
   // True if bytes that left earlier may be queued ahead of a frame that leaves now.
   [[nodiscard]] bool is_backlogged(TimePoint now) const;
 
+  // True if the newest queue sample is so long that losses are taken for overflow.
+  [[nodiscard]] bool is_overflowing() const;
   [[nodiscard]] double get_radio_loss() const;
   [[nodiscard]] double get_congestion_loss() const;
   // Rates are in bytes per second. The capacity is 0 if unknown.

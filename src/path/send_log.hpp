@@ -34,7 +34,7 @@ struct SentFrame {
   bool is_first_on_link = false;                        // No large frame to any peer left at the same time before it.
   bool is_backlogged = false;                           // Earlier bytes may have been queued ahead of it.
   bool is_behind_shared_queue = false;                  // The same for those of other paths.
-  bool is_in_outage = false;                            // The path had been failed for longer than a fade when it left.
+  bool is_in_outage = false;  // It left on a path that was long failed, or whose hop drops frames.
   bool is_acknowledged = false;
   bool is_abandoned = false;  // Its items were reported as lost.
   bool is_overtaken = false;  // It was declared lost although only frames of higher classes had passed it.

@@ -1,6 +1,7 @@
 #include "engine/connection/ack_scheduler.hpp"
 
 #include "congestion/tuning.hpp"
+#include "engine/connection/route_load.hpp"
 
 namespace kestrel {
 namespace {
@@ -10,6 +11,8 @@ constexpr double kReportCost = 85;
 constexpr double kMaxBudget = 5 * kReportCost;
 constexpr Duration kMinReportSpacing = 5ms;
 constexpr Duration kRepeatInterval = 11ms;
+// The report of a route is due at the same time as that of its last hop, which can then share its frame.
+constexpr Duration kHopAckDelay = 1ms;
 // Keeps the bitmap of a fast path within its limit.
 constexpr int kMaxUnreportedCount = 192;
 constexpr int kReportsPerFrame = 3;
@@ -63,8 +66,10 @@ void AckScheduler::handle_frame(InboundPath& inbound, const AckRequest& request,
     slow_paths_.set(inbound.reverse->id);
     return;
   }
+  const bool may_be_hop = inbound.reverse != nullptr && now - inbound.reverse->link.relayed_receive_time < 1s;
+  const Duration hop_delay = may_be_hop ? kHopAckDelay : 0us;
   due_time_ = std::min(due_time_, now + (inbound.is_serial ? get_serial_ack_delay(inbound, *request.tier)
-                                                           : kMaxAckDelays[to_index(*request.tier)]));
+                                                           : kMaxAckDelays[to_index(*request.tier)] + hop_delay));
   if (request.tier == Tier::kUrgent) return;
   if (request.tier == Tier::kVideo) video_time_ = now;
   repeat_count_ = 2;
@@ -126,7 +131,11 @@ void AckScheduler::select_due_paths() {
                                              60ms);
     if (path != nullptr) reply_paths_.set(path->id);
     if (path == nullptr || get_report_delay(*path, now) > kSerialAckInterval + 10ms) request_serial_report();
-    if (std::ranges::none_of(state_.paths, &PeerPath::is_alive)) reply_paths_.set();
+    if (std::ranges::none_of(state_.paths, &PeerPath::is_alive)) {
+      for (const auto& other : state_.paths) {
+        if (!is_replaced_by_route(state_, *other)) reply_paths_.set(other->id);
+      }
+    }
     finish_report();
   }
   if (slow_due_time_ <= now) {

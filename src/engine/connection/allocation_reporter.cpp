@@ -51,8 +51,9 @@ void AllocationReporter::append_yield_requests(PeerPath& path) {
   const TimePoint now = state_.get_now();
   if (now - inbound_elastic_time_ > 1s || now - yield_time_ < kYieldInterval) return;
   for (std::uint8_t path_id = 0; path_id < kPathIdCount; ++path_id) {
-    const CapacityAllocator* allocator = find_allocator(path_id);
-    if (allocator != nullptr && allocator->command_delay.is_queue_shared(now) &&
+    const InboundPath* inbound = state_.inbound_paths[path_id].get();
+    if (inbound != nullptr && inbound->reverse != nullptr &&
+        inbound->reverse->link.get_first_hop_link().allocator.command_delay.is_queue_shared(now) &&
         try_append(path, GrantRecord{.flow = make_flow_id(TrafficClass::kBulk, 0), .path_id = path_id})) {
       yield_time_ = now;
     }
@@ -76,6 +77,13 @@ void AllocationReporter::count_frame(InboundPath& inbound, const FrameHeader& he
                                      TimePoint receive_time) {
   if (inbound.is_serial || inbound.reverse == nullptr || header.packet_number <= inbound.log.get_largest()) return;
   if (tier == Tier::kElastic) inbound_elastic_time_ = state_.get_now();
+  Link& link = inbound.reverse->link;
+  link.inbound_bytes.add_value(static_cast<double>(wire_size), state_.get_now());
+  if (link.is_relayed()) {
+    Link& first_link = link.get_first_hop_link();
+    first_link.relayed_receive_time = state_.get_now();
+    if (tier != Tier::kUrgent) first_link.relayed_queue.add_load(state_.peer, inbound.excess_delay, state_.get_now());
+  }
   review_shared_queue(inbound);
   const auto lost_count =
       static_cast<double>(std::min(header.packet_number - inbound.log.get_largest() - 1, kMaxCountedGap));
@@ -115,7 +123,9 @@ void AllocationReporter::review_shared_queue(const InboundPath& inbound) {
   if ((!has_inbound && !has_outbound) || std::ranges::any_of(state_.paths, is_alternative)) return;
   const bool is_late = (has_inbound && inbound.excess_delay >= kMinLateExcess) ||
                        (has_outbound && path.model.get_excess_delay(now) >= kMinLateExcess);
-  path.link.allocator.command_delay.add_sample(is_late && is_filled, now);
+  Link& link = path.link.get_first_hop_link();
+  link.allocator.command_delay.add_sample(
+      is_late && (link.shared_queue.is_filled_by_others(state_.peer, now) || link.relayed_queue.is_filled(now)), now);
 }
 
 CapacityAllocator* AllocationReporter::find_allocator(std::uint8_t path_id) const {

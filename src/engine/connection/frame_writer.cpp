@@ -1,5 +1,7 @@
 #include "engine/connection/frame_writer.hpp"
 
+#include "engine/connection/route_load.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -28,6 +30,13 @@ bool can_use_short_header(const PeerPath& path, TimePoint now) {
   // The peer of a failed path may have restarted or reopened its port, and then understands only a long header.
   return path.is_alive() ||
          (path.get_state(now) == PathState::kSuspect && now - path.long_header_time < kLongHeaderInterval);
+}
+
+// A hop drops frames behind a long queue, and during another path's delay probe. Repeats would not repair that loss.
+bool may_be_dropped_by_hop(const PeerPath& path, TimePoint now) {
+  if (!path.link.is_relayed()) return false;
+  return path.link.get_first_hop_link().probe.is_active(now) ||
+         (is_congested_route(path) && (!path.is_alive() || path.model.is_overflowing()));
 }
 
 }  // namespace
@@ -246,6 +255,7 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
   FrameUrgency urgency = frame.urgency.value_or(FrameUrgency{});
   urgency.is_probe = path.delay_probe.get_end_time() > state_.get_now();
   if (urgency.is_probe) path.hold_link(state_.get_now());
+  frame.sent.is_in_outage = !urgency.is_probe && may_be_dropped_by_hop(path, state_.get_now());
   // A relay schedules acknowledgements and probes as commands.
   if (!frame.urgency && !path.link.is_relayed()) {
     urgency.traffic_class = frame.relayed_class.value_or(path.model.log.get_control_class(state_.get_now()));

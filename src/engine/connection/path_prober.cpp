@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "congestion/tuning.hpp"
+#include "engine/connection/route_load.hpp"
 #include "engine/multicast/group_message.hpp"
 
 namespace kestrel {
@@ -229,6 +230,7 @@ TimePoint PathProber::get_ping_time(const PeerPath& path, const Needs& needs) co
       1 - 0.2 * schedules_[path.id].phase);
 
   if (!liveness.is_alive()) {
+    if (is_replaced_by_route(state_, path) && path.link.get_overhead_budget().is_congested()) return get_time(300ms);
     if (const Duration interval = get_evidence_interval(path); interval < kFailoverInterval) return get_time(interval);
     const Duration outage = now - std::max(liveness.get_last_failure_time(), state_.start_time);
     if (outage < 1500ms && (is_needed || carries_video || !path.model.delay.has_forward_delay())) {
@@ -425,7 +427,10 @@ void PathProber::send_padding_probes(const Needs& needs) {
       envelope.start_probe(now);
       // A route's jitter leaves commands no time for the queue that elastic traffic would add once it is measured.
       path->link.is_sending_train = now - command_time_ > kActivityLifetime;
-      for (int count = 0; count < DelayEnvelope::kPingsPerProbe; ++count) {
+      // A relay would put the other pings into the same frame.
+      const int ping_count =
+          path->link.is_relayed() && !path->link.is_sending_train ? 1 : DelayEnvelope::kPingsPerProbe;
+      for (int count = 0; count < ping_count; ++count) {
         writer_.reserve_space(*path, kMaxControlRecordSize);
         writer_.append_ping(*path, {});
         writer_.flush_frame(*path);

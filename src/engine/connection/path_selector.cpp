@@ -24,6 +24,7 @@ constexpr Duration kFullWindowWait = 40ms;
 
 constexpr Duration kMinDetourDelay = 100ms;
 constexpr double kMaxDirectLoss = 0.4;
+constexpr double kLossTolerance = 0.1;
 
 // For this long after a command and a queue that peers shared, their frames are paced together.
 constexpr Duration kSharedQueueMemory = 10s;
@@ -176,6 +177,18 @@ void PathSelector::review_pause(PeerPath& path) {
       std::max(path.link.pause_end, now + std::min(path.model.get_feedback_delay(), kConfirmationTime));
 }
 
+// A route that was first measured under load takes that queue for its own delay, so its sender would not yield.
+bool PathSelector::is_spare_route(const PeerPath& path) const {
+  const TimePoint now = state_.get_now();
+  if (!path.link.is_relayed() || !path.model.congestion.is_yielding(now)) return false;
+  return std::ranges::any_of(state_.paths, [&](const auto& other) {
+    return other->link.is_relayed() && other->is_alive() && get_elastic_rank(*other) == get_elastic_rank(path) &&
+           other->get_one_way_delay() < path.get_one_way_delay() &&
+           other->model.loss.get_loss() < path.model.loss.get_loss() + kLossTolerance &&
+           &other->link.get_first_hop_link() == &path.link.get_first_hop_link();
+  });
+}
+
 ClassPaths PathSelector::list_elastic_paths() const {
   int best_rank = INT_MAX;
   for (const auto& path : state_.paths) {
@@ -185,7 +198,7 @@ ClassPaths PathSelector::list_elastic_paths() const {
   for (const auto& path : state_.paths) {
     // A fade must not spill onto a metered link.
     if (path->get_state(state_.get_now()) == PathState::kSuspect && get_elastic_rank(*path) < best_rank) return {};
-    if (!path->is_alive() || get_elastic_rank(*path) != best_rank) continue;
+    if (!path->is_alive() || get_elastic_rank(*path) != best_rank || is_spare_route(*path)) continue;
     paths.usable.push_back({path.get(), path->get_one_way_delay(), path->model.estimate_queue_delay(state_.get_now()),
                             path->model.estimate_stall_delay(state_.get_now())});
   }
@@ -221,6 +234,7 @@ std::string_view PathSelector::get_avoidance_reason(const PeerPath& path, Traffi
     return "the radio is kept for commands";
   }
   if (is_real_time(traffic_class)) return "too slow for the deadline";
+  if (is_spare_route(path)) return "a quicker route shares its link with commands";
   return "the link is metered";
 }
 

@@ -88,6 +88,8 @@ class PathSelector {
  private:
   // True for a relayed route that is much slower than a direct path which works.
   [[nodiscard]] bool is_detour(const PeerPath& path) const;
+  // True if elastic traffic yields to commands on the route `path`, and a quicker route starts on the same link.
+  [[nodiscard]] bool is_spare_route(const PeerPath& path) const;
   [[nodiscard]] ClassPaths list_real_time_paths(TrafficClass traffic_class) const;
   [[nodiscard]] ClassPaths list_elastic_paths() const;
   [[nodiscard]] TimePoint get_ready_time(const PeerPath& path, TrafficClass traffic_class,

@@ -31,9 +31,10 @@ PeerPath* PathTable::add_path(Link& link) {
       path_id = id;
     }
   }
-  return state_.paths
-      .emplace_back(std::make_unique<PeerPath>(*path_id, last_packet_numbers_[*path_id] + 1, link, listener_))
-      .get();
+  const auto& path = state_.paths.emplace_back(
+      std::make_unique<PeerPath>(*path_id, last_packet_numbers_[*path_id] + 1, link, listener_));
+  if (link.is_relayed()) path->model.congestion.mark_relayed();
+  return path.get();
 }
 
 void PathTable::remove_path(PeerPath& path) {

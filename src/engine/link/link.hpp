@@ -41,6 +41,8 @@ class Link {
   [[nodiscard]] bool is_serial() const { return settings_.type == LinkType::kSerial; }
   [[nodiscard]] const LinkTraits& get_traits() const { return is_serial() ? kSerialLinkTraits : kDatagramLinkTraits; }
   [[nodiscard]] virtual bool is_relayed() const { return false; }
+  // Returns the local link on which this link's frames leave. It differs from this one only for a relayed route.
+  [[nodiscard]] virtual Link& get_first_hop_link() { return *this; }
   [[nodiscard]] bool is_up() const { return is_up_; }
   // True if the link has a rate of its own, so that frames wait here instead of in the device.
   [[nodiscard]] bool is_paced() const { return settings_.rate_kbit > 0; }
@@ -117,6 +119,8 @@ class Link {
   LinkStatus statistics;
   PolicerDetector policer;
   SharedQueueDetector shared_queue;
+  // The same for the load that arrives on the routes whose first hop is this link.
+  SharedQueueDetector relayed_queue;
   // Until then, one of the link's paths is paused.
   TimePoint pause_end = kDistantPast;
   bool is_sending_train = false;  // Relays must keep the frames that leave now apart. See DelayEnvelope.
@@ -125,6 +129,9 @@ class Link {
   // When the newest frame left that met no queue on its path.
   TimePoint undelayed_send_time = kDistantPast;
   TimePoint receive_time = kDistantPast;  // Of the last authentic frame.
+  DecayingSum inbound_bytes{2s};          // Of authentic frames.
+  // Of the last frame of a route whose first hop is this link.
+  TimePoint relayed_receive_time = kDistantPast;
   IdleJitter idle_jitter;
   PortSelector ports;
   CapacityAllocator allocator;

@@ -46,6 +46,11 @@ RelayLink::RelayLink(NodeContext& node, const NeighborTable& neighbors, Peer& pe
   set_state(true, 0);
 }
 
+Link& RelayLink::get_first_hop_link() {
+  Link* link = neighbors_.find_link(hops_.front());
+  return link != nullptr ? *link : *this;
+}
+
 std::size_t RelayLink::get_overhead(const Endpoint& /*endpoint*/) const {
   return (is_serial() ? kSerialHopOverhead : kUdpHopOverhead) + get_relay_header_size(hops_.size() - 1);
 }

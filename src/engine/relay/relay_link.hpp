@@ -14,6 +14,7 @@ class RelayLink final : public Link {
             const RouteProperties& properties, const TimePoint& need_time);
 
   [[nodiscard]] bool is_relayed() const override { return true; }
+  [[nodiscard]] Link& get_first_hop_link() override;
   [[nodiscard]] std::size_t get_mtu() const override { return properties_.max_frame_size + get_overhead({}); }
   [[nodiscard]] std::size_t get_overhead(const Endpoint& endpoint) const override;
   void send_frame(std::optional<PeerId> peer, const Endpoint& endpoint, ByteView frame, FrameUrgency urgency) override;

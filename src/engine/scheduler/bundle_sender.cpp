@@ -1,5 +1,7 @@
 #include "engine/scheduler/bundle_sender.hpp"
 
+#include "engine/connection/route_load.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -326,7 +328,7 @@ const RedundancyPlan::Entry* BundleSender::find_retained_entry(const PeerPath& p
 // in doubt it repeats at its full rate, and scores nothing.
 bool BundleSender::send_on_failed_path(PeerPath& path) {
   // A route usually ends on the slow link that is in use, and its pings show when it returns.
-  if (path.link.is_relayed() && get_paths().is_extended) return false;
+  if ((path.link.is_relayed() && get_paths().is_extended) || is_replaced_by_route(state_, path)) return false;
   if (const RedundancyPlan::Entry* entry = find_retained_entry(path)) {
     state_.schedule_wakeup(path.model.liveness.get_last_failure_time() + kMaxAckGapDuration);
     return send_on_path(*entry);
@@ -348,9 +350,13 @@ bool BundleSender::send_on_failed_path(PeerPath& path) {
 void BundleSender::probe_failed_path(PeerPath& path) {
   PathProgress& progress = progress_[path.id];
   const bool is_recent = !path.link.get_traits().has_paced_acks() && path.get_state(get_now()) == PathState::kSuspect &&
-                         (plan_.entries.empty() || get_paths().is_extended);
+                         (plan_.entries.empty() || get_paths().is_extended) && !is_congested_route(path);
   const Duration interval = is_recent ? kFailedPathInterval / 6 : kFailedPathInterval;
-  const auto is_waiting = [&](std::uint64_t sequence) { return is_timely(packets_[sequence], 10ms); };
+  // A growing queue also fails a route, and then still delivers what was sent.
+  const bool is_sent_once = is_congested_route(path);
+  const auto is_waiting = [&](std::uint64_t sequence) {
+    return is_timely(packets_[sequence], 10ms) && (!is_sent_once || sequence >= progress.next_new);
+  };
   if (!is_waiting(packets_.get_end() - 1)) return;
   const auto get_probe_time = [&] {
     // A backlog would keep the receiver from confirming a longer delay, which looks like a failure at first.
@@ -369,6 +375,7 @@ void BundleSender::probe_failed_path(PeerPath& path) {
     if (size > context_.writer.get_max_record_size(path, get_class())) break;
     progress.probe_size = size;
     send_source(path, sequence, packets_[sequence].missing_units, ByteUse::kRedundancy, 0);
+    if (is_sent_once) progress.next_new = sequence + 1;
   }
   state_.schedule_wakeup(get_probe_time());
 }

@@ -1,6 +1,7 @@
 #include "engine/scheduler/redundancy_plan.hpp"
 
 #include "congestion/tuning.hpp"
+#include "engine/connection/route_load.hpp"
 
 namespace kestrel {
 namespace {
@@ -24,6 +25,10 @@ constexpr double kMinFreeCapacity = 150'000;
 // Loss can rise without notice.
 constexpr double kMinFreeLoss = 0.08;
 constexpr double kMinCostlyLoss = 0.008;
+// One transmission keeps the promise for commands.
+constexpr double kMaxUnrepeatedLoss = 0.001;
+// The loss estimate of a path that has delivered its first 40 frames.
+constexpr double kMaxRemainingPrior = 0.03;
 constexpr Duration kMinRepeatInterval = 2ms;
 constexpr Duration kBurstyQueueDelay = 1ms;
 constexpr Duration kAssumedFadeDuration = 20ms;
@@ -134,10 +139,42 @@ void add_transmissions(RedundancyPlan& plan, MissTarget target, const auto& is_c
   }
 }
 
-Duration get_repeat_interval(const Entry& entry, bool is_command) {
+// A frame takes a shared medium once for each hop, so on a thin route repeats make the queue that they meet. Commands
+// alone understate a route's capacity, so the rate that arrives on its first link must be low too.
+bool is_short_of_capacity(const PeerPath& path, TimePoint now) {
+  if (!path.link.is_relayed() || path.link.is_serial()) return false;
+  const Link& link = path.link.get_first_hop_link();
+  return std::max(path.model.get_capacity(), link.inbound_bytes.get_rate(now)) < kMinFreeCapacity &&
+         (is_congested_route(path) || link.allocator.command_delay.is_queue_shared(now));
+}
+
+// On such a route, copies against a loss that has not occurred would displace other packets' first transmissions.
+// Behind a queue, that includes those on a second route over the same link.
+void remove_precautionary_copies(RedundancyPlan& plan, TimePoint now) {
+  const auto is_lossless = [&](const Entry& entry) {
+    const PeerPath& path = *entry.option.path;
+    return entry.send_count > 0 && path.model.loss.get_observed_loss() < kMaxUnrepeatedLoss &&
+           (path.model.loss.get_loss() < kMaxRemainingPrior || is_congested_route(path)) &&
+           is_short_of_capacity(path, now);
+  };
+  for (Entry& entry : plan.entries) {
+    if (!is_lossless(entry)) continue;
+    const PeerPath& path = *entry.option.path;
+    const auto is_sufficient = [&](const Entry& other) {
+      return &other != &entry && is_lossless(other) && other.option.stall_delay == 0us &&
+             other.option.base_delay <= entry.option.base_delay &&
+             &other.option.path->link.get_first_hop_link() == &path.link.get_first_hop_link();
+    };
+    const bool is_queued = is_congested_route(path) || path.model.delay.get_average_queue_delay() > kBurstyQueueDelay;
+    entry.send_count = is_queued && std::ranges::any_of(plan.entries, is_sufficient) ? 0 : 1;
+  }
+}
+
+Duration get_repeat_interval(const Entry& entry, bool is_command, TimePoint now) {
   const Path& model = entry.option.path->model;
   // Another node's burst can lengthen the queue before that is measured, so repeats on a contended path come early.
-  const bool is_early = is_command && model.get_contention() > kBurstyQueueDelay && !model.loss.has_fades();
+  const bool is_early = is_command && model.get_contention() > kBurstyQueueDelay && !model.loss.has_fades() &&
+                        !(model.get_capacity() > 0 && is_short_of_capacity(*entry.option.path, now));
   // The repeats in one air packet count as one, so the plan would be too low.
   if (entry.is_fast_radio && entry.option.path->link.get_turn_wait() > 0us) return entry.min_interval;
   // Half of an interval is left over at the end of the window.
@@ -174,8 +211,9 @@ RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& p
     if (!radio.is_fast_radio) continue;
     add_transmissions(plan, kCommandTarget, [&](const Entry& entry) { return &entry == &radio; });
   }
+  if (is_real_time(traffic_class)) remove_precautionary_copies(plan, state.get_now());
   for (Entry& entry : plan.entries) {
-    if (entry.send_count > 1) entry.repeat_interval = get_repeat_interval(entry, is_command);
+    if (entry.send_count > 1) entry.repeat_interval = get_repeat_interval(entry, is_command, state.get_now());
   }
   return plan;
 }

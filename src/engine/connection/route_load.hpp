@@ -1,0 +1,26 @@
+// What a relayed route shares with the other paths on the link of its first hop.
+#pragma once
+
+#include "engine/connection/connection_state.hpp"
+
+namespace kestrel {
+
+// True for a route without a serial hop whose first link has a standing queue.
+inline bool is_congested_route(const PeerPath& path) {
+  return path.link.is_relayed() && !path.link.is_serial() && path.link.get_overhead_budget().is_congested();
+}
+
+// True if `path` is a dead direct path, and its frames would only take airtime from a route on the same link. A queue
+// on that link also fails the route, or makes it slow.
+inline bool is_replaced_by_route(const ConnectionState& state, const PeerPath& path) {
+  if (path.link.is_relayed() || path.link.is_serial() || path.get_state(state.get_now()) != PathState::kDead) {
+    return false;
+  }
+  return std::ranges::any_of(state.paths, [&](const auto& route) {
+    return route->link.is_relayed() && route->can_send() && &route->link.get_first_hop_link() == &path.link &&
+           (path.link.get_overhead_budget().is_congested() ||
+            (route->is_alive() && !route->link.is_serial() && state.is_fast(*route, TrafficClass::kCommand)));
+  });
+}
+
+}  // namespace kestrel
