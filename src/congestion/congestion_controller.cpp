@@ -163,8 +163,10 @@ Duration CongestionController::estimate_queue_delay(TimePoint now) const {
 
 // A fixed window lets a stream catch up while the medium is idle, and bounds the queue of all streams together while it
 // is full. It opens slowly by itself, in case the last frames or their acknowledgements are lost.
-TimePoint CongestionController::get_reserved_ready_time(bool extends_burst) const {
+// The elastic traffic of this path is in flight too, and has a grant of its own.
+TimePoint CongestionController::get_reserved_ready_time(bool extends_burst, TimePoint now) const {
   const double window = tuning.window_gain * reserved_rate_ * (to_seconds(round_trip_) + tuning.window_extra_seconds) +
+                        elastic_bytes_.get_rate(now) * to_seconds(round_trip_) +
                         (extends_burst ? 4 : 2) * kLargeFrameBytes;
   const TimePoint open_time = sample_time_ + from_seconds((estimator_.get_bytes_in_flight() - window) /
                                                           (tuning.window_leak_share * reserved_rate_));
@@ -195,7 +197,7 @@ TimePoint CongestionController::get_ready_time(TrafficClass traffic_class, TimeP
     const bool extends_burst = burst_time_ == now && burst_frame_count_ < tuning.burst_frame_count;
     if (is_reserved(now)) {
       const double scale = has_video_beside_slow_commands(now) ? 1 : get_delay_scale();
-      return std::max(get_reserved_ready_time(extends_burst),
+      return std::max(get_reserved_ready_time(extends_burst, now),
                       min_drain_time_ - from_seconds(tuning.video_queue_seconds * scale));
     }
     return drain_time - (extends_burst ? limit : limit * 2 / 3);

@@ -104,7 +104,7 @@ class CongestionController {
   // Returns the queue limit of video and elastic traffic, which is at most get_queue_limit().
   [[nodiscard]] Duration get_load_queue_limit(TimePoint now) const;
   [[nodiscard]] Duration get_foreign_queue_delay() const;
-  [[nodiscard]] TimePoint get_reserved_ready_time(bool extends_burst) const;
+  [[nodiscard]] TimePoint get_reserved_ready_time(bool extends_burst, TimePoint now) const;
   [[nodiscard]] double estimate_own_share(double send_rate, TimePoint now) const;
   [[nodiscard]] Duration get_burst_wait(const CongestionSample& sample, TimePoint now) const;
   [[nodiscard]] Duration get_elastic_target(const CongestionSample& sample, TimePoint now) const;
