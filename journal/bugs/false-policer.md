@@ -6,7 +6,7 @@
 
 **Fix.** A policer is assumed only if the difference also shows within intervals of 50 ms. A fall of the policed rate that no second overload confirms is undone within seconds. Over 12 simulated seeds, bulk under `fec` rose from 2.7 to 24.8 Mbit/s, and the worst seed from 0.27 to 3.2.
 
-A new path whose first 24 frames had no loss also took 10% of radio loss for an overload, and bulk stayed at a tenth of the link for 2 s. That is open (`OverloadDetectorStartTest`). Assuming one lost frame in each of the first three intervals fixed it, but was undone: seed 3 of `air-fairness` then had 99.69% of commands, just under its floor, against 99.86% without. After many other changes to the engine, that seed again had 99.66% with it and 99.97% without, so it was set aside again.
+A new path whose first 24 frames had no loss also took 10% of radio loss for an overload, and bulk stayed at a tenth of the link for 2 s. That is [MISS57](miss57-new-path-loss.md).
 
 **Failed attempt.** A quickly rising ceiling after every unconfirmed overload, the first included, gave 19 Mbit/s, and cost `air-policer` 9 points of video.
 
