@@ -12,7 +12,7 @@ Every frame takes that mesh twice. A drone's commands and reports need about 200
 | A queue shortens the window for repeats, so each repeat took a frame of its own, which doubled the load. | A thin route that has lost nothing sends a packet once, while its link is congested or commands wait behind uploads on it. Behind a queue, a standby route on the same link gets no copy either. |
 | A route that a queue had failed was probed with all waiting commands every 7.5 ms. | On a congested link each command is sent once. |
 | Frames that a hop dropped behind a long queue, or during a delay probe, counted as radio loss and added repeats. | They are not measured. |
-| Each route is a link of its own, so the post never saw that uploads delayed its commands, and asked nobody to yield. | The evidence is collected on the route's first link. A route yields at any jitter. |
+| Each route is a link of its own, so the post never saw that uploads delayed its commands, and asked nobody to yield. | The evidence is collected on the route's first link, while commands are being discarded. A route yields at any jitter. |
 | A standby route that was first measured under load took the queue for its delay, and its upload did not yield. | A yielding sender uses only the quickest route on each link. |
 | A train on a route with commands is merged by the relay, so five of its six pings were useless. | One ping is sent. |
 

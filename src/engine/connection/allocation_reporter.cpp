@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kGrantInterval = 15ms;
 constexpr Duration kUsageInterval = 100ms;
 constexpr Duration kYieldInterval = 200ms;
+// Longer than the interval between the peer's reports of discards.
+constexpr Duration kDiscardLifetime = 2s;
 constexpr double kMinReportedUsage = 100;
 // A longer gap is an outage or an overflow, whose frames used no airtime.
 constexpr std::uint64_t kMaxCountedGap = 12;
@@ -124,8 +126,13 @@ void AllocationReporter::review_shared_queue(const InboundPath& inbound) {
   const bool is_late = (has_inbound && inbound.excess_delay >= kMinLateExcess) ||
                        (has_outbound && path.model.get_excess_delay(now) >= kMinLateExcess);
   Link& link = path.link.get_first_hop_link();
-  link.allocator.command_delay.add_sample(
-      is_late && (link.shared_queue.is_filled_by_others(state_.peer, now) || link.relayed_queue.is_filled(now)), now);
+  // The jitter of several hops often looks like such a queue, so a route counts only once commands are being discarded.
+  const TimePoint discard_time =
+      std::max(state_.command_discard_time, state_.discards[to_index(TrafficClass::kCommand)].last_time);
+  const bool is_filled_on_route =
+      now - discard_time < kDiscardLifetime &&
+      (link.relayed_queue.is_filled(now) || link.shared_queue.is_filled_by_others(state_.peer, now));
+  link.allocator.command_delay.add_sample(is_late && (is_filled || is_filled_on_route), now);
 }
 
 CapacityAllocator* AllocationReporter::find_allocator(std::uint8_t path_id) const {
