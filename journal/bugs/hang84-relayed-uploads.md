@@ -14,7 +14,7 @@ Every frame takes that mesh twice. A drone's commands and reports need about 200
 | Frames that a hop dropped behind a long queue, or during a delay probe, counted as radio loss and added repeats. | They are not measured. |
 | Each route is a link of its own, so the post never saw that uploads delayed its commands, and asked nobody to yield. | The evidence is collected on the route's first link, while commands are being discarded. A route yields at any jitter. |
 | A standby route that was first measured under load took the queue for its delay, and its upload did not yield. | A yielding sender uses only the quickest route on each link. |
-| A train on a route with commands is merged by the relay, so five of its six pings were useless. | One ping is sent. |
+| A train on a route with commands is merged by the relay, so five of its six pings were useless. | A yielding route sends one. |
 
 Commands on time in the simulator, as means of 3 seeds, or 16 for the two scenarios:
 

@@ -427,9 +427,11 @@ void PathProber::send_padding_probes(const Needs& needs) {
       envelope.start_probe(now);
       // A route's jitter leaves commands no time for the queue that elastic traffic would add once it is measured.
       path->link.is_sending_train = now - command_time_ > kActivityLifetime;
-      // A relay would put the other pings into the same frame.
+      // A relay would put the other pings into the same frame, for which commands would wait.
       const int ping_count =
-          path->link.is_relayed() && !path->link.is_sending_train ? 1 : DelayEnvelope::kPingsPerProbe;
+          path->link.is_relayed() && !path->link.is_sending_train && path->model.congestion.is_yielding(now)
+              ? 1
+              : DelayEnvelope::kPingsPerProbe;
       for (int count = 0; count < ping_count; ++count) {
         writer_.reserve_space(*path, kMaxControlRecordSize);
         writer_.append_ping(*path, {});
