@@ -165,9 +165,9 @@ Duration CongestionController::estimate_queue_delay(TimePoint now) const {
 // is full. It opens slowly by itself, in case the last frames or their acknowledgements are lost.
 // The elastic traffic of this path is in flight too, and has a grant of its own.
 TimePoint CongestionController::get_reserved_ready_time(bool extends_burst, TimePoint now) const {
+  const double upload_rate = std::max(0.0, elastic_bytes_.get_rate(now) - kMaxIncidentalRate);
   const double window = tuning.window_gain * reserved_rate_ * (to_seconds(round_trip_) + tuning.window_extra_seconds) +
-                        elastic_bytes_.get_rate(now) * to_seconds(round_trip_) +
-                        (extends_burst ? 4 : 2) * kLargeFrameBytes;
+                        upload_rate * to_seconds(round_trip_) + (extends_burst ? 4 : 2) * kLargeFrameBytes;
   const TimePoint open_time = sample_time_ + from_seconds((estimator_.get_bytes_in_flight() - window) /
                                                           (tuning.window_leak_share * reserved_rate_));
   return std::max(open_time, video_pacer_.get_ready_time() - (extends_burst ? kReservedBurstCredit : 0us));
