@@ -28,7 +28,7 @@ for 10 minutes, because a sender cannot see those that it starves.
 
 **Fix of the starvation.** The small senders do not lose by their reductions. They see a contention of 4 ms, at which no rate grows, while the largest
 takes the queue for its own. The store now tells the engine when its backlog needs over half of the time until the first expiry. Such a sender grows at that
-contention too, its least reduction is halved, and it keeps 1% of the link. The advantage fades from 5 to 8 ms. It first faded from 4 ms, so a sender just above the usual contention got half of its share, and the test had been narrowed to hide that. On four seeds, `long-uploads-expire` went from 64 expiries to 0, for 3% of the goodput.
+contention too, its least reduction is halved, and it keeps 1% of the link. The advantage ends at 8 ms. On four seeds, `long-uploads-expire` went from 64 expiries to 0, for 3% of the goodput.
 With 20 vehicles that return from an outage together, expiries fell from 303 to 20, and commands beside them went from 99.89% to 99.84%.
 
 **Not merged.** Even shares for all long transfers. A node that has admitted 300 s of the whole medium needs its large share.

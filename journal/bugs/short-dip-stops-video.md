@@ -1,13 +1,13 @@
-# A short dip of the rate stopped a lone video stream for seconds (HANG56)
+# A short dip of the rate stopped a lone video stream for seconds
 
-**Found by** an independent tester (a model). After a dip of 0.15 s, a stream of 0.9 Mbit/s on an idle 20 Mbit/s route stopped for 6 to 11 s. Version 0.1 paused for 3 s.
+**Open. Found by** an independent tester (a model). After a dip of 0.15 s, a stream of 0.9 Mbit/s on an idle 20 Mbit/s route stopped for 6 to 11 s. Version 0.1 paused for 3 s.
 
 **Cause.** The dip's queue passed for other senders. The stream then waited as if each of the 22 streams that the link could hold were competing, and the wait shortened only after 3 s of calm.
 
-**Fix.** The wait ends once the calm has lasted longer than all recent contention. The longest freeze fell from 5.5 to 1.6 s (means of 12 seeds).
+**Attempt.** The wait ends once the calm has lasted longer than all recent contention. The longest freeze fell from 5.0 to 1.5 s on a direct link, and from 9.5 to 3.2 s through a relay (means of 8 seeds). Real daemons still paused for up to 5.3 s. It is not in the product: together with two other changes to estimates, it took the scenario `relay-serial-only` below its floor of decodable video on one seed, and the cause was not found.
 
-The same change was undone twice, because one seed of `relay-serial-only`, and later one of `fleet-no-lte`, fell under its floor. Any change of the engine redraws those runs, and a comparison over many seeds shows no such effect.
+It cost half a point of video in `congestion-policer`. In one of those relayed runs the relay's drops passed for a policer, and the stream waited 11 s.
 
-**Left.** A relay's drops during the dip can pass for a policer, and the stream then waits up to 11 s. That was seen in one of 8 simulated runs.
+**Second attempt.** Over 16 seeds, the same change shortened the longest freeze from 5.3 to 1.5 s, `relay-serial-only` missed its bound less often with it than without, and the case passed on real daemons. It changes every video fleet's simulation, and seed 2 of `fleet-no-lte` fell just under its floor. To resume, apply the commit "End a stream's wait once the calm outlasts the contention" again, and compare the fleets on many seeds.
 
-**Tests.** The scenario `video-rate-dips`, and the case `overload-short-dip-stops-video`.
+**Test.** The case `overload-short-dip-stops-video`.

@@ -99,8 +99,8 @@ double ElasticPacer::get_max_rate(const Conditions& conditions, TimePoint now) c
 // Returns from 0 to 1 how far a sender whose messages would expire that way is exempt.
 double ElasticPacer::get_urgency(const Conditions& conditions, TimePoint now) const {
   if (!has_urgent_backlog(now)) return 0;
-  const double contention = to_seconds(conditions.contention) / conditions.delay_scale;
-  return std::clamp((tuning.urgent_end_seconds - contention) / tuning.urgent_fade_seconds, 0.0, 1.0);
+  return std::clamp(2 - to_seconds(conditions.contention) / (tuning.urgent_contention_seconds * conditions.delay_scale),
+                    0.0, 1.0);
 }
 
 // Returns the logarithm of the growth in one round.

@@ -47,8 +47,7 @@ KESTREL_TUNING_VALUE(growth_ramp, 0.001)  // Times the square of the rounds with
 KESTREL_TUNING_VALUE(overshoot_share, 0.7)  // Of the queue limit, that one round of growth may fill.
 KESTREL_TUNING_VALUE(start_growth, 0.6)  // In a round, before the first reduction.
 KESTREL_TUNING_VALUE(recovery_growth, 0.25)  // In a round, far below the bandwidth.
-KESTREL_TUNING_VALUE(urgent_end_seconds, 0.008)  // The contention at which expiring messages give no advantage.
-KESTREL_TUNING_VALUE(urgent_fade_seconds, 0.003)  // The range below that, in which the advantage fades.
+KESTREL_TUNING_VALUE(urgent_contention_seconds, 0.004)  // Above it, a sender whose messages expire loses its advantage.
 KESTREL_TUNING_VALUE(urgent_reduction_factor, 0.5)  // Times min_reduction, for such a sender.
 KESTREL_TUNING_VALUE(yield_growth, 0.03)  // In a round, on a medium that commands share with several senders.
 KESTREL_TUNING_VALUE(yield_start_growth, 0.15)  // The same before the first reduction.

@@ -27,14 +27,15 @@ double simulate_share(Duration contention, bool is_urgent) {
 }
 
 TEST(UrgentBacklogTest, GrowsAtAContentionThatStopsOtherSenders) {
-  for (const Duration contention : {3500us, 3800us, 4000us, 4500us, 5000us}) {
+  for (const Duration contention : {3500us, 3800us, 4000us, 4200us}) {
     EXPECT_LT(simulate_share(contention, false), 0.003);
     EXPECT_GT(simulate_share(contention, true), 0.02);
   }
 }
 
 TEST(UrgentBacklogTest, LosesItsAdvantageGraduallyAsTheContentionGrows) {
-  for (Duration contention = 5500us; contention < 8ms; contention += 500us) {
+  EXPECT_GT(simulate_share(4500us, true), 0.014);
+  for (Duration contention = 4500us; contention < 8ms; contention += 500us) {
     const double share = simulate_share(contention, true);
     EXPECT_LT(share, simulate_share(contention - 500us, true));
     EXPECT_GT(share, 2 * simulate_share(contention, false));

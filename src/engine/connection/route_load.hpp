@@ -5,6 +5,8 @@
 
 namespace kestrel {
 
+inline constexpr double kMaxThinLinkLoad = 150'000;  // In bytes per second.
+
 // True for a route without a serial hop whose first link has a standing queue.
 inline bool is_congested_route(const PeerPath& path) {
   return path.link.is_relayed() && !path.link.is_serial() && path.link.get_overhead_budget().is_congested();
@@ -17,9 +19,14 @@ inline bool is_replaced_by_route(const ConnectionState& state, const PeerPath& p
     return false;
   }
   return std::ranges::any_of(state.paths, [&](const auto& route) {
-    return route->link.is_relayed() && route->can_send() && &route->link.get_first_hop_link() == &path.link &&
-           (path.link.get_overhead_budget().is_congested() ||
-            (route->is_alive() && !route->link.is_serial() && state.is_fast(*route, TrafficClass::kCommand)));
+    if (!route->link.is_relayed() || !route->can_send() || &route->link.get_first_hop_link() != &path.link) {
+      return false;
+    }
+    // Beside a higher load the frames cost little, and they find a returning path sooner than its pings do.
+    const double load = route->model.get_send_rate(state.get_now()) + path.link.inbound_bytes.get_rate(state.get_now());
+    return path.link.get_overhead_budget().is_congested() ||
+           (load < kMaxThinLinkLoad && route->is_alive() && !route->link.is_serial() &&
+            state.is_fast(*route, TrafficClass::kCommand));
   });
 }
 
