@@ -40,6 +40,10 @@ Before the limits under **Left** were added, 17 of those 200 draws were under a 
 
 **Left.** On a relayed route with commands, and under a false lease whose video senders upload nothing, bulk can stay starved. Messages that would expire keep 1% of the path, but not against a lease. The case `relayed-bulk-starves-beside-commands` shows the first.
 
+**The last four changes, compared afterwards.** On 16 new seeds each, commands and video did not change in `congestion-bulk`, `wifi-fleet`, `fleet-no-lte` or `allocator-faults`. Bulk fell by 22% in
+`allocator-faults` and by 30% in `wifi-fleet`. Growing a lease faster again gave most of it back, but one seed of 16 then missed 0.7% of the commands, so it stays out. Against 724a2ab, the commands of
+`congestion-bulk` are equal over 32 seeds (99.975% on the worst pair), and its bulk is 1% lower. Real daemons on a busy host had 99.8 to 100% in seven runs, two of them under 99.9%, and none late.
+
 **Cost.** A new record in the wire protocol. Where each packet is expensive (`air-packet-cost`), the trains of starved senders cost up to 13% of the bulk.
 
 **Tests.** `DelayEnvelopeTest`, `InitialJitterTest`, and four scenarios. The slowest upload's mean over 16 seeds, in kbit/s:

@@ -8,6 +8,9 @@
 
 It cost half a point of video in `congestion-policer`. In one of those relayed runs the relay's drops passed for a policer, and the stream waited 11 s.
 
-**Second attempt.** Over 16 seeds, the same change shortened the longest freeze from 5.3 to 1.5 s, `relay-serial-only` missed its bound less often with it than without, and the case passed on real daemons. It changes every video fleet's simulation, and seed 2 of `fleet-no-lte` fell just under its floor. To resume, apply the commit "End a stream's wait once the calm outlasts the contention" again, and compare the fleets on many seeds.
+**Second attempt.** Over 16 seeds, the same change shortened the longest freeze from 5.3 to 1.5 s, `relay-serial-only` missed its bound less often with it than without, and the case passed on real daemons. It changes every video fleet's simulation, and seed 2 of `fleet-no-lte` fell just under its floor.
+
+**Third attempt (HANG56).** The longest freeze fell from 5.5 to 1.6 s over 12 seeds, and `congestion-policer`, `air-policer` and `relay-serial-only` were no worse. In one build with two other changes,
+`allocator-faults` lost 1.1 points of video over 16 seeds, and three seeded simulations failed. They failed without this change too, but it was not measured alone on the fleets, so it is not in the product.
 
 **Test.** The case `overload-short-dip-stops-video`.
