@@ -11,5 +11,6 @@
 and its first probes and subscriptions are outside the budget. Slowing only the first contacts gained less.
 
 **Cost.** Behind a queue of 50 ms, idle peers are probed a quarter as often as before. A member that returned behind another program's TCP was heard about as well (0.93 of its voice against 0.94, 24 drawn meshes).
+The relay and `air-` scenarios showed no difference on 30 seeds, and `air-fairness` none on 10.
 
 **Tests.** `GroupOverloadTest.MembersThatStartTogetherLeaveRoomForCommands`. The case `network-members-start-on-slow-mesh` shows what is open.
