@@ -32,6 +32,9 @@ class OutageDetector {
   // The local daemon did not run until `time`, so the silence before it proves nothing.
   void handle_resume(TimePoint time) { contact_time_ = std::max(contact_time_, time); }
 
+  // The sender was paused, so the path may have returned long before its first frame.
+  void end_grace_period() { past_outage_.reset(); }
+
   // `time` is when a frame that left on this path together with the sender's report would have arrived.
   void report_failure(TimePoint time) { failure_time_ = std::min(failure_time_, time); }
   void report_recovery() { failure_time_ = kNever; }

@@ -59,6 +59,8 @@ class ReferenceDelay {
   [[nodiscard]] Duration get_rise_duration(Duration raw_delay, TimePoint now) const {
     return rise_start_ == kNever ? 0us : now - raw_delay - rise_start_;
   }
+  // Returns when the newest backlogged or large sample arrived.
+  [[nodiscard]] TimePoint get_backlog_time() const { return backlog_time_; }
   // False while the first samples may all have met one queue.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
 

@@ -1,6 +1,7 @@
 #include "deadline/verified_delay.hpp"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 namespace kestrel {
@@ -15,6 +16,10 @@ constexpr Duration kMinPlateauDuration = 150ms;
 constexpr int kPlateauDurationPerJitter = 6;
 constexpr std::uint64_t kMinPlateauClearCount = 3;
 constexpr Duration kFloorInterval = 500ms;
+// The reference measures a smaller variation as jitter.
+constexpr Duration kMinBurstDelay = 80ms;
+// A link that is fast again must count within 1 s.
+constexpr Duration kMaxPeakAge = 1s;
 // The frames of a probe take at most 60% of a link.
 constexpr double kMinDrainSlope = 0.4;
 // For the transmission of a frame, and for jitter that has not been measured.
@@ -51,7 +56,32 @@ Duration VerifiedDelay::get_value(const ReferenceDelay& reference, TimePoint now
   if (now - probe_time_ < kForeignQueueMemory) base = std::max(base, probed_delay_);
   const Duration value = base + reference.get_verified_jitter();
   // The reference counts a queue that varies quickly as jitter.
-  return now - foreign_queue_time_ < kForeignQueueMemory ? std::max(value, reference.get_value(now)) : value;
+  return has_foreign_queue(now) ? std::max({value, reference.get_value(now), get_recurring_peak(now).value_or(value)})
+                                : value;
+}
+
+std::optional<Duration> VerifiedDelay::get_recurring_peak(TimePoint now) const {
+  if (intervals_[0].start == kNever) return std::nullopt;
+  const auto finished = std::span(intervals_).subspan(1);
+  const Duration peak = std::ranges::min(finished, {}, &DelayRange::max).max;
+  // A queue that only grows or stands has no such dips.
+  const auto has_dip = [&](const DelayRange& range) { return range.min < peak && peak - range.min >= kMinBurstDelay; };
+  return now - intervals_[0].start < kMaxPeakAge && std::ranges::all_of(finished, has_dip) ? std::optional(peak)
+                                                                                           : std::nullopt;
+}
+
+bool VerifiedDelay::has_foreign_queue(TimePoint now) const { return now - foreign_queue_time_ < kForeignQueueMemory; }
+
+void VerifiedDelay::track_peaks(Duration raw_delay, bool is_clear, TimePoint now) {
+  if (intervals_[0].start == kNever || now - intervals_[0].start >= kMaxPeakAge) {
+    intervals_ = {{{.start = now}}};
+  } else if (now - intervals_[0].start >= kConfirmationTime) {
+    std::shift_right(intervals_.begin(), intervals_.end(), 1);
+    intervals_[0] = {.start = now};
+  }
+  DelayRange& interval = intervals_[0];
+  interval.min = std::min(interval.min, raw_delay);
+  if (is_clear) interval.max = std::max(interval.max, raw_delay);
 }
 
 void VerifiedDelay::raise_base(Duration raw_delay, TimePoint now) {
@@ -107,7 +137,7 @@ void VerifiedDelay::track_stalls(const Frame& frame, TimePoint now) {
   const std::size_t lost_bytes = (frame.packet_number - previous_frame_.packet_number - 1) * peak_frame_size_;
   const Duration stall =
       frame.raw_delay - previous_frame_.raw_delay - get_max_transmission_time(frame.size + lost_bytes);
-  const Duration min_stall = kMinStallDuration / (now - foreign_queue_time_ < kForeignQueueMemory ? 2 : 1);
+  const Duration min_stall = kMinStallDuration / (has_foreign_queue(now) ? 2 : 1);
   // A sparse path's frames may have any number of other peers' frames between them.
   if (!frame.is_backlogged && stall >= min_stall && stall >= (now - previous_time_) * 2 / 3) add_foreign_sign(now);
 }
@@ -137,15 +167,15 @@ void VerifiedDelay::track_probe(const Frame& frame, Duration jitter, TimePoint n
 }
 
 void VerifiedDelay::review_rise(const ReferenceDelay& reference, TimePoint now) {
+  track_peaks(previous_frame_.raw_delay, reference.get_backlog_time() < now, now);
   const Duration base = reference.get_base(now);
-  const bool has_foreign_queue = now - foreign_queue_time_ < kForeignQueueMemory;
-  if (has_foreign_queue) raise_base(base, now);
+  if (has_foreign_queue(now)) raise_base(base, now);
   // A probe's result then lasts for as long as the delay stays up.
   if (now - probe_time_ < kForeignQueueMemory) raise_base(std::min(base, probed_delay_), now);
   if (!rise_) return;
   if (reference.get_step_time() < rise_->range.start) {
     const bool needs_probe = reference.has_clear_run() && !rise_->is_step(rise_->range.min, reference);
-    rise_->is_doubted = !has_foreign_queue && (rise_->is_doubted || needs_probe);
+    rise_->is_doubted = !has_foreign_queue(now) && (rise_->is_doubted || needs_probe);
     return;
   }
   if (now - rise_->range.start >= kConfirmationTime / 2 && rise_->is_step(base, reference)) {

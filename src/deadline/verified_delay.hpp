@@ -39,6 +39,8 @@ class VerifiedDelay {
   [[nodiscard]] Duration get_base(TimePoint now) const { return base_.get_value(now); }
   // Returns the raw delay plus jitter up to which `reference` is verified.
   [[nodiscard]] Duration get_value(const ReferenceDelay& reference, TimePoint now) const;
+  // Returns the raw delay that bursts have kept reaching for 1 s. The reference falls with each dip between them.
+  [[nodiscard]] std::optional<Duration> get_recurring_peak(TimePoint now) const;
   // Returns the lowest raw delay of the last 0.5 to 1 s. The reference may count a slow rise of it as jitter.
   [[nodiscard]] Duration get_floor() const { return std::min(floors_[0], floors_[1]); }
   // Returns the newest raw delay of a rise that `reference` is about to follow and that only a probe can verify.
@@ -78,7 +80,9 @@ class VerifiedDelay {
     Duration first_delay{};  // Of the probe's first frame, or of the last one that showed a rise.
   };
 
+  [[nodiscard]] bool has_foreign_queue(TimePoint now) const;
   void track_floor(Duration raw_delay, TimePoint now);
+  void track_peaks(Duration raw_delay, bool is_clear, TimePoint now);
   void track_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now);
   void track_plateau(const Frame& frame, Duration jitter, TimePoint now);
   void track_stalls(const Frame& frame, TimePoint now);
@@ -92,6 +96,8 @@ class VerifiedDelay {
   TimePoint previous_time_ = kNever;
   std::array<Duration, 2> floors_{Duration::max(), Duration::max()};  // Of the current interval and the last.
   TimePoint floor_start_ = kDistantPast;
+  // The current interval and the last three. Only clear frames count for the maximum.
+  std::array<DelayRange, 4> intervals_;
   std::optional<Rise> rise_;
   DelayRange plateau_;
   FrameCounts plateau_counts_;

@@ -37,6 +37,7 @@ enum RecordType : std::uint8_t {
   kCompact = 0x80,
 };
 
+constexpr std::uint64_t kResumedFlag = 0x10000;
 constexpr std::uint8_t kAllowanceFlag = 0x40;
 constexpr std::uint64_t kMaxWallClockOffset = (std::uint64_t{1} << 56) - 1;
 enum PacketFlag : std::uint8_t { kDeferrable = 1, kUnordered = 2, kFragment = 4, kFollowsPrevious = 8 };
@@ -199,8 +200,10 @@ Record read_record(ByteReader& reader, const Record* previous) {
       return UsageRecord{read_path_id(reader), read_rate(reader)};
     case kBacklog:
       return BacklogRecord{};
-    case kLivePaths:
-      return LivePathsRecord{static_cast<std::uint16_t>(reader.read_varint(UINT16_MAX))};
+    case kLivePaths: {
+      const std::uint64_t field = reader.read_varint(kResumedFlag | UINT16_MAX);
+      return LivePathsRecord{static_cast<std::uint16_t>(field), (field & kResumedFlag) != 0};
+    }
     case kWallClock:
       return WallClockRecord{Duration(reader.read_varint(kMaxWallClockOffset)),
                              std::chrono::milliseconds(reader.read_varint(UINT16_MAX))};
@@ -303,7 +306,7 @@ void write_record(ByteWriter& writer, const DelayProbeRecord& record) {
 
 void write_record(ByteWriter& writer, const LivePathsRecord& record) {
   writer.write_byte(kLivePaths);
-  writer.write_varint(record.mask);
+  writer.write_varint(record.mask | (record.has_resumed ? kResumedFlag : 0));
 }
 
 void write_record(ByteWriter& writer, const WallClockRecord& record) {

@@ -107,6 +107,7 @@ struct DelayProbeRecord {
 // Bit i is set if the sender has acknowledgements for its path i.
 struct LivePathsRecord {
   std::uint16_t mask = 0;
+  bool has_resumed = false;  // The sender has just been paused, and a failed link may have returned meanwhile.
 };
 
 // How many packets of a real-time class the sender of this record has received on this connection and not delivered.

@@ -60,6 +60,21 @@ TEST_P(VerifiedDelayTest, DoesNotFollowAGrowingQueue) {
   EXPECT_LT(get_verified_ms(), 15);
 }
 
+TEST_P(VerifiedDelayTest, ReportsThePeakOfBurstsUntilTheyEnd) {
+  for (int burst_index = 0; burst_index < 10; ++burst_index) {
+    delay_ = 210ms;
+    send_frames(200ms, -1);
+  }
+  EXPECT_GT(verified_.get_recurring_peak(now_).value_or(0us), 180ms);
+  send_frames(700ms, 0);
+  EXPECT_FALSE(verified_.get_recurring_peak(now_));
+}
+
+TEST_P(VerifiedDelayTest, ReportsNoPeakOfAGrowingQueue) {
+  send_frames(2s, 1);
+  EXPECT_FALSE(verified_.get_recurring_peak(now_));
+}
+
 TEST_P(VerifiedDelayTest, DoubtsAGradualRiseBeforeTheReferenceFollowsIt) {
   send_frames(260ms, 0.5);
   EXPECT_LT(get_reference_ms(), 15);

@@ -147,8 +147,11 @@ PathDelays ConnectionState::list_inbound_delays(const DeadlinePolicy& policy, Ti
         make_path_delay(inbound->reference, inbound->merge_delay, node.now, policy.get_confirmation_time());
     // A radio's own estimator verifies its rises.
     if (!inbound->is_serial) {
-      delay.reference = std::min(delay.reference,
-                                 policy.get_max_reference(inbound->verified.get_value(inbound->reference, node.now)));
+      const Duration verified = inbound->verified.get_value(inbound->reference, node.now);
+      delay.reference = std::min(delay.reference, policy.get_max_reference(verified));
+      if (const auto peak = inbound->verified.get_recurring_peak(node.now)) {
+        delay.reference = std::max(delay.reference, std::min(*peak, verified));
+      }
     }
     const auto is_exempt = [&, window = policy.get_repair_window(delay)](TimePoint delivery_time) {
       return inbound->outage.get_exemption_time(ingress_time, window, policy.get_confirmation_time(is_crowded),
@@ -240,7 +243,11 @@ bool ConnectionState::needs_delay_probe(const InboundPath& inbound) const {
   const Duration base = std::clamp(inbound.verified.get_floor(), reference.get_base(node.now),
                                    reference.get_value(node.now) - reference.get_verified_jitter());
   const Duration rising_base = doubted_delay ? *doubted_delay - reference.get_jitter() : base;
-  if (inbound.is_serial || std::max(base, rising_base) - inbound.verified.get_base(node.now) < kMinProbeGain) {
+  // Other traffic's bursts delay most packets, but each dip between them keeps the reference low.
+  const auto peak = inbound.verified.get_recurring_peak(node.now);
+  const Duration peak_base = peak ? *peak - reference.get_jitter() : base;
+  if (inbound.is_serial ||
+      std::max({base, rising_base, peak_base}) - inbound.verified.get_base(node.now) < kMinProbeGain) {
     return false;
   }
   const std::optional<OffsetBounds> bounds = clock.get_inbound_bounds(node.now);
@@ -255,8 +262,10 @@ bool ConnectionState::needs_delay_probe(const InboundPath& inbound) const {
     const bool is_blocked = has_discards && entry.start_time <= entry.last_time - kMinBlockedDuration / 3;
     const DeadlinePolicy policy = make_policy(traffic_class, *bounds);
     const Duration max_reference = policy.get_max_reference(inbound.verified.get_value(reference, node.now));
+    const bool is_impaired = entry.recent_count.get_sum(node.now) >= kMinImpairedCount;
     const Duration gain =
-        (is_blocked ? std::max(base, rising_base) : base) + reference.get_verified_jitter() - max_reference;
+        std::max({base, is_blocked ? rising_base : base, has_discards && is_impaired ? peak_base : base}) +
+        reference.get_verified_jitter() - max_reference;
     if (gain < (has_discards ? kMinProbeGain : policy.get_repair_window() / 2)) continue;
     const Duration delay = std::min(max_reference, reference.get_value(node.now, policy.get_confirmation_time()));
     const auto is_quicker = [&](const PathDelay& other) {

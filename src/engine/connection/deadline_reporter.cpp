@@ -66,12 +66,15 @@ void DeadlineReporter::append_live_paths(PeerPath& path) {
   const auto has_delivered_mask = [&](const auto& other) {
     return other->model.get_acknowledged_send_time() > std::max(live_mask_time_, omission_times_[other->id]);
   };
-  if (live_mask_time_ == kDistantPast || std::ranges::any_of(state_.paths, has_delivered_mask)) return;
+  const bool has_resumed = !state_.node.may_extend_deadline(now);
+  if (live_mask_time_ == kDistantPast || (!has_resumed && std::ranges::any_of(state_.paths, has_delivered_mask))) {
+    return;
+  }
   if (writer_.get_free_space(path) < kMaxLivePathsRecordSize) {
     omission_times_[path.id] = now;
     return;
   }
-  writer_.append_control(path, LivePathsRecord{mask});
+  writer_.append_control(path, LivePathsRecord{mask, has_resumed});
 }
 
 void DeadlineReporter::append_discards(PeerPath& path) {
@@ -94,6 +97,7 @@ void DeadlineReporter::handle_record(const LivePathsRecord& record, TimePoint ti
   for (std::size_t path_id = 0; path_id < kPathIdCount; ++path_id) {
     InboundPath* inbound = state_.inbound_paths[path_id].get();
     if (inbound == nullptr) continue;
+    if (record.has_resumed) inbound->outage.end_grace_period();
     (record.mask >> path_id & 1) != 0
         ? inbound->outage.report_recovery()
         : inbound->outage.report_failure(timestamp + inbound->reference.get_value(state_.get_now()));

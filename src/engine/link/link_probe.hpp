@@ -16,7 +16,7 @@ class LinkProbe {
   void add_arrived_bytes(double byte_count, TimePoint now) { arrived_bytes_.add_value(byte_count, now); }
 
   void add_sent_frame(std::size_t wire_size, TimePoint now) {
-    if (!is_active(now) || spare_rate_ <= 0) return;
+    if (!is_active(now) || spare_rate_ < kMinSpareRate) return;
     ready_time_ = std::max(ready_time_, now - kMaxBurst) + from_seconds(static_cast<double>(wire_size) / spare_rate_);
   }
 
@@ -24,7 +24,7 @@ class LinkProbe {
     if (!is_active(now)) {
       start_time_ = now;
       spare_rate_ = arrived_bytes_.get_rate(now) / 2 - kMinLinkRate;
-      ready_time_ = spare_rate_ > 0 ? kDistantPast : kNever;
+      ready_time_ = spare_rate_ >= kMinSpareRate ? kDistantPast : kNever;
     }
     end_time_ = end_time;
   }
@@ -36,6 +36,8 @@ class LinkProbe {
   [[nodiscard]] TimePoint get_ready_time() const { return std::min(ready_time_, end_time_); }
 
  private:
+  // Less carries no stream of speech, and on so thin a link one large frame would look like a rise of the delay.
+  static constexpr double kMinSpareRate = kMinLinkRate / 2;
   static constexpr Duration kMaxBurst = 20ms;
 
   DecayingSum arrived_bytes_{150ms};

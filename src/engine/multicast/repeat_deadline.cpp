@@ -20,7 +20,11 @@ bool is_fast_alternative(const ConnectionState& state, const PeerPath& path, con
                          NodeTag repeater) {
   const auto* route = dynamic_cast<const RelayLink*>(&path.link);
   if (route != nullptr && route->get_last_relay() == repeater) return false;
-  return path.is_alive() && state.is_fast(path, packet.traffic_class);
+  // A rise of the delay fails an idle path at its first probes, so the failure must last before it extends a deadline.
+  const Duration silence = path.model.liveness.get_unacknowledged_age(state.get_now());
+  const bool is_in_doubt = path.can_send() && path.get_state(state.get_now()) == PathState::kSuspect && silence > 0us &&
+                           silence < kConfirmationTime;
+  return (path.is_alive() || is_in_doubt) && state.is_fast(path, packet.traffic_class);
 }
 
 bool has_fast_path(const ConnectionState& state, const GroupPacket& packet, NodeTag repeater) {

@@ -1,0 +1,14 @@
+# Commands were late when a paused sender resumed after a fast link had returned (WRONG90)
+
+**Found by** an independent tester (a model): 5 to 12 commands of up to 181 ms on a 40 ms mesh that had returned 2 s earlier.
+
+**Cause.** A path that returns leaves the slower path's deadline in force for a grace period, which starts at its first frame.
+A paused sender sends that frame only when it resumes.
+
+**Fix.** For 820 ms after a pause, in which it extends no deadline itself, the sender sends its live paths with a new flag. That ends the grace period at the receiver.
+
+**Wrong guess.** The first test passed without the fix, because the engine tests' checker counts such a link only from the end of the pause.
+
+**Cost.** Four bytes in those frames. Packets that are still on the slow link are then discarded.
+
+**Test.** `PausedSenderTest`, and the case `deadline-late-after-pause-across-link-return`.
