@@ -122,6 +122,9 @@ Reviewers (models) and a rerun of the relayed case then showed these faults in t
 | Group voice lost 1 to 6% after a rise of the jitter | Probes repeated, and each held all broadcasts. | The same, and `LinkProbe` lets voice use spare capacity. |
 | Relayed group voice was late in a fifth of the seeds | A route's probe did not hold its first hop. Other paths resumed once the queue had drained, and refilled it. Two probes were compared as one. Two hops' harmless rises added up. | Each is corrected; the probe record has a number. |
 
+Unicast voice could at first use the spare capacity too. On a 256 kbit/s mesh beside foreign TCP, its large frames then passed for signs of other
+traffic, and 14 of 24 seeds had late voice, against 6. Ignoring those frames did not help, so a probe holds unicast voice unless the link delivers 400 kbit/s.
+
 **Cost.** The wire has a new record and a bit. The table has the mean longest gap in commands, simulated.
 
 | Case | Before | After |
@@ -132,7 +135,7 @@ Reviewers (models) and a rerun of the relayed case then showed these faults in t
 | Foreign TCP on a mesh of 1 Mbit/s | 1.8 s | 2.6 s |
 | Jitter rises from 10 to 50 ms; group voice also loses 0.8%, against none | 0.4 s | 0.7 s |
 
-With real daemons, the gap on that FIFO is 1.4 s, against 0.4 s before any of this, so that regression remains in part.
+[A later fix](hang82-foreign-bursts.md) shortens the gap on that FIFO to 0.8 s. The loss of group voice is MISS61.
 
 **Open.** About 1.5% of the seeds of `ChangingLinkTest` fail, against 25%, and 4% of those with relayed group voice. Frames for other peers
 can look like a stall, and a full buffer like a plateau. A relay does not hold its own frames for a route's probe. Other nodes' queues

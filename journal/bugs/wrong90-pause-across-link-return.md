@@ -9,6 +9,9 @@ A paused sender sends that frame only when it resumes.
 
 **Wrong guess.** The first test passed without the fix, because the engine tests' checker counts such a link only from the end of the pause.
 
+At first every connection sent the flag. Those bytes changed the course of `allocator-faults`, whose seed 3 then missed a bound, although 12 seeds
+did not differ on average. The flag does nothing on a lone path, so it is left out there. That seed's weakness remains: half of the video stays shed for 5 s after the post restarts.
+
 **Cost.** Four bytes in those frames. Packets that are still on the slow link are then discarded.
 
 **Test.** `PausedSenderTest`, and the case `deadline-late-after-pause-across-link-return`.

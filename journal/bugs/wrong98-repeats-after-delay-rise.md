@@ -10,6 +10,9 @@ In the simulator, no seed of 40 has a late packet, against 11.
 
 **Wrong guess.** Counting a path as fast while the talker's frames arrive on it left 9 seeds late: most had no frame for 10 s.
 
+The longer wait first lost 8 packets after a real failure, which were already 600 ms old. So a repeat that is about to expire
+does not wait for the confirmation. Duplicates in the waiting queue were suspected first, wrongly.
+
 **Cost.** None was measured in 40 seeds of `multicast-satellite-failover`.
 
 **Test.** The simulation `multicast-metered-delay-rise`, and the case `deadline-group-voice-late-on-metered-mesh-after-delay-rise`.

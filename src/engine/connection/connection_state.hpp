@@ -55,7 +55,8 @@ struct PeerPath final : SendListener {
   [[nodiscard]] TimePoint get_hold_end(TimePoint now) const;
   // The same for voice, which may use what the link has to spare.
   [[nodiscard]] TimePoint get_voice_hold_end(TimePoint now) const {
-    return link.probe.is_active(now) ? std::min(get_hold_end(now), link.probe.get_ready_time()) : get_hold_end(now);
+    return link.probe.is_active(now) ? std::min(get_hold_end(now), link.probe.get_voice_ready_time())
+                                     : get_hold_end(now);
   }
   // The same for a ping or an acknowledgement.
   [[nodiscard]] TimePoint get_control_ready_time(TimePoint now) const {

@@ -66,7 +66,8 @@ void DeadlineReporter::append_live_paths(PeerPath& path) {
   const auto has_delivered_mask = [&](const auto& other) {
     return other->model.get_acknowledged_send_time() > std::max(live_mask_time_, omission_times_[other->id]);
   };
-  const bool has_resumed = !state_.node.may_extend_deadline(now);
+  // A grace period extends a deadline only beside a second path.
+  const bool has_resumed = state_.paths.size() > 1 && !state_.node.may_extend_deadline(now);
   if (live_mask_time_ == kDistantPast || (!has_resumed && std::ranges::any_of(state_.paths, has_delivered_mask))) {
     return;
   }

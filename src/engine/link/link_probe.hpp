@@ -32,12 +32,18 @@ class LinkProbe {
   [[nodiscard]] bool is_active(TimePoint now) const { return now < end_time_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] TimePoint get_end_time() const { return end_time_; }
-  // Returns when a broadcast or voice may leave.
+  // Returns when a broadcast may leave.
   [[nodiscard]] TimePoint get_ready_time() const { return std::min(ready_time_, end_time_); }
+  // The same for unicast voice, whose frames are samples of the probe.
+  [[nodiscard]] TimePoint get_voice_ready_time() const {
+    return spare_rate_ >= kMinVoiceSpareRate ? get_ready_time() : end_time_;
+  }
 
  private:
-  // Less carries no stream of speech, and on so thin a link one large frame would look like a rise of the delay.
+  // Less carries no stream of speech.
   static constexpr double kMinSpareRate = kMinLinkRate / 2;
+  // The link then delivers 50 kB/s, at which a full frame of held voice takes no longer than a probe's margin of 30 ms.
+  static constexpr double kMinVoiceSpareRate = 50'000.0 / 2 - kMinLinkRate;
   static constexpr Duration kMaxBurst = 20ms;
 
   DecayingSum arrived_bytes_{150ms};

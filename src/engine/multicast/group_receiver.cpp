@@ -201,7 +201,7 @@ void GroupReceiver::handle_unicast_packet(const Delivery& delivery) {
 bool GroupReceiver::probe_origin(Source& origin, const WaitingRepeat& waiting) {
   const ConnectionState& state = origin.peer.get_connection()->get_state();
   const auto is_fast = [&](const auto& path) {
-    return is_fast_alternative(state, *path, waiting.packet, waiting.repeat.repeater);
+    return is_fast_alternative(state, *path, waiting.packet, waiting.repeat.repeater, true);
   };
   const auto has_answered = [&](const auto& path) {
     return is_fast(path) && path->model.get_acknowledged_send_time() >= waiting.receive_time;
@@ -221,7 +221,9 @@ bool GroupReceiver::probe_origin(Source& origin, const WaitingRepeat& waiting) {
 bool GroupReceiver::resolve_repeat(Source& origin, const WaitingRepeat& waiting) {
   const Repeat& repeat = waiting.repeat;
   const ConnectionState& state = origin.peer.get_connection()->get_state();
-  const bool is_fast = has_fast_path(state, waiting.packet, repeat.repeater);
+  // The repeats that waited through a failover are old, and would expire before the failure is confirmed.
+  const bool can_wait = repeat.extended_delivery.expiry_time - node_.now > kOriginProbeInterval;
+  const bool is_fast = has_fast_path(state, waiting.packet, repeat.repeater, can_wait);
   const Delivery& delivery = is_fast ? repeat.strict_delivery : repeat.extended_delivery;
   const bool may_be_extended = repeat.extended_delivery.expiry_time > waiting.receive_time;
   if (is_fast && delivery.expiry_time <= node_.now && !origin.link &&

@@ -17,20 +17,20 @@ PathDelays list_current_delays(const ConnectionState& state, const DeadlinePolic
 
 // The repeater measures the first hop with each packet, and an idle route through it only every few minutes.
 bool is_fast_alternative(const ConnectionState& state, const PeerPath& path, const GroupPacket& packet,
-                         NodeTag repeater) {
+                         NodeTag repeater, bool can_wait) {
   const auto* route = dynamic_cast<const RelayLink*>(&path.link);
   if (route != nullptr && route->get_last_relay() == repeater) return false;
   // A rise of the delay fails an idle path at its first probes, so the failure must last before it extends a deadline.
   const Duration silence = path.model.liveness.get_unacknowledged_age(state.get_now());
-  const bool is_in_doubt = path.can_send() && path.get_state(state.get_now()) == PathState::kSuspect && silence > 0us &&
-                           silence < kConfirmationTime;
+  const bool is_in_doubt = can_wait && path.can_send() && path.get_state(state.get_now()) == PathState::kSuspect &&
+                           silence > 0us && silence < kConfirmationTime;
   return (path.is_alive() || is_in_doubt) && state.is_fast(path, packet.traffic_class);
 }
 
-bool has_fast_path(const ConnectionState& state, const GroupPacket& packet, NodeTag repeater) {
+bool has_fast_path(const ConnectionState& state, const GroupPacket& packet, NodeTag repeater, bool can_wait) {
   const TrafficClass traffic_class = packet.traffic_class;
   const GroupPacket::Origin& first_hop = *packet.origin;
-  const auto is_fast = [&](const auto& path) { return is_fast_alternative(state, *path, packet, repeater); };
+  const auto is_fast = [&](const auto& path) { return is_fast_alternative(state, *path, packet, repeater, can_wait); };
   if (std::ranges::none_of(state.paths, is_fast)) return false;
   // The minimum round trip outlasts a rise of the delay, which the inbound references follow.
   const std::optional<OffsetBounds> bounds = state.clock.get_inbound_bounds(state.get_now());

@@ -8,10 +8,11 @@ namespace kestrel {
 
 // At a member: `state` is its own connection to the origin of `packet`, which `repeater` has repeated.
 // Returns true if `path` is alive and fast, and does not share the packet's first hop.
+// With `can_wait`, a path counts until its failure has lasted kConfirmationTime.
 bool is_fast_alternative(const ConnectionState& state, const PeerPath& path, const GroupPacket& packet,
-                         NodeTag repeater);
+                         NodeTag repeater, bool can_wait);
 // Returns true if there is such a path, and the delays from the origin agree.
-bool has_fast_path(const ConnectionState& state, const GroupPacket& packet, NodeTag repeater);
+bool has_fast_path(const ConnectionState& state, const GroupPacket& packet, NodeTag repeater, bool can_wait);
 // Returns true if two hops with `round_trip` take clearly longer than a path to the origin.
 bool is_detour(const ConnectionState& state, Duration round_trip);
 // Of the live IP paths.
