@@ -135,7 +135,7 @@ traffic, and 14 of 24 seeds had late voice, against 6. Ignoring those frames did
 | Foreign TCP on a mesh of 1 Mbit/s | 1.8 s | 2.6 s |
 | Jitter rises from 10 to 50 ms; group voice also loses 0.8%, against none | 0.4 s | 0.7 s |
 
-[A later fix](hang82-foreign-bursts.md) shortens the gap on that FIFO to 0.8 s. The loss of group voice is MISS61.
+[A later fix](hang82-foreign-bursts.md) shortens the gap on that FIFO to 1.1 s. The loss of group voice is MISS61.
 
 **Open.** About 1.5% of the seeds of `ChangingLinkTest` fail, against 25%, and 4% of those with relayed group voice. Frames for other peers
 can look like a stall, and a full buffer like a plateau. A relay does not hold its own frames for a route's probe. Other nodes' queues

@@ -13,6 +13,8 @@ In the simulator, no seed of 40 has a late packet, against 11.
 The longer wait first lost 8 packets after a real failure, which were already 600 ms old. So a repeat that is about to expire
 does not wait for the confirmation. Duplicates in the waiting queue were suspected first, wrongly.
 
-**Cost.** None was measured in 40 seeds of `multicast-satellite-failover`.
+**Cost.** None was measured in 40 seeds of `multicast-satellite-failover`. After the rise, 92 to 93% of the voice is on time, against 94%.
+
+**Still seen.** After such a rise, a member loses the first 0.5 s of a talk spurt if its request for the talker's own copies has lapsed.
 
 **Test.** The simulation `multicast-metered-delay-rise`, and the case `deadline-group-voice-late-on-metered-mesh-after-delay-rise`.
