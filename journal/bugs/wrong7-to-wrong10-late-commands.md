@@ -13,3 +13,10 @@ silence. The asymmetric case passes. WRONG8 and WRONG10 are rarer but not gone; 
 
 **Tests.** `DeadlinePolicyTest`, `simulate.timing-asymmetry`, `simulate.wifi-fleet`,
 `EitherSideTest.PauseDeliversNothingLate` and `RandomFaultTest`.
+
+**Traced, not fixed.** Two overloads of a 256 kbit/s link stay late for most of a run.
+
+| Network | Late | Cause |
+| --- | --- | --- |
+| 100-byte commands at 30% loss on a metered link that another program's TCP uses too | About 800 commands in 7 of 16 seeds | Once a longer delay is verified, the repeats that the longer deadline allows fill the link. Nothing verifies that delay again. |
+| Commands and voice in opposite directions through a relay on one shared FIFO | Nearly all, in every seed | The other nodes do not keep silent during a probe, so it passes. |
