@@ -8,6 +8,7 @@
 
 **Fix.** It copies those two fields.
 
-**A wrong rule.** Another seed failed through the checker, which took any wipe that the receiver had seen for evidence of an earlier one that it had not.
+**A wrong rule.** Another seed failed through the checker, which took any wipe that the receiver had seen for evidence of an earlier one that it had not. It now excuses that.
+Seed 9436 still fails through a similar rule: after the restore of an empty backup, the checker takes a later rollback for evidence of that loss. Excusing a `wipe_number` of 0 makes it pass.
 
 **Test.** `BulkLossEvidenceTest.RepairKeepsTheEvidenceOfASendersWipe`.
