@@ -234,3 +234,73 @@ Of the drawn incidents it passed 362 of 450, with 27 unsafe.
 | `carriers` | 50/50 | 0.99194 (0.925) | 154 (309) | - | 0.813 (0.008) | 9.73 (0.328) |
 | `mesh-fleet` | 43/50 | 0.96208 (0.65) | 972 (4,028) | 0.9999 (0.9964) | 0.719 (0.167) | 4.77 (0.0477) |
 | `all-peers` | 37/50, 8 unsafe | 0.80024 (0) | 4,350 (20,000) | 0.7737 (0) | 0.763 (0) | - |
+
+## 9ef4fe4 against a development build
+
+Real daemons of 9ef4fe4 and 32b98fd ran each scenario alternately on seeds 101 to 103, under a link emulator and checker that were written
+independently and are not part of this repository. `scenarios/` has the same files, except `real-*` (per-node queues, Wi-Fi airtime and
+recorded LTE) and `deadline-*` (slow, asymmetric and changing links). A fleet had 8 virtual CPUs, and a pair 4.
+
+Each cell is 9ef4fe4 → 32b98fd, as the range of three runs. Each † is a run in which the host stalled the emulator, which makes a missed
+bound inconclusive. That was 58 and 64 of the 102 runs, so most low values measure the host. Of the other runs, 35 of 44 and 34 of 38 passed.
+
+| Scenario | Runs passed | Commands on time, worst pair, % | Frames decodable, % | Bulk and TCP, Mbit/s |
+| --- | --- | --- | --- | --- |
+| `congestion-bulk` | 2†† → 0††† | 99.75-100 → 73.31-99.81 | 96-100 → 30-90 | 8.8-10 → 11.4-19.4 |
+| `congestion-policer` | 0††† → 1††† | 98.32-99.98 → 99.07-99.95 | 10-19 → 17-23 |  |
+| `deadline-asymmetric` | 0††† → 1† | 98.28-98.77 → 95.78-98.42 |  |  |
+| `deadline-delay-steps` | 0† → 2†† | 68.2-70.97 → 98.17-98.7 |  |  |
+| `deadline-one-way` | 0† → 0††† | 98.22-98.4 → 98.33-99.85 |  |  |
+| `deadline-slow-lte` | 0† → 0††† | 0 → 98.57-99.87 | 99-100 → 93-100 | 8-8.2 → 5.5-7.2 |
+| `deadline-thin-link` | 0† → 0† | 95.33-99.33 → 98.37-99.97 | 28-93 → 72-97 | 0-0.1 → 0.1-0.2 |
+| `fault-expiry` | 3† → 3† |  |  | 3.1-3.2 → 3.2-3.3 |
+| `fault-restarts` | 1†† → 1†† | 82.03-100 → 97.94-100 | 39-100 → 95-100 | 5.8-21.9 → 19.8-21.9 |
+| `fault-store-full` | 3 → 3†† |  |  | 5.8-5.9 → 5.2-6 |
+| `fault-wipe` | 3 → 3† | 100 → 100 |  | 9.9 → 9.9-10 |
+| `fleet-no-lte` | 0††† → 0††† | 92.31-99.38 → 87.06-99.88 | 19-44 → 22-44 | 33.8-40.4 → 36.1-41.9 |
+| `fleet-serial-only` | 2††† → 1††† | 84.69-100 → 69.62-99.69 | 44-48 → 43-48 | 25-58.5 → 47-55.2 |
+| `fleet-smoke` | 2†† → 2††† | 99.06-100 → 97.5-99.94 | 89-95 → 88-95 | 68.6-75.6 → 48.8-72.7 |
+| `pair-clear` | 3†† → 3 | 100 → 100 | 100 → 100 | 58.4-60.3 → 57.9-58.4 |
+| `pair-link-cuts` | 3† → 2† | 99.93-100 → 100 | 100 → 95-100 |  |
+| `pair-lte-only` | 3 → 3 | 100 → 99.95-100 |  |  |
+| `pair-lte-swing` | 1†† → 1†† | 82.53-100 → 92.47-100 | 33-59 → 38-56 | 2-5.4 → 3-5.4 |
+| `pair-mesh-satellite` | 1†† → 1†† | 91.29-100 → 83.29-100 | 21-100 → 69-100 |  |
+| `pair-one-way` | 2† → 3† | 99.5-100 → 99.93-100 | 99-100 → 100 |  |
+| `pair-satellite-cold` | 3†† → 3 | 100 → 100 |  | 0.8-0.9 → 0.7-0.8 |
+| `pair-satellite-only` | 2† → 3† | 99.93-100 → 100 |  | 2.7-3 → 2.9-3 |
+| `pair-serial-only` | 2††† → 2††† | 99.86-100 → 99.71-100 | 34-39 → 40-41 | 1.8-2 → 1.9-2 |
+| `pair-serial-smoke` | 3 → 2† | 99.97-100 → 99.61-99.98 |  |  |
+| `pair-six-links` | 2†† → 1†† | 99.07-100 → 97.79-100 | 91-100 → 96-100 | 45.3-69.3 → 35.4-67 |
+| `pair-smoke` | 2† → 2† | 80.79-100 → 66.93-100 | 10-100 → 39-100 |  |
+| `pair-smoke-fades` | 2† → 1† | 98.57-100 → 58.5-99.79 | 35-100 → 26-100 | 8.1-34.1 → 0.9-31 |
+| `pair-tcp` | 3†† → 1††† |  |  | 57-59.4 → 53.1-56.3 |
+| `pair-tcp-smoke` | 3† → 2† |  |  | 35.2-38.2 → 30-37.5 |
+| `real-all-peers` | 0††† → 0††† | 0 → 97.26-98.74 | 0 → 62-88 |  |
+| `real-fleet-no-lte` | 0††† → 0††† | 86.44-99.94 → 87.38-99.69 | 13-22 → 24-42 | 33.2-43.8 → 33.2-41.9 |
+| `real-fleet-smoke` | 0††† → 0††† | 95-100 → 97.5-99.94 | 60-72 → 92-96 | 28.8-67.2 → 56.5-72.2 |
+| `real-fleet-wifi` | 0††† → 1††† | 80.62-99.69 → 92.5-100 | 31-74 → 81-91 | 9.5-76.5 → 61.3-75.9 |
+| `real-two-carriers` | 2†† → 1†† | 98.67-99.6 → 97.3-98.43 | 74-86 → 84-88 | 9.3-22.3 → 16.4-35.3 |
+
+Nothing was repeated, reordered, corrupt or lost. 9ef4fe4 delivered late in nine runs. 32b98fd did in one: **1,676 commands**, up to 484 ms old, in
+`fleet-serial-only` while the emulator stalled for up to 125 ms.
+
+In the simulator, where no host stalls, these are the means of six report seeds:
+
+| Scenario | Frames decodable, % | Target | Commands on time, worst pair, % |
+| --- | --- | --- | --- |
+| `real-fleet-smoke` | 96.6 | 96 | 100 |
+| `fleet-smoke` | 96.3 | 96 | 99.99 |
+| The same with one LTE cell of 60 Mbit/s | 96.6 | 96 | 99.99 |
+| `real-fleet-wifi` | 89.9 | 88 | 100 |
+| `real-fleet-no-lte` | 47.0 | 46 | 99.99 |
+| `real-two-carriers` | 92.5 | 88 | **98.6** |
+
+**P2 does not hold in every [drawn incident](../docs/lab.md#incidents).** These draws ran on 89d5d29, which differs from 32b98fd only on radios with turns.
+
+| Family | Draws | With late packets | Other misses |
+| --- | --- | --- | --- |
+| `lone-link`, `link-pair` | 20,000 | Commands 5, video 3, voice 1 | 213 with a gap over the bound, and 256 idle ones under 99.9%. Most of both have a radio with turns, where a rising delay can stop commands for 6 s. Status was wrong at times in up to 175. |
+| `all-peers` | 50 | Commands 4, voice 3, positions 3 | The worst pair gets 94.4% of its commands on average. |
+| `overload` | 50 | Video 1 | 14 under 99.9% of commands |
+| `serial-radio` | 50 | 0 | 5 with a gap over 500 ms |
+| `carriers`, `elastic`, `failover`, `mesh-fleet` | 50 each | 0 | The worst pair gets 97.0%, 99.98%, 99.99% and 99.81% of its commands on average. |
