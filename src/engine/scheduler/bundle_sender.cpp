@@ -329,6 +329,14 @@ const RedundancyPlan::Entry* BundleSender::find_retained_entry(const PeerPath& p
 bool BundleSender::send_on_failed_path(PeerPath& path) {
   // A route usually ends on the slow link that is in use, and its pings show when it returns.
   if ((path.link.is_relayed() && get_paths().is_extended) || is_replaced_by_route(state_, path)) return false;
+  // A queue fails all routes on its link, and one of them is enough.
+  const auto has_answered_later = [&](const auto& other) {
+    return is_congested_route(*other) && other->can_send() &&
+           &other->link.get_first_hop_link() == &path.link.get_first_hop_link() &&
+           std::pair(other->model.liveness.get_progress_time(), other->id) >
+               std::pair(path.model.liveness.get_progress_time(), path.id);
+  };
+  if (is_congested_route(path) && std::ranges::any_of(state_.paths, has_answered_later)) return false;
   if (const RedundancyPlan::Entry* entry = find_retained_entry(path)) {
     state_.schedule_wakeup(path.model.liveness.get_last_failure_time() + kMaxAckGapDuration);
     return send_on_path(*entry);

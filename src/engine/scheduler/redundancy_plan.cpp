@@ -27,6 +27,8 @@ constexpr double kMinFreeLoss = 0.08;
 constexpr double kMinCostlyLoss = 0.008;
 // One transmission keeps the promise for commands.
 constexpr double kMaxUnrepeatedLoss = 0.001;
+// A standing queue costs more packets than this.
+constexpr double kMaxCongestedLoss = 0.1;
 // The loss estimate of a path that has delivered its first 40 frames.
 constexpr double kMaxRemainingPrior = 0.03;
 constexpr Duration kMinRepeatInterval = 2ms;
@@ -149,20 +151,27 @@ bool is_short_of_capacity(const PeerPath& path, TimePoint now) {
 }
 
 // On such a route, copies against a loss that has not occurred would displace other packets' first transmissions.
-// Behind a queue, that includes those on a second route over the same link.
+// Behind a standing queue, so would those against a small loss, and behind a long one, those against any.
+bool needs_no_copies(const Entry& entry, TimePoint now) {
+  const PeerPath& path = *entry.option.path;
+  if (entry.send_count == 0 || !is_short_of_capacity(path, now)) return false;
+  const double loss = path.model.loss.get_observed_loss();
+  if (is_congested_route(path)) return loss < kMaxCongestedLoss || path.model.is_overflowing();
+  return loss < kMaxUnrepeatedLoss && path.model.loss.get_loss() < kMaxRemainingPrior;
+}
+
+// Behind a queue, a second route over the same link gets no copy either.
 void remove_precautionary_copies(RedundancyPlan& plan, TimePoint now) {
-  const auto is_lossless = [&](const Entry& entry) {
-    const PeerPath& path = *entry.option.path;
-    return entry.send_count > 0 && path.model.loss.get_observed_loss() < kMaxUnrepeatedLoss &&
-           (path.model.loss.get_loss() < kMaxRemainingPrior || is_congested_route(path)) &&
-           is_short_of_capacity(path, now);
-  };
   for (Entry& entry : plan.entries) {
-    if (!is_lossless(entry)) continue;
+    if (!needs_no_copies(entry, now)) continue;
     const PeerPath& path = *entry.option.path;
     const auto is_sufficient = [&](const Entry& other) {
-      return &other != &entry && is_lossless(other) && other.option.stall_delay == 0us &&
-             other.option.base_delay <= entry.option.base_delay &&
+      // A growing queue stalls every route.
+      const bool is_better = is_congested_route(path) ? std::pair(other.option.stall_delay, other.option.base_delay) <=
+                                                            std::pair(entry.option.stall_delay, entry.option.base_delay)
+                                                      : other.option.stall_delay == 0us &&
+                                                            other.option.base_delay <= entry.option.base_delay;
+      return &other != &entry && is_better && needs_no_copies(other, now) &&
              &other.option.path->link.get_first_hop_link() == &path.link.get_first_hop_link();
     };
     const bool is_queued = is_congested_route(path) || path.model.delay.get_average_queue_delay() > kBurstyQueueDelay;
