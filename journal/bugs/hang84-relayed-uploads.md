@@ -37,12 +37,13 @@ Commands on time in the simulator, as means of 3 seeds, or at least 12 for the t
 - Ending the copies on a dead direct path at any load. Seed 1 of `relay-one-hop` then missed two commands. One seed in 32 does that with and without the change, but beside a high load it gains nothing, so it was narrowed.
 
 **Left.** Five or six drones on that mesh, or four with two relays, still miss 1 to 10%, and with two relays a few were late. The first second builds a queue of 0.4 s, because a new path assumes loss
-and an upload starts with full frames. Eight drones need 1.65 Mbit/s for commands and reports alone. They get 9%, and about 440 of 11,200 are late, against 90 when almost none arrived.
+and an upload starts with full frames. Eight drones need 1.65 Mbit/s for commands and reports alone. They get 9%, and about 160 of 11,200 are late, against 90 when almost none arrived.
 The case `relayed-commands-exceed-shared-mesh` shows that.
 
 **A regression, found by** a reviewer (a model) as `overload-relayed-commands-late-on-thin-mesh`. Four drones with commands in both directions and two relays exceed the mesh at 1% loss, and about 5% are on time at best.
-Before the fix, the queue stood at 5 s, beyond every deadline, so none arrived and about 13 were late. It now stands at about 0.3 s, the receiver takes it for the route's delay, and about 1,200 are late, by up to 1.5 s.
-Ending all repeats behind a queue of over 100 ms made that 1,900. The fix stays, because without it the loads that do fit lose every command, and deliver hundreds late too.
+Before the fix, the queue stood at 5 s, beyond every deadline, so none arrived and about 13 were late. After it, the queue stood at about 0.3 s, the receiver took it for the route's delay, and about 1,500 were late.
+Both routes carried every command, because of the loss or because the queue had failed them. A congested thin route now sends a packet once below 10% loss, and only one route on a link carries it.
+Over 12 seeds the median is 58 late commands, but three seeds still have 766 to 2,543, by up to 1.5 s. Ending repeats only behind a queue of over 100 ms had made it worse.
 
 **Cost.** Uploads that yield are slower: 73 against 177 kbit/s for two drones with 10 ms of jitter, whose commands rose from 90% to 99.95%. On a lightly loaded link, a direct path that
 returns beside a working route is found by its pings, within 0.3 s instead of 45 ms.
