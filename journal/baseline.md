@@ -4,7 +4,7 @@ Commit 6584741 is the first complete Kestrel: every class, policy and link type 
 against it, and against [9ef4fe4](#the-second-baseline-9ef4fe4).
 
 The two commits ran in turn on an otherwise idle 32-core machine, under the independent emulator of
-[Results](../docs/results.md#scenarios). The first four columns are the baseline, and the last four are 5f68933. Values are for
+[the last section](#9ef4fe4-against-a-development-build). The first four columns are the baseline, and the last four are 5f68933. Values are for
 seeds 11, 12 and 13. Commands are the share on time on the worst pair. † marks runs in which the host stalled the emulator.
 
 | Scenario | Passed | Commands | Decodable | Mbit/s | Passed | Commands | Decodable | Mbit/s |
