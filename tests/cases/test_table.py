@@ -1,4 +1,4 @@
-"""bugs.toml agrees with the cases, the README and the journal."""
+"""bugs.toml agrees with the cases, the known issues and the journal."""
 
 import re
 import unittest
@@ -17,10 +17,10 @@ class TableTest(unittest.TestCase):
         names = {path.stem for path in (ROOT_DIRECTORY / "journal/bugs").glob("*.md")}
         self.assertEqual([bug_id for bug_id, bug in load_bugs().items() if bug.get("journal") not in names], [])
 
-    def test_readme_lists_exactly_the_open_bugs(self):
-        section = (ROOT_DIRECTORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    def test_known_issues_list_exactly_the_open_bugs(self):
+        page = (ROOT_DIRECTORY / "docs/known-issues.md").read_text()
         open_ids = {bug_id for bug_id, bug in load_bugs().items() if bug.get("is_open")}
-        self.assertEqual(set(re.findall(r"^\| ([A-Z]+\d+) \|", section, re.MULTILINE)), open_ids)
+        self.assertEqual(set(re.findall(r"^\| ([A-Z]+\d+) \|", page, re.MULTILINE)), open_ids)
 
 
 if __name__ == "__main__":
