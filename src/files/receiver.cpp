@@ -1,7 +1,7 @@
 // A file grows in INBOX/.kestrel/PEER/ID, where PEER is the storage name. When its hash is right it is synced, entered
-// in the ledger, and renamed, in that order. So a ledger entry with a partial file means "verified", and one without
-// means "published". After a power loss a partial file can end with bytes that were never synced, so the ledger also
-// has its synced size.
+// in the ledger, and renamed, in that order. So a ledger entry means "published" only without a partial file, and a
+// partial file is published only by the batch that has verified it. After a power loss a partial file can end with
+// bytes that were never synced, so the ledger also has its synced size.
 #include "files/receiver.hpp"
 
 #include <fcntl.h>
@@ -165,24 +165,21 @@ class FileReceiver::Batch {
       return {.status = RecordStatus::kComplete, .text = change.format_text()};
     }
     // A further record could change a file between its verification and its publication.
-    if (completed_ids_.contains(record.id)) throw FileError("the file is being published", EAGAIN);
+    if (verified_files_.contains(record.id)) throw FileError("the file is being published", EAGAIN);
     if (record.type == RecordType::kDiscard) {
       discard_partial_file(record.id);
       return {RecordStatus::kPartial};
     }
     if (record.type == RecordType::kRelease) {
-      // The entry still recognizes the source on a disk that was restored from an image.
-      released_ids_.emplace_back(record.id, record.version_id);
+      queue_release(record);
       return {RecordStatus::kPartial};
     }
 
     const auto partial = find_entry(partial_directory_, format_hexadecimal(record.id));
     if (const std::optional<LedgerEntry> entry = inbox_.ledger.find_entry(storage_name_, record.id)) {
       if (!partial) return {.status = RecordStatus::kDuplicate, .hash = entry->hash, .text = entry->name};
-      if (record.type == RecordType::kQuery) return {RecordStatus::kPartial, record.size};
-      completed_ids_.insert(record.id);
-      policy_.record_write(record.id);
-      return {.status = RecordStatus::kComplete, .hash = entry->hash, .text = entry->name};
+      // The rename was interrupted. The sender's last record causes another verification.
+      inbox_.ledger.reset_file(storage_name_, record.id, partial->st_size);
     }
     if (record.type == RecordType::kQuery) {
       if (!partial && record.version_id != record.id && is_known_outbox_file(record)) {
@@ -207,6 +204,18 @@ class FileReceiver::Batch {
       return {RecordStatus::kPartial, partial_size};
     }
     return write_record(record, partial_size);
+  }
+
+  // The entry still recognizes the source on a disk that was restored from an image. It also answers a command that is
+  // sending the same version, whose partial file is then useless.
+  void queue_release(const FileRecord& record) {
+    if (record.id != record.version_id && !verified_files_.contains(record.version_id) &&
+        find_entry(partial_directory_, format_hexadecimal(record.version_id)) &&
+        inbox_.ledger.find_entry(storage_name_, record.id)) {
+      discard_partial_file(record.version_id);
+      sync_batch_.add_file(partial_directory_);
+    }
+    released_ids_.emplace_back(record.id, record.version_id);
   }
 
   void apply_releases() { inbox_.ledger.change_ids(storage_name_, std::exchange(released_ids_, {})); }
@@ -268,13 +277,15 @@ class FileReceiver::Batch {
                              std::pair(std::move(hasher), get_file_version(read_file_status(file))));
       return {RecordStatus::kPartial, offset};
     }
-    if (hasher.finish_hash() != record.hash) {
+    fchmod(file.get_number(), file_mode_);  // Fails where there are no modes.
+    set_modification_time(file, record.modification_time_ns);
+    std::optional<VerifiedFile> verified =
+        VerifiedFile::verify_file(partial_directory_, format_hexadecimal(record.id), file, std::move(hasher), record);
+    if (!verified) {
       discard_partial_file(record.id);
       return {RecordStatus::kHashMismatch};
     }
-    fchmod(file.get_number(), file_mode_);  // Fails where there are no modes.
-    set_modification_time(file, record.modification_time_ns);
-    completed_ids_.insert(record.id);
+    verified_files_.emplace(record.id, std::move(*verified));
     verified_entries_.push_back({.id = record.id, .hash = record.hash, .is_moved = record.is_moved});
     return {.status = RecordStatus::kComplete, .hash = record.hash};
   }
@@ -330,8 +341,7 @@ class FileReceiver::Batch {
     const FileDescriptor& directory = open_destination(path);
     sync_batch_.add_file(directory);
     sync_batch_.add_file(partial_directory_);
-    if (!try_publish_file({partial_directory_, format_hexadecimal(record.id), result.hash, record.is_moved}, directory,
-                          name, stop_token_)) {
+    if (!verified_files_.at(record.id).try_publish_file(directory, name, stop_token_)) {
       change.last_component = make_alternative_name(sent_name, result.hash, !change.last_component.empty());
       result.text = change.format_text();
       return false;
@@ -372,7 +382,7 @@ class FileReceiver::Batch {
   std::uint64_t directory_mask_ = 0;  // Of mask_path_.
   std::string destination_path_;
   FileDescriptor destination_;
-  std::set<FileId> completed_ids_;
+  std::map<FileId, VerifiedFile> verified_files_;
   std::set<FileId> new_partial_ids_;
   std::vector<std::pair<FileId, FileId>> released_ids_;
   PartialSizes written_sizes_;
