@@ -95,8 +95,10 @@ void Fleet::add_stream_endpoints(const Stream& stream) {
   if (stream.traffic_class == TrafficClass::kBulk) {
     endpoints.bulk = std::make_unique<BulkClient>(
         reactor_, experiment_, topology_.scenario, stream, source.get_paths().get_control_socket(),
-        destination.get_paths().get_control_socket(),
-        [this](const std::string& description) { record_incident(api_error_count_, description); });
+        destination.get_paths().get_control_socket(), [this](const std::string& description) {
+          // The clients still poll while stop_fleet waits, and a daemon that is stopping answers 503.
+          if (!has_stopped_) record_incident(api_error_count_, description);
+        });
     return;
   }
   if (stream.traffic_class == TrafficClass::kDefault) {

@@ -1,5 +1,7 @@
-"""bugs.toml agrees with the cases, the known issues and the journal."""
+"""bugs.toml agrees with the cases, the known issues and the journal, and every case can start."""
 
+import ast
+import os
 import re
 import unittest
 
@@ -12,6 +14,17 @@ class TableTest(unittest.TestCase):
     def test_names_every_case(self):
         names = {name for bug in load_bugs().values() for name in bug["cases"]}
         self.assertEqual(names, set(list_case_paths()))
+
+    def test_every_case_can_start(self):
+        """A case that fails at an import exits with 1, as if its bug had shown. Only the imports are executed."""
+        for path in list_case_paths().values():
+            with self.subTest(path.name):
+                self.assertTrue(path.suffix == ".toml" or os.access(path, os.X_OK), "the case is not executable")
+                if path.suffix != ".py":
+                    continue
+                nodes = ast.walk(ast.parse(path.read_text(), path))
+                imports = [node for node in nodes if isinstance(node, ast.Import | ast.ImportFrom)]
+                exec(compile(ast.Module(imports, type_ignores=[]), path, "exec"), {})
 
     def test_every_bug_has_a_journal_entry(self):
         names = {path.stem for path in (ROOT_DIRECTORY / "journal/bugs").glob("*.md")}
