@@ -14,6 +14,7 @@
 #include "congestion/host_capacity_estimator.hpp"
 #include "engine/settings.hpp"
 #include "engine/status.hpp"
+#include "link/frame_output.hpp"
 
 namespace kestrel {
 
@@ -35,25 +36,8 @@ struct ShardTask {
 };
 
 // Each view is valid only during the call. No method may block or call the engine.
-class EngineOutput {
+class EngineOutput : public FrameOutput {
  public:
-  virtual ~EngineOutput() = default;
-
-  // The driver may batch datagrams until process_timeouts returns. A datagram that cannot be sent is dropped.
-  // `traffic_class` selects the outer DSCP.
-  virtual void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram,
-                             TrafficClass traffic_class) = 0;
-  // Sends from the link's alternate port.
-  virtual void send_alternate_datagram(LinkId /*link*/, const Endpoint& /*destination*/, ByteView /*datagram*/,
-                                       TrafficClass /*traffic_class*/) {}
-
-  // True while the driver holds datagrams that the link's interface has no room for. Video, default and bulk traffic
-  // then waits in the engine, which asks again every millisecond.
-  [[nodiscard]] virtual bool is_link_busy(LinkId /*link*/) const { return false; }
-
-  // Writes one whole frame. Returns false, having written nothing, if the port has not drained the earlier ones.
-  virtual bool send_serial_frame(LinkId link, ByteView frame) = 0;
-
   // Writes an IP packet to the host. The driver reads the clock immediately before the write, and drops the packet
   // if `expiry_time` has passed. It is kNever for traffic without a deadline.
   virtual void deliver_packet(ByteView packet, TimePoint expiry_time) = 0;

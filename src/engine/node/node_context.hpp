@@ -1,13 +1,13 @@
 // What the peers and links of one node share.
 #pragma once
 
+#include "base/timer_queue.hpp"
 #include "congestion/pacer.hpp"
 #include "crypto/session_table.hpp"
 #include "deadline/outage_detector.hpp"
 #include "engine/engine.hpp"
 #include "engine/node/peer_directory.hpp"
 #include "engine/node/shard_router.hpp"
-#include "engine/node/timer_queue.hpp"
 #include "traffic/classifier.hpp"
 #include "wire/frame_header.hpp"
 #include "wire/records.hpp"

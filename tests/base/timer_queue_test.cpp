@@ -1,4 +1,4 @@
-#include "engine/node/timer_queue.hpp"
+#include "base/timer_queue.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "engine/link/radio_rate_controller.hpp"
+#include "link/radio_rate_controller.hpp"
 
 #include <gtest/gtest.h>
 
