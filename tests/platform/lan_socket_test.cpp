@@ -34,6 +34,7 @@ class LanSocketTest : public NetworkNamespaceTest {
           program.set_socket_option(is_ipv6 ? SOL_IPV6 : SOL_IP, is_ipv6 ? IPV6_MULTICAST_LOOP : IP_MULTICAST_LOOP, 0));
     }
     frame_socket_ = FileDescriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+    if (!frame_socket_.is_open()) FAIL() << "cannot open a packet socket";
     const sockaddr_ll address{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex("eth0"))};
     ASSERT_EQ(bind(frame_socket_.get_number(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
     ASSERT_EQ(setns(vehicle_namespace_.get_number(), CLONE_NEWNET), 0);
