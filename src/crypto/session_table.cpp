@@ -137,15 +137,19 @@ struct SessionTable::State {
                                                           .peer_start_time = remote.clock - remote.uptime,
                                                           .clock_offset_hint = remote.clock - now,
                                                           .creation_time = now,
-                                                          .is_initiator = is_initiator},
+                                                          .is_initiator = is_initiator,
+                                                          .features = {local.features.mask & remote.features.mask}},
                                         secrets.send, secrets.receive);
     session->rank = get_rank(peer, local.generation, is_initiator);
     return session;
   }
 
+  HandshakePayload make_payload(const Peer& peer, std::uint64_t generation, TimePoint now) {
+    return {peer.local_incarnation, draw_unused_index(), now, generation, now - start_time, {}, features};
+  }
+
   ByteView create_initiation(Peer& peer, TimePoint now) {
-    const HandshakePayload payload{peer.local_incarnation, draw_unused_index(), now, ++peer.max_generation,
-                                   now - start_time};
+    const HandshakePayload payload = make_payload(peer, ++peer.max_generation, now);
     NoiseInitiator noise(to_bytes(kPrologue), static_key, generate_ephemeral_key(), peer.public_key);
     const std::optional<Bytes> noise_message = noise.write_initiation(encode_handshake_payload(payload));
     if (!noise_message) return {};
@@ -180,18 +184,17 @@ struct SessionTable::State {
     budget.charge_multiplications(1);
     const std::optional<Bytes> payload = noise.read_payload();
     if (!payload) return {Kind::kForged};
-    if (!payload->empty() && payload->front() != kProtocolVersion) {
-      return {.kind = Kind::kOtherVersion, .peer = peer.id, .protocol_version = payload->front()};
-    }
     const std::optional<HandshakePayload> remote = decode_handshake_payload(*payload);
     if (!remote) return {Kind::kMalformed};
+    if (const std::uint8_t version = remote->versions.get_nearest_version(); version != kProtocolVersion) {
+      return {.kind = Kind::kOtherVersion, .peer = peer.id, .protocol_version = version};
+    }
     if (peer.sessions.is_superseded(remote->incarnation, get_rank(peer, remote->generation, /*is_initiator=*/false))) {
       return {Kind::kIgnored};
     }
 
     budget.charge_multiplications(3);
-    const HandshakePayload local{peer.local_incarnation, draw_unused_index(), now, remote->generation,
-                                 now - start_time};
+    const HandshakePayload local = make_payload(peer, remote->generation, now);
     const auto response = noise.write_response(generate_ephemeral_key(), encode_handshake_payload(local));
     if (!response) return {Kind::kForged};
     Bytes reply = encode_handshake_message({kResponseType, remote->index, response->message}, peer.public_key);
@@ -219,7 +222,7 @@ struct SessionTable::State {
     const auto response = initiation.noise.read_response(message.noise_message);
     if (!response) return {Kind::kForged};
     const std::optional<HandshakePayload> remote = decode_handshake_payload(response->payload);
-    if (!remote) return {Kind::kMalformed};
+    if (!remote || remote->versions.get_nearest_version() != kProtocolVersion) return {Kind::kMalformed};
     auto session = make_session(peer, initiation.payload, *remote, response->secrets, /*is_initiator=*/true, now);
     if (peer.sessions.may_revive_connection(*session)) {
       renew_incarnation(peer);
@@ -236,6 +239,7 @@ struct SessionTable::State {
   PeerLookup find_peer;
   KeyPair static_key;
   HandshakeMac mac;
+  FeatureSet features = kSupportedFeatures;
   SourceThrottle throttle;
   // Each capacity covers 1,000 peers that connect at once, since roaming peers arrive from unknown sources.
   KeyAgreementBudget known_source_budget{{8000, 8000}};
@@ -257,6 +261,8 @@ void SessionTable::set_private_key(const Key& private_key) {
   state_->static_key = KeyPair(private_key);
   state_->mac = HandshakeMac(state_->static_key.get_public_key());
 }
+
+void SessionTable::set_features(FeatureSet features) { state_->features = features; }
 
 void SessionTable::add_peer(PeerId peer, const Key& public_key) {
   const auto [entry, is_inserted] =

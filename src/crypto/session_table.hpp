@@ -15,7 +15,7 @@ namespace kestrel {
 struct HandshakeResult {
   enum class Kind : std::uint8_t {
     kMalformed,     // Wrong size or type.
-    kOtherVersion,  // An authentic initiation of another protocol version. The message may be a replay.
+    kOtherVersion,  // An authentic initiation with no protocol version in common. The message may be a replay.
     kForged,        // Failed authentication, or came from a key that is not a peer.
     kRateLimited,   // The source's key agreement budget is exhausted.
     kIgnored,       // A duplicate or a superseded message.
@@ -57,6 +57,8 @@ class SessionTable {
 
   // Requires that the table has no peer.
   void set_private_key(const Key& private_key);
+  // Sets what later handshakes offer. The default is kSupportedFeatures.
+  void set_features(FeatureSet features);
 
   // Draws this node's incarnation toward `peer`. Neither `peer` nor `public_key` may be in the table. The other
   // functions require a `peer` that is in the table.

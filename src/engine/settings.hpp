@@ -9,6 +9,7 @@
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
 #include "traffic/rule.hpp"
+#include "wire/extensions.hpp"
 
 namespace kestrel {
 
@@ -88,6 +89,7 @@ struct EngineSettings {
   }};
   bool relays_traffic = true;  // Forward frames between other peers.
   Duration rekey_interval = 600s;
+  FeatureSet features = kSupportedFeatures;  // A test removes one to run a node of an earlier release.
   // For experiments only. False gives the naive policy of the load sweep: redundancy follows total loss, and no rate
   // is controlled. It gains nothing and collapses under load; see journal/congestion-control.md.
   bool controls_congestion = true;

@@ -100,6 +100,13 @@ RC_GTEST_PROP(RecordsTest, ParityRoundTrips, (std::uint8_t count, std::uint8_t r
   RC_ASSERT(list_fields(transmit_record(record, storage)) == list_fields(record));
 }
 
+RC_GTEST_PROP(RecordsTest, ExtensionRoundTrips, (std::uint16_t type)) {
+  const Bytes value = draw_payload();
+  Bytes storage;
+  const ExtensionRecord parsed = transmit_record(ExtensionRecord{ExtensionType{type}, value}, storage);
+  RC_ASSERT(parsed.type == ExtensionType{type} && std::ranges::equal(parsed.value, value));
+}
+
 RC_GTEST_PROP(RecordsTest, FlowRoundTrips, (bool is_coded)) {
   const Bytes context(*rc::gen::element(0, 1, 64), 9);
   const FlowRecord record{draw_flow(), *rc::gen::element(FlowKind::kIpPackets, FlowKind::kService), is_coded, context};

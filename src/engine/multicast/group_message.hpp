@@ -91,6 +91,7 @@ struct GroupFrame {
   bool is_limited = false;           // The link is congested, so unicast copies would not cure the gaps.
   bool is_directed = false;
   TimePoint send_time;  // On the sender's clock. Only open_group_frame sets it.
+  ExtensionList extensions;
 };
 
 // At 30% loss, chance produces this many in a row once in 1,400 beacons, and it then only costs some unicast copies.
@@ -98,7 +99,7 @@ inline constexpr int kMissedBeaconLimit = 6;
 inline constexpr Duration kMaxBeaconInterval = 25s;
 // All nodes together send a beacon at least every 500 ms, so a node that hears none for this long has left the medium.
 inline constexpr Duration kMaxMediumSilence = kMissedBeaconLimit * 500ms;
-// An upper bound on what a frame adds to its entries.
+// An upper bound on what a frame adds to its entries and extensions.
 inline constexpr std::size_t kGroupFrameOverhead = 50;
 
 // Returns an upper bound on the size of `packet` in a frame.

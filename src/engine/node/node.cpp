@@ -26,6 +26,7 @@ Node::Node(const EngineSettings& settings, EngineOutput& output, ChannelHandler*
            TimePoint now, ShardId shard)
     : context_(settings, output, channel_handler, *this, random, now, shard),
       relays_(context_, peers_, links_, std::bind_front(&Node::dispatch_frame, this)) {
+  context_.sessions.set_features(settings.features);
   context_.classifier.set_rules(settings.rules);
   if (output.has_inherited_autopilot_slowdown()) context_.classifier.inherit_autopilot_slowdown();
   apply_links(settings.links);
