@@ -153,6 +153,9 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
   } else if constexpr (std::is_same_v<Type, ClockFrame>) {
     codec.visit_flag(frame.is_query);
     codec.visit_varint(frame.boot_wall_time_s, kMaxWallTimeSeconds);
+  } else if constexpr (std::is_same_v<Type, DeletedFrame> || std::is_same_v<Type, ReleasedFrame>) {
+    codec.visit_identifier(frame.epoch);
+    codec.visit_ranges(frame.ranges, kMaxSequence);
   }
 }
 

@@ -110,7 +110,58 @@ void Inbox::acknowledge_message(Epoch& epoch, const MessageRow& row) {
   if (row.key.name_hash != 0) identities.save_acknowledged_key(address, row.key, context_.get_uptime());
   // The epoch's watermarks record the acknowledgement of a first copy.
   if (row.origin.epoch != 0) identities.save_acknowledged_id(address, row.origin);
-  delete_message(epoch, row);
+  const std::optional<MessageLocation> first = find_first_message(epoch.stream);
+  if (first && first->epoch == &epoch && first->row.sequence == row.sequence) {
+    delete_message(epoch, row);
+  } else {
+    delete_out_of_order(epoch, row);
+  }
+  // The sender keeps a retried message until its last copy is deleted.
+  for (Epoch* other : epochs_.get_stream_epochs(epoch.stream)) {
+    while (other->usage.inbox.count > 0) {
+      const auto copy = context_.store.find_retried_message(other->key, epoch.get_message_id(row));
+      if (!copy) break;
+      delete_out_of_order(*other, *copy);
+    }
+  }
+}
+
+void Inbox::delete_out_of_order(Epoch& epoch, const MessageRow& row) {
+  discard_message(epoch, row, {});
+  if (row.sequence > get_consumed_sequence(epoch)) insert_sequence(deleted_ranges_[epoch.id], row.sequence);
+}
+
+std::vector<SequenceRange> Inbox::find_deleted_ranges(Epoch& epoch) {
+  // Up to the forgotten sequence number, a missing row may have been skipped.
+  const std::uint64_t consumed_sequence = get_consumed_sequence(epoch);
+  std::vector<SequenceRange> other_ranges = epoch.inbound.skipped_ranges;
+  merge_ranges(other_ranges, {{0, consumed_sequence}});
+  std::uint64_t other_count = epoch.usage.inbox.count;
+  for (const SequenceRange& range : other_ranges) other_count += range.last + 1 - range.first;
+  if (other_count > epoch.resolved_sequence) return {};
+
+  epochs_.verify_messages(epoch);
+  std::vector<SequenceRange> held_ranges = {{0, epoch.inbound.forgotten_sequence}};
+  for (std::uint64_t sequence = 0; sequence < kMaxSequence;) {
+    const auto rows = context_.store.load_messages(epoch.key, {sequence + 1, kMaxSequence}, kMessageBatchCount);
+    for (const MessageRow& row : rows) append_range(held_ranges, {row.sequence, row.sequence});
+    sequence = rows.empty() ? kMaxSequence : rows.back().sequence;
+  }
+  append_range(held_ranges, {epoch.resolved_sequence + 1, kMaxSequence});
+  merge_ranges(other_ranges, std::move(held_ranges));
+  std::vector<SequenceRange> ranges;
+  for (std::size_t index = 1; index < other_ranges.size(); ++index) {
+    ranges.push_back({other_ranges[index - 1].last + 1, other_ranges[index].first - 1});
+  }
+  return ranges;
+}
+
+void Inbox::release_messages(Epoch& epoch, SequenceRange range) {
+  // Each deletion can change the marks of the next row, so the rows are read one by one.
+  for (auto rows = context_.store.load_messages(epoch.key, range, 1); !rows.empty();
+       rows = context_.store.load_messages(epoch.key, range, 1)) {
+    delete_out_of_order(epoch, rows.front());
+  }
 }
 
 void Inbox::acknowledge_absent_message(const std::string& stream, MessageId id) {
@@ -294,6 +345,7 @@ void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame) {
     record_.last_retry = {epoch.id, row.sequence};
     context_.store.save_peer(epochs_.get_peer(), record_);
   }
+  if (row.origin.epoch != 0 && is_duplicate(epoch, row)) delete_out_of_order(epoch, row);
   if (row.origin.epoch != 0 || row.key.name_hash != 0) discard_duplicates(epoch.stream);
   readable_streams_.insert(epoch.stream);
   ++context_.counters.received.count;

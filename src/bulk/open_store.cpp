@@ -305,9 +305,9 @@ bool OpenStore::detect_lost_messages() {
   }
   bool has_new_loss = false;
   for (const auto& [name, watermarks] : retained_state_.watermarks) {
-    for (const auto& [id, count] : watermarks.undelivered_counts) {
+    for (const auto& [id, epoch] : watermarks.epochs) {
       MissingMessages& messages =
-          missing_messages_.emplace_back(MissingMessages{id, watermarks.epochs.at(id).last_sequence, count});
+          missing_messages_.emplace_back(MissingMessages{id, epoch.frame.last_sequence, epoch.undelivered_count});
       remove_held_messages(messages);
       lost_count += messages.count;
       has_new_loss |= messages.count > 0;

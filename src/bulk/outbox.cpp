@@ -8,7 +8,7 @@ constexpr std::size_t kKeptEpochCount = 256;
 // A retry opens an epoch before it has emptied the old one, so it must be able to pass the limit.
 constexpr std::size_t kMaxRetryEpochCount = kMaxOutboundEpochCount + 256;
 constexpr Duration kMinExpiryInterval = 1s;
-// A commit rewrites the unacknowledged ranges of each epoch that it changes, so one with this many takes no more
+// A commit rewrites the ranges of each epoch that it changes, so one with this many takes no more
 // messages.
 constexpr std::size_t kMaxCurrentRangeCount = 256;
 
@@ -103,12 +103,29 @@ void Outbox::purge_message(Epoch& epoch, const MessageRow& row) {
 }
 
 std::uint64_t Outbox::release_message(Epoch& epoch, std::uint64_t sequence) {
+  if (contains_sequence(epoch.outbound.released_ranges, sequence)) {
+    remove_sequence(epoch.outbound.released_ranges, sequence);
+    // It is not missing, and has not reported the missing messages before it to the reader.
+    ++epoch.outbound.acknowledged_sequence;
+    return 0;
+  }
   const auto row = epochs_.find_message(epoch, sequence);
   if (!row) return 0;
   set_acknowledged(epoch.get_message_id(*row), row->state == RowState::kDelivered);
   if (row->state != RowState::kDelivered) return 0;
   epochs_.delete_message(epoch, *row);
   epoch.outbound.acknowledged_sequence = sequence;
+  return row->size;
+}
+
+std::uint64_t Outbox::release_out_of_order(Epoch& epoch, std::uint64_t sequence) {
+  const auto row = epochs_.find_message(epoch, sequence);
+  if (!row || row->state != RowState::kDelivered) return 0;
+  set_acknowledged(epoch.get_message_id(*row), true);
+  epochs_.delete_message(epoch, *row);
+  insert_sequence(epoch.outbound.released_ranges, sequence);
+  epoch.outbound.is_copy_outdated = true;
+  epoch.outbound.is_current &= epoch.outbound.released_ranges.size() < kMaxCurrentRangeCount;
   return row->size;
 }
 
@@ -190,6 +207,18 @@ bool Outbox::is_first_copy_pending(const MessageRow& row) {
   const std::optional<Epoch> origin = row.origin.epoch == 0 ? std::nullopt : epochs_.load_epoch(row.origin.epoch);
   return origin && row.origin.sequence > origin->resolved_sequence &&
          (row.origin.sequence <= origin->outbound.sent_sequence || epochs_.find_epoch(origin->id) == nullptr);
+}
+
+std::vector<Epoch> Outbox::load_unconfirmed_predecessors(const Epoch& epoch) {
+  std::vector<Epoch> predecessors;
+  std::uint64_t id = epoch.resolved_sequence == 0 ? epoch.outbound.predecessor.epoch : 0;
+  while (id != 0 && epochs_.find_epoch(id) == nullptr && predecessors.size() < kMaxOutboundEpochCount) {
+    std::optional<Epoch> previous = epochs_.load_epoch(id);
+    if (!previous || previous->resolved_sequence > 0) break;
+    id = predecessors.emplace_back(std::move(*previous)).outbound.predecessor.epoch;
+  }
+  std::ranges::reverse(predecessors);
+  return predecessors;
 }
 
 std::uint64_t Outbox::count_missing_messages(const Epoch& epoch) {

@@ -37,6 +37,8 @@ class Outbox {
   void purge_message(Epoch& epoch, const MessageRow& row);
   // The receiver has consumed `sequence`. Deletes its message if that is delivered, and returns the deleted bytes.
   std::uint64_t release_message(Epoch& epoch, std::uint64_t sequence);
+  // The same for a message above the consumed sequence number.
+  std::uint64_t release_out_of_order(Epoch& epoch, std::uint64_t sequence);
   // Once the disk has space, saves the wall offsets of the restored epochs, and completes their unacknowledged ranges.
   void complete_restored_epochs();
   // Whether a message to a further stream would be refused.
@@ -50,6 +52,8 @@ class Outbox {
   void detect_lost_retry(MessageId position);
   // Whether any copy of a message that is not known to be delivered may have reached the receiver.
   bool may_have_arrived(const Epoch& epoch, const MessageRow& row);
+  // The finished epochs directly before `epoch` of which the receiver may never have heard, oldest first.
+  std::vector<Epoch> load_unconfirmed_predecessors(const Epoch& epoch);
   // Returns EpochFrame::missing_count.
   std::uint64_t count_missing_messages(const Epoch& epoch);
 

@@ -53,6 +53,13 @@ Result<> BulkReceiver::handle_frame(const ForgetFrame& frame) {
   return {};
 }
 
+Result<> BulkReceiver::handle_frame(const ReleasedFrame& frame) {
+  Epoch* epoch = inbox_.get_epochs().find_epoch(frame.epoch);
+  if (epoch == nullptr) return make_error("epoch {:016x} has not been announced", frame.epoch);
+  for (const SequenceRange& range : frame.ranges) inbox_.release_messages(*epoch, range);
+  return {};
+}
+
 Result<> BulkReceiver::handle_frame(const SelectFrame& frame) {
   selected_id_ = frame.epoch;
   return {};
@@ -157,6 +164,9 @@ bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
     std::uint64_t& reported_sequence = receptions_[id].reported_sequence;
     reported_sequence = std::min(reported_sequence, sequence - 1);
   }
+  for (auto& [id, ranges] : inbox_.take_deleted_ranges()) {
+    if (auto& deleted_ranges = receptions_[id].deleted_ranges) merge_ranges(*deleted_ranges, std::move(ranges));
+  }
   if (const std::optional<CreditFrame> credit = get_credit_update()) {
     if (output.size() >= max_size) return true;
     credit_ = *credit;
@@ -186,6 +196,9 @@ bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
       if (last > reported_sequence) ack.skipped_ranges.push_back({std::max(first, reported_sequence + 1), last});
     }
     append_bulk_frame(output, ack);
+    if (epoch->inbound.is_format_1) continue;
+    if (!reception.deleted_ranges) reception.deleted_ranges = inbox_.find_deleted_ranges(*epoch);
+    append_range_frames<DeletedFrame>(output, epoch->id, std::exchange(*reception.deleted_ranges, {}));
   }
   return false;
 }

@@ -12,6 +12,7 @@ class BulkReceiver {
   // An error ends the session. What earlier frames stored remains valid.
   Result<> handle_frame(const EpochFrame& frame);
   Result<> handle_frame(const ForgetFrame& frame);
+  Result<> handle_frame(const ReleasedFrame& frame);
   Result<> handle_frame(const SelectFrame& frame);
   Result<> handle_frame(const BeginFrame& frame, TimePoint peer_time);
   Result<> handle_frame(const DataFrame& frame, TimePoint peer_time);
@@ -39,6 +40,8 @@ class BulkReceiver {
     std::uint64_t reported_sequence = 0;  // The resolved_sequence of the last AckFrame.
     std::uint64_t offered_offset = 0;     // The highest partial_offset of an AckFrame.
     std::uint64_t remaining_size = 0;     // Of `message`.
+    // What has been acknowledged out of order since the last AckFrame. Empty until the first, which has all of it.
+    std::optional<std::vector<SequenceRange>> deleted_ranges;
   };
 
   StartFrame make_start_frame();

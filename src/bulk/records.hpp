@@ -97,6 +97,8 @@ struct OutboundProgress {
   // The ids that have not been acknowledged although they are consumed, or their rows are purged, retried or lost.
   std::vector<SequenceRange> unacknowledged_ranges;
   bool has_complete_ranges = false;  // An earlier version left out the ids of rows that the outbox holds.
+  // The sequence numbers above consumed_sequence whose messages have been acknowledged out of order, and deleted here.
+  std::vector<SequenceRange> released_ranges;
 
   // Not stored.
   Duration deferred_downtime{};        // Added to each expiry time until the peer answers.

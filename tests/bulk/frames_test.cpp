@@ -29,7 +29,9 @@ TEST(BulkFrameTest, EveryTypeRoundTrips) {
                                          AckFrame{4, 10, 2, 512, {{1, 2}, {5, 10}}, 3},
                                          CreditFrame{1 << 24, UINT64_MAX},
                                          StartFrame{UINT32_MAX, 1, 63},
-                                         ClockFrame{true, kMaxWallTimeSeconds}};
+                                         ClockFrame{true, kMaxWallTimeSeconds},
+                                         DeletedFrame{1, {{2, 3}, {7, 7}}},
+                                         ReleasedFrame{1, {{4, 4}}}};
   for (const BulkFrame& frame : frames) {
     const Bytes bytes = encode_frame(frame);
     EXPECT_EQ(get_bulk_frame_size(bytes), bytes.size());
