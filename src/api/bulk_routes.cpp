@@ -61,7 +61,8 @@ Json encode_message(const MessageInfo& message) {
           {"acknowledged", message.is_acknowledged},
           {"may_have_arrived", message.may_have_arrived},
           {"damaged", message.is_damaged},
-          {"remaining_lifetime_ms", message.remaining_lifetime / 1ms}};
+          {"remaining_lifetime_ms", message.remaining_lifetime / 1ms},
+          {"lifetime_unverified", message.is_lifetime_unverified}};
 }
 
 HttpResponse make_count_response(std::uint64_t count) { return make_json_response(200, {{"count", count}}); }

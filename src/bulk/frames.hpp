@@ -45,6 +45,7 @@ struct EpochFrame {
   std::string stream;
   // The stream's messages after its last acknowledged one, up to consumed_sequence. The reader did not get them.
   std::uint64_t missing_count = 0;
+  bool follows_recovery = false;  // As in OutboundProgress. Only with a predecessor.
 
   bool operator==(const EpochFrame&) const = default;
 };
@@ -69,6 +70,7 @@ struct BeginFrame {
   MessageId origin;
   std::uint64_t posting_number = 0;  // 0 if the sender may have lost an earlier use of `key`.
   MessageKey key;
+  std::uint64_t expiry_uncertainty_ms = 0;  // The true lifetime may end this much before expiry_ms.
   bool operator==(const BeginFrame&) const = default;
 };
 

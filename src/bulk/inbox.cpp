@@ -98,8 +98,14 @@ BulkResult<std::optional<InboxMessage>> Inbox::read_message(const std::string& s
   }
   const bool is_possible_repeat =
       may_be_in_lost_disk(row) || (row.origin.epoch != 0 && may_have_lost_first_copy(stream, row.origin));
-  InboxMessage message{first->epoch->get_message_id(row), Bytes(row.size), row.expired_count, row.follows_gap,
-                       is_possible_repeat};
+  InboxMessage message{.id = first->epoch->get_message_id(row),
+                       .payload = Bytes(row.size),
+                       .expired_count = row.marks.expired_count,
+                       .follows_gap = row.marks.has_gap,
+                       .is_possible_repeat = is_possible_repeat,
+                       .is_gap_unverified = row.marks.is_gap_unverified && !row.marks.has_gap,
+                       .is_stream_start = row.marks.is_stream_start,
+                       .is_age_unverified = row.is_lifetime_unverified};
   context_.store.get_payloads().read_payload(row.payload_key, 0, message.payload);
   return message;
 }
@@ -216,10 +222,12 @@ Result<Epoch*> Inbox::open_epoch(const EpochFrame& frame) {
     return &epoch;
   }
   const std::optional<Epoch> predecessor = epochs_.load_epoch(frame.predecessor.epoch);
-  // An unknown predecessor shows that this node has lost records, and not that the sender has.
+  // An unknown predecessor shows that this node has lost records, perhaps of a gap, and not that the sender has.
   epoch.inbound.marks.has_gap =
       previous && (predecessor || frame.predecessor.epoch == 0) &&
       (frame.predecessor.epoch != previous->id || frame.predecessor.sequence < previous->last_sequence);
+  epoch.inbound.marks.is_gap_unverified = frame.follows_recovery || (frame.predecessor.epoch != 0 && !predecessor);
+  epoch.inbound.marks.is_stream_start = !previous && frame.predecessor.epoch == 0;
   const std::uint64_t unseen_count =
       subtract_saturating(frame.predecessor.sequence, predecessor ? predecessor->resolved_sequence : 0);
   if (unseen_count > 0 && (frame.missing_count > 0 || !predecessor)) {
@@ -230,8 +238,11 @@ Result<Epoch*> Inbox::open_epoch(const EpochFrame& frame) {
 
 // This node has not seen, or no longer has a record of, some of the messages that the sender counts as missing.
 void Inbox::restore_marks(Epoch& epoch, std::uint64_t missing_count, bool are_marks_outdated) {
-  const StreamMarks marks = take_marks(epoch);
-  epoch.inbound.marks = {std::max(missing_count, are_marks_outdated ? 0 : marks.expired_count), marks.has_gap};
+  StreamMarks marks = take_marks(epoch);
+  marks.expired_count = std::max(missing_count, are_marks_outdated ? 0 : marks.expired_count);
+  // The message in between may have been a second copy, whose marks then waited on the disk that is lost.
+  if (are_marks_outdated && std::exchange(marks.is_stream_start, false)) marks.is_gap_unverified = true;
+  epoch.inbound.marks = marks;
 }
 
 StreamMarks Inbox::take_marks(const Epoch& epoch) {
@@ -325,7 +336,7 @@ void Inbox::append_fragment(Epoch& epoch, ByteView bytes) {
   epochs_.mark_modified(epoch);
 }
 
-void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame) {
+void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame, bool is_age_unverified) {
   const StreamMarks marks = take_marks(epoch);
   // A wiped sender does not know that it has lost its keys.
   const bool may_be_lost_key = frame.key.name_hash != 0 && context_.get_uptime() < record_.gap_timeout;
@@ -335,9 +346,9 @@ void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame) {
                        .payload_key = epoch.inbound.partial.payload_key,
                        .size = epoch.inbound.partial.size,
                        .state = RowState::kReceived,
+                       .is_lifetime_unverified = is_age_unverified,
                        .posting_number = may_be_lost_key ? 0 : frame.posting_number,
-                       .expired_count = marks.expired_count,
-                       .follows_gap = marks.has_gap};
+                       .marks = marks};
   if (epoch.usage.inbox.count == 0) epoch.inbound.deleted_sequence = row.sequence - 1;
   set_partial_message(epoch, {});
   epochs_.insert_message(epoch, row);
@@ -426,14 +437,13 @@ void Inbox::delete_message(Epoch& epoch, const MessageRow& row) {
 
 void Inbox::discard_message(Epoch& epoch, const MessageRow& row, StreamMarks marks) {
   delete_message(epoch, row);
-  marks += {row.expired_count, row.follows_gap};
+  marks += row.marks;
   for (Epoch* later : epochs_.get_stream_epochs(epoch.stream)) {
     if (later->key < epoch.key || later->usage.inbox.count == 0) continue;
     const auto rows = context_.store.load_messages(later->key, {later == &epoch ? row.sequence : 0, kMaxSequence}, 1);
     if (rows.empty()) continue;
     MessageRow new_row = rows.front();
-    new_row.expired_count += marks.expired_count;
-    new_row.follows_gap |= marks.has_gap;
+    new_row.marks += marks;
     return epochs_.replace_message(*later, rows.front(), new_row);
   }
   epoch.inbound.marks += marks;

@@ -57,7 +57,7 @@ class Inbox {
   void begin_message(Epoch& epoch, std::uint64_t size);
   void set_partial_timeout(Epoch& epoch, Duration remaining_lifetime);
   void append_fragment(Epoch& epoch, ByteView bytes);
-  void commit_message(Epoch& epoch, const BeginFrame& frame);
+  void commit_message(Epoch& epoch, const BeginFrame& frame, bool is_age_unverified);
   void discard_partial_message(Epoch& epoch);
   Result<> skip_messages(Epoch& epoch, const SkipFrame& frame);
 

@@ -74,8 +74,10 @@ MessageInfo describe_message(const StoreContext& context, PeerEndpoint& peer, co
              (row.state == RowState::kExpired && row.expiry_time > context.get_store_time())) {
     info.remaining_lifetime =
         std::max(row.expiry_time - epoch.outbound.deferred_downtime - context.get_store_time(), {});
+    info.is_lifetime_unverified = peer.get_outbox().get_clock().is_lifetime_unverified(epoch);
   } else {
     info.state = MessageState::kExpired;
+    info.is_lifetime_unverified = row.is_lifetime_unverified;
     // Only the peer knows of a retry that an old copy lacks.
     info.may_have_arrived = peer.get_outbox().may_have_arrived(epoch, row) ||
                             (row.payload_key < context.history.trusted_key && peer.get_inbox().may_be_old_copy());

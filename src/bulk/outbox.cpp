@@ -15,12 +15,13 @@ constexpr std::size_t kMaxCurrentRangeCount = 256;
 }  // namespace
 
 EpochFrame make_epoch_frame(const Epoch& epoch) {
-  return {epoch.id,
-          epoch.last_sequence,
-          epoch.resolved_sequence,
-          epoch.outbound.consumed_sequence,
-          epoch.outbound.predecessor,
-          epoch.stream};
+  return {.epoch = epoch.id,
+          .last_sequence = epoch.last_sequence,
+          .resolved_sequence = epoch.resolved_sequence,
+          .consumed_sequence = epoch.outbound.consumed_sequence,
+          .predecessor = epoch.outbound.predecessor,
+          .stream = epoch.stream,
+          .follows_recovery = epoch.outbound.follows_recovery};
 }
 
 void Outbox::restore_epoch(Epoch epoch) {
@@ -52,11 +53,13 @@ void Outbox::apply_peer_clock(const PeerClockReading& reading) {
     for (const auto& [stream, epochs] : epochs_.get_streams()) {
       for (Epoch* epoch : epochs) {
         if (count_messages(epoch->usage) == 0) continue;
-        const Duration error = clock_.measure_downtime_error(*epoch, reading);
+        const auto [error, bounds] = clock_.measure_downtime(*epoch, reading);
+        epoch->outbound.downtime_bounds = bounds;
+        epoch->outbound.wall_offset.reset();
         epoch->outbound.downtime_error += error;
         epoch->outbound.deferred_downtime = {};
         context_.store.set_expiry_offset(epoch->key, epoch->outbound.downtime_error);
-        const bool has_changed = std::exchange(epoch->outbound.wall_offset, std::nullopt) || error != Duration{};
+        const bool has_changed = std::exchange(epoch->outbound.start_downtime, context_.downtime) != context_.downtime;
         if (has_changed && !context_.is_read_only) epochs_.mark_modified(*epoch);
       }
     }
@@ -252,6 +255,8 @@ void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arr
   MessageRow new_row = row;
   new_row.state = RowState::kExpired;
   new_row.may_have_arrived |= may_have_arrived || row.state == RowState::kDelivered;
+  if (row.state == RowState::kStored)
+    new_row.is_lifetime_unverified = clock_.is_expiry_unverified(epoch, row.expiry_time);
   if (!keeps_lifetime) new_row.expiry_time = std::min(row.expiry_time, context_.get_store_time());
   epochs_.replace_message(epoch, row, new_row);
   if (row.state == RowState::kStored || row.state == RowState::kDelivered) ++context_.counters.outbox_expired_count;
@@ -304,6 +309,7 @@ MessageRow Outbox::expire_message(Epoch& epoch, const MessageRow& row) {
   if (row.state != RowState::kStored || row.expiry_time > context_.get_store_time()) return row;
   MessageRow new_row = row;
   new_row.state = RowState::kOverdue;
+  new_row.is_lifetime_unverified = clock_.is_expiry_unverified(epoch, row.expiry_time);
   epochs_.replace_message(epoch, row, new_row);
   ++context_.counters.outbox_expired_count;
   return new_row;
@@ -365,6 +371,7 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
   epoch.outbound.is_current = epoch.outbound.has_complete_ranges = true;
   unsaved_sent_sequences_[id] = 0;
   epoch.outbound.predecessor = predecessor;
+  epoch.outbound.follows_recovery = previous && context_.may_have_lost_posts_after(previous->key);
   epoch.outbound.start_downtime = context_.downtime;
   context_.store.save_epoch_copy(epochs_.get_peer(), epoch);
   return &epoch;
@@ -373,6 +380,7 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
 void Outbox::append_row(Epoch& epoch, MessageRow row) {
   row.sequence = ++epoch.last_sequence;
   row.state = RowState::kStored;
+  row.is_lifetime_unverified = false;
   row.expiry_time = epoch.outbound.last_expiry_time = context_.get_store_time() + context_.settings.lifetime;
   epochs_.insert_message(epoch, row);
   expiry_timeout_ = std::min(expiry_timeout_, context_.now + context_.settings.lifetime);

@@ -116,11 +116,14 @@ Result<> BulkReceiver::handle_frame(const DataFrame& frame, TimePoint peer_time)
     const BeginFrame complete = *message;
     end_message(reception);
     unacknowledged_ids_.insert(epoch->id);
-    if (is_discarded ||
-        (complete.expiry_ms != 0 && peer_time.time_since_epoch() >= std::chrono::milliseconds(complete.expiry_ms))) {
+    const auto is_past = [&](std::uint64_t time_ms) {
+      return complete.expiry_ms != 0 && peer_time.time_since_epoch() >= std::chrono::milliseconds(time_ms);
+    };
+    if (is_discarded || is_past(complete.expiry_ms)) {
       return inbox_.skip_messages(*epoch, {complete.sequence, complete.origin.epoch != 0 ? 1U : 0U});
     }
-    inbox_.commit_message(*epoch, complete);
+    inbox_.commit_message(*epoch, complete,
+                          is_past(subtract_saturating(complete.expiry_ms, complete.expiry_uncertainty_ms)));
     return {};
   });
 }

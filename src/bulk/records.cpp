@@ -15,10 +15,14 @@ constexpr std::uint64_t kFormat2Flag = 4;
 constexpr std::uint64_t kCompleteRangesFlag = 8;
 constexpr std::uint64_t kWallOffsetFlag = 16;
 constexpr std::uint64_t kReleasedRangesFlag = 32;
-constexpr std::uint64_t kMaxFlags = 63;
+constexpr std::uint64_t kDowntimeBoundsFlag = 64;
+constexpr std::uint64_t kFollowsRecoveryFlag = 128;
+constexpr std::uint64_t kUnverifiedGapFlag = 256;
+constexpr std::uint64_t kStreamStartFlag = 512;
+constexpr std::uint64_t kMaxFlags = 1023;
 
 // Besides those of list_integer_fields and the ranges.
-constexpr std::size_t kMaxOtherIntegerCount = 9;
+constexpr std::size_t kMaxOtherIntegerCount = 11;
 
 // Format 1 kept at least this many skipped ranges.
 constexpr std::size_t kFormat1RangeCount = 16;
@@ -110,6 +114,15 @@ bool contains_sequence(const std::vector<SequenceRange>& ranges, std::uint64_t s
   return range != ranges.end() && range->first <= sequence;
 }
 
+std::uint64_t encode_mark_flags(const StreamMarks& marks) {
+  return (marks.has_gap ? kGapFlag : 0) | (marks.is_gap_unverified ? kUnverifiedGapFlag : 0) |
+         (marks.is_stream_start ? kStreamStartFlag : 0);
+}
+
+StreamMarks decode_marks(std::uint64_t expired_count, std::uint64_t flags) {
+  return {expired_count, (flags & kGapFlag) != 0, (flags & kUnverifiedGapFlag) != 0, (flags & kStreamStartFlag) != 0};
+}
+
 BulkUsage get_row_usage(const MessageRow& row) {
   const MessageTotals totals{1, row.size};
   if (row.state == RowState::kStored || row.state == RowState::kRetryPending) return {.stored = totals};
@@ -142,7 +155,10 @@ Bytes encode_epoch(const Epoch& epoch) {
   Bytes bytes((fields.size() + kMaxOtherIntegerCount + 2 * range_count) * get_varint_size(UINT64_MAX));
   ByteWriter writer(bytes);
   for (const std::uint64_t* field : fields) writer.write_varint(*field);
-  writer.write_varint((epoch.inbound.marks.has_gap ? kGapFlag : 0) | kFormat2Flag |
+  const DowntimeBounds& bounds = epoch.outbound.downtime_bounds;
+  writer.write_varint(encode_mark_flags(epoch.inbound.marks) | kFormat2Flag |
+                      (bounds == DowntimeBounds{} ? 0 : kDowntimeBoundsFlag) |
+                      (epoch.outbound.follows_recovery ? kFollowsRecoveryFlag : 0) |
                       (epoch.outbound.has_complete_ranges ? kCompleteRangesFlag : 0) |
                       (epoch.outbound.wall_offset ? kWallOffsetFlag : 0) |
                       (epoch.outbound.released_ranges.empty() ? 0 : kReleasedRangesFlag) |
@@ -155,6 +171,10 @@ Bytes encode_epoch(const Epoch& epoch) {
   writer.write_varint(encode_time(epoch.outbound.downtime_error));
   write_counted_ranges(writer, epoch.outbound.unacknowledged_ranges);
   if (!epoch.outbound.released_ranges.empty()) write_counted_ranges(writer, epoch.outbound.released_ranges);
+  if (bounds != DowntimeBounds{}) {
+    writer.write_varint(encode_time(bounds.max_overstatement));
+    writer.write_varint(encode_time(bounds.max_understatement));
+  }
   write_ranges(writer, epoch.inbound.skipped_ranges);
   bytes.resize(writer.get_size());
   return bytes;
@@ -167,7 +187,8 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
   InboundProgress& inbound = epoch.inbound;
   const std::uint64_t flags = reader.read_varint(kMaxFlags);
   epoch.outbound.has_complete_ranges = (flags & kCompleteRangesFlag) != 0;
-  inbound.marks.has_gap = (flags & kGapFlag) != 0;
+  epoch.outbound.follows_recovery = (flags & kFollowsRecoveryFlag) != 0;
+  inbound.marks = decode_marks(inbound.marks.expired_count, flags);
   inbound.is_format_1 = (flags & kForgottenSequenceFlag) == 0;
   if (!inbound.is_format_1) inbound.forgotten_sequence = reader.read_varint();
   if ((flags & kWallOffsetFlag) != 0) epoch.outbound.wall_offset = decode_time(reader.read_varint());
@@ -180,6 +201,9 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
     epoch.outbound.unacknowledged_ranges = read_counted_ranges(reader);
   }
   if ((flags & kReleasedRangesFlag) != 0) epoch.outbound.released_ranges = read_counted_ranges(reader);
+  if ((flags & kDowntimeBoundsFlag) != 0) {
+    epoch.outbound.downtime_bounds = {decode_time(reader.read_varint()), decode_time(reader.read_varint())};
+  }
   while (reader.get_remaining_size() > 0) {
     inbound.skipped_ranges.push_back({reader.read_varint(), reader.read_varint()});
   }

@@ -431,8 +431,10 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
     transfer.in_flight_cost += get_message_cost(row->size);
     select_epoch(epoch, output);
     const bool may_be_lost_key = row->key.name_hash != 0 && context_.may_have_lost_posts();
-    append_bulk_frame(output, BeginFrame{row->sequence, row->size, transfer.offset, expiry_ms, row->origin,
-                                         may_be_lost_key ? 0 : row->payload_key, row->key});
+    const std::uint64_t uncertainty_ms = outbox_.get_clock().get_bounds(epoch).max_understatement / 1ms;
+    append_bulk_frame(
+        output, BeginFrame{row->sequence, row->size, transfer.offset, expiry_ms, row->origin,
+                           may_be_lost_key ? 0 : row->payload_key, row->key, std::min(uncertainty_ms, expiry_ms)});
     outbox_.record_sent_message(*row);
     used_window_ += kBeginWindowBytes;
     transfer.has_begun = true;

@@ -66,7 +66,8 @@ class StoreCopier {
     }
     for (auto& [key, stored] : epochs) {
       if (!header) {
-        stored.epoch.outbound.downtime_error = {};
+        stored.epoch.outbound.start_downtime = stored.epoch.outbound.downtime_error = {};
+        stored.epoch.outbound.downtime_bounds = {DowntimeBounds::kUnbounded, DowntimeBounds::kUnbounded};
         stored.epoch.outbound.wall_offset.reset();
       }
       target_.save_epoch(stored.peer, stored.mailbox, prepare_epoch(stored));
@@ -183,11 +184,11 @@ class StoreCopier {
       if (mailbox == Mailbox::kInbox) epoch.resolved_sequence = std::max(epoch.resolved_sequence, row.sequence);
       if (!copy_payload(row) && mailbox == Mailbox::kInbox) {
         append_range(damaged_ranges, {row.sequence, row.sequence});
-        marks += {row.expired_count + 1, row.follows_gap};
+        marks += row.marks;
+        ++marks.expired_count;
         return row.sequence;
       }
-      row.expired_count += marks.expired_count;
-      row.follows_gap |= std::exchange(marks, {}).has_gap;
+      row.marks += std::exchange(marks, {});
       sequences.push_back(row.sequence);
       target_.save_message(epoch.key, row);
       add_usage(epoch.usage, get_row_usage(row));
@@ -236,7 +237,7 @@ class StoreCopier {
       epoch.inbound.marks.has_gap = true;
       return;
     }
-    rows.front().follows_gap = true;
+    rows.front().marks.has_gap = true;
     target_.save_message(epoch.key, rows.front());
   }
 

@@ -74,6 +74,7 @@ Result<int> list_messages(CommandContext& context, const BulkOptions& options) {
       if (!std::exchange(has_messages, true)) rows.push_back(make_heading({"PEER", "STREAM", "ID", "SIZE", "STATE"}));
       std::string state = message.at("state");
       if (state == "stored") state += ", expires in " + format_milliseconds(message.at("remaining_lifetime_ms"));
+      if (message.at("lifetime_unverified")) state += ", lifetime unverified";
       if (message.at("may_have_arrived")) state += ", may have arrived";
       if (message.at("damaged")) state += ", damaged";
       rows.push_back({message.at("peer").get<std::string>(), message.at("stream").get<std::string>(),
