@@ -80,7 +80,7 @@ void add_bulk_alerts(const Snapshot& snapshot, Alerts& alerts) {
   for (const BulkPeerStatus& peer : bulk.peers) {
     if (peer.usage.stored.count + peer.usage.expired.count > 0 && !configured_names.contains(peer.name)) {
       alerts[{Severity::kWarning, Topic::kBulk, "messages wait for a peer that is not configured",
-              "configure it again, or purge them; after a restore, start with the peer names that the backup had"}]
+              "configure it again, give them to its successor with `kestrel bulk redirect FROM TO`, or purge them"}]
           .peers.push_back(peer.name);
     }
     if (peer.usage.inbox.count > 0 && !configured_names.contains(peer.name)) {

@@ -141,6 +141,14 @@ Operation prepare_purge(const RouteRequest& request) {
              BulkService& bulk) { return bulk.purge_messages(filter).map(make_count_response); };
 }
 
+Operation prepare_redirect(const RouteRequest& request) {
+  const std::string source = request.get_text("from");
+  const std::string target = request.get_text("to");
+  if (source.empty() || target.empty()) throw RequestError{400, "the parameters from and to are required"};
+  return
+      [source, target](BulkService& bulk) { return bulk.redirect_messages(source, target).map(make_count_response); };
+}
+
 }  // namespace
 
 HttpResponse make_bulk_error_response(const BulkError& error) {
@@ -169,6 +177,7 @@ void BulkRoutes::add_routes(Router& router) {
   add_operation(router, "GET", "/v1/bulk/messages?mailbox&peer&stream&id&state&cursor", prepare_message_list);
   add_operation(router, "POST", "/v1/bulk/retry?peer&stream&id", prepare_retry);
   add_operation(router, "POST", "/v1/bulk/purge?mailbox&peer&stream&id&state", prepare_purge);
+  add_operation(router, "POST", "/v1/bulk/redirect?from&to", prepare_redirect);
 }
 
 void BulkRoutes::add_operation(Router& router, std::string method, std::string_view pattern,

@@ -133,7 +133,9 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
     codec.visit_optional_id(frame.origin);
     codec.visit_varint(frame.posting_number);
     codec.visit_optional_key(frame.key);
-    if (codec.has_tail(frame.expiry_uncertainty_ms > 0)) codec.visit_varint(frame.expiry_uncertainty_ms, kMaxExpiryMs);
+    if (codec.has_tail(frame.expiry_uncertainty_ms > 0 || frame.may_have_arrived)) {
+      codec.visit_count_and_flag(frame.expiry_uncertainty_ms, frame.may_have_arrived);
+    }
   } else if constexpr (std::is_same_v<Type, DataFrame>) {
     codec.visit_flag(frame.is_last);
     codec.visit_tail(frame.bytes);

@@ -71,6 +71,7 @@ struct BeginFrame {
   std::uint64_t posting_number = 0;  // 0 if the sender may have lost an earlier use of `key`.
   MessageKey key;
   std::uint64_t expiry_uncertainty_ms = 0;  // The true lifetime may end this much before expiry_ms.
+  bool may_have_arrived = false;  // At the peer from which it was redirected, perhaps an earlier disk of this one.
   bool operator==(const BeginFrame&) const = default;
 };
 

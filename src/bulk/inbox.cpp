@@ -347,6 +347,7 @@ void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame, bool is_age_un
                        .size = epoch.inbound.partial.size,
                        .state = RowState::kReceived,
                        .is_lifetime_unverified = is_age_unverified,
+                       .may_have_arrived = frame.may_have_arrived,
                        .posting_number = may_be_lost_key ? 0 : frame.posting_number,
                        .marks = marks};
   if (epoch.usage.inbox.count == 0) epoch.inbound.deleted_sequence = row.sequence - 1;
@@ -417,7 +418,7 @@ bool Inbox::may_have_lost_first_copy(const std::string& stream, MessageId id) {
 }
 
 bool Inbox::may_be_in_lost_disk(const MessageRow& row) const {
-  if (!has_watermarks() || row.payload_key < context_.recovery_key) return true;
+  if (row.may_have_arrived || !has_watermarks() || row.payload_key < context_.recovery_key) return true;
   if (row.posting_number == 0) return may_have_lost_records();
   return row.posting_number <= (row.payload_key < record_.held_key ? record_.held_number : record_.uncertain_number);
 }

@@ -77,7 +77,7 @@ bool OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
   std::unordered_map<PeerId, PeerEndpoint*> peers_by_id;
   for (const BulkPeer& peer : peers) peers_by_id[peer.id] = &open_peer(peer.name);
   for (const auto& [id, peer] : peers_by_id_) {
-    if (!peers_by_id.contains(id)) peer->set_id(std::nullopt);
+    if (!peers_by_id.contains(id) || peers_by_id.at(id) != peer) peer->set_id(std::nullopt);
   }
   for (const auto& [id, peer] : peers_by_id) {
     if (peer->get_id() != id) peer->set_id(id);

@@ -105,6 +105,49 @@ void Outbox::purge_message(Epoch& epoch, const MessageRow& row) {
   epochs_.delete_message(epoch, row);
 }
 
+bool Outbox::adopt_messages(Outbox& source) {
+  for (Outbox* outbox : {this, &source}) outbox->epochs_.evict_epochs(0, [](const Epoch&) { return true; });
+  if (epochs_.get_epoch_count() + source.epochs_.get_epoch_count() > kMaxRetryEpochCount) return false;
+
+  const std::string& source_peer = source.epochs_.get_peer();
+  context_.store.get_identities().move_posted_keys(source_peer, epochs_.get_peer());
+  context_.store.move_finished_epochs(source_peer, epochs_.get_peer(),
+                                      [](Epoch& epoch) { epoch.outbound.redirected_sequence = epoch.last_sequence; });
+  if (source.rollback_.posting_number > rollback_.posting_number) {
+    rollback_.posting_number = source.rollback_.posting_number;
+    context_.store.save_rollback(epochs_.get_peer(), rollback_);
+  }
+  const std::uint64_t sent_number = std::max(sent_number_, source.sent_number_);
+  std::set<std::uint64_t> adopted_ids;
+  for (Epoch& epoch : source.epochs_.extract_epochs()) {
+    source.clock_.release_epoch(epoch);
+    epoch.outbound.redirected_sequence = epoch.outbound.sent_sequence;
+    adopted_ids.insert(epoch.id);
+    restore_epoch(std::move(epoch));
+  }
+  sent_number_ = sent_number;
+  link_epochs(adopted_ids);
+  return true;
+}
+
+void Outbox::link_epochs(const std::set<std::uint64_t>& adopted_ids) {
+  for (const auto& [stream, epochs] : epochs_.get_streams()) {
+    const Epoch* previous = nullptr;
+    for (Epoch* epoch : epochs) {
+      OutboundProgress& progress = epoch->outbound;
+      if (previous != nullptr && adopted_ids.contains(previous->id) != adopted_ids.contains(epoch->id) &&
+          progress.predecessor != kLostPredecessor) {
+        progress.predecessor = {previous->id, previous->last_sequence};
+      }
+      // The receiver orders epochs by their first announcement, so only a new epoch is sure to follow all of these.
+      progress.is_current = false;
+      progress.is_copy_outdated = true;
+      epochs_.mark_modified(*epoch);
+      previous = epoch;
+    }
+  }
+}
+
 std::uint64_t Outbox::release_message(Epoch& epoch, std::uint64_t sequence) {
   if (contains_sequence(epoch.outbound.released_ranges, sequence)) {
     remove_sequence(epoch.outbound.released_ranges, sequence);
@@ -204,6 +247,12 @@ bool Outbox::is_acknowledged(const std::string& stream, MessageId id) {
 bool Outbox::may_have_arrived(const Epoch& epoch, const MessageRow& row) {
   return row.may_have_arrived || row.payload_key < rollback_.posting_number || is_first_copy_pending(row) ||
          (row.state != RowState::kExpired && row.sequence <= epoch.outbound.sent_sequence);
+}
+
+bool Outbox::may_have_reached_other_peer(const Epoch& epoch, const MessageRow& row) {
+  if (row.sequence <= epoch.outbound.redirected_sequence) return true;
+  const std::optional<Epoch> origin = row.origin.epoch == 0 ? std::nullopt : epochs_.load_epoch(row.origin.epoch);
+  return origin && row.origin.sequence <= origin->outbound.redirected_sequence;
 }
 
 bool Outbox::is_first_copy_pending(const MessageRow& row) {

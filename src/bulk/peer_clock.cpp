@@ -96,6 +96,11 @@ Duration PeerClock::read_wall_clocks(const Epoch& epoch, const WallOffsets& offs
   return missed_downtime > downtime + get_tolerance({}) ? missed_downtime : downtime;
 }
 
+void PeerClock::release_epoch(Epoch& epoch) const {
+  epoch.outbound.downtime_bounds = get_bounds_until(epoch, record_.downtime);
+  epoch.outbound.start_downtime = std::max(epoch.outbound.start_downtime, record_.downtime);
+}
+
 void PeerClock::record_reading(const PeerClockReading& reading) {
   const PeerClockRecord record = make_record(reading);
   const Duration age = record.uptime - record_.uptime;

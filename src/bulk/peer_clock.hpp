@@ -32,6 +32,8 @@ class PeerClock {
   [[nodiscard]] bool is_expiry_unverified(const Epoch& epoch, Duration expiry_time) const;
   // Uses `reading`, and the wall clock as it is now.
   [[nodiscard]] DowntimeMeasurement measure_downtime(const Epoch& epoch, const PeerClockReading& reading) const;
+  // Before `epoch` passes to another peer, whose readings must not correct the downtime that this one has confirmed.
+  void release_epoch(Epoch& epoch) const;
   // Confirms all downtime.
   void record_reading(const PeerClockReading& reading);
 

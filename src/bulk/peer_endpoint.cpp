@@ -67,6 +67,11 @@ bool PeerEndpoint::is_measuring_rate(bool counts_unqueued_messages) {
          (channel.output_bytes > 0 || (counts_unqueued_messages && has_unqueued_messages));
 }
 
+bool PeerEndpoint::adopt_messages(PeerEndpoint& source) {
+  if (session_) reset_session();
+  return outbox_.adopt_messages(source.outbox_);
+}
+
 void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {
   if (mailbox == Mailbox::kOutbox) {
     outbox_.restore_epoch(std::move(epoch));

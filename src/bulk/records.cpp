@@ -19,10 +19,11 @@ constexpr std::uint64_t kDowntimeBoundsFlag = 64;
 constexpr std::uint64_t kFollowsRecoveryFlag = 128;
 constexpr std::uint64_t kUnverifiedGapFlag = 256;
 constexpr std::uint64_t kStreamStartFlag = 512;
-constexpr std::uint64_t kMaxFlags = 1023;
+constexpr std::uint64_t kRedirectedFlag = 1024;
+constexpr std::uint64_t kMaxFlags = 2047;
 
 // Besides those of list_integer_fields and the ranges.
-constexpr std::size_t kMaxOtherIntegerCount = 11;
+constexpr std::size_t kMaxOtherIntegerCount = 12;
 
 // Format 1 kept at least this many skipped ranges.
 constexpr std::size_t kFormat1RangeCount = 16;
@@ -157,6 +158,7 @@ Bytes encode_epoch(const Epoch& epoch) {
   for (const std::uint64_t* field : fields) writer.write_varint(*field);
   const DowntimeBounds& bounds = epoch.outbound.downtime_bounds;
   writer.write_varint(encode_mark_flags(epoch.inbound.marks) | kFormat2Flag |
+                      (epoch.outbound.redirected_sequence == 0 ? 0 : kRedirectedFlag) |
                       (bounds == DowntimeBounds{} ? 0 : kDowntimeBoundsFlag) |
                       (epoch.outbound.follows_recovery ? kFollowsRecoveryFlag : 0) |
                       (epoch.outbound.has_complete_ranges ? kCompleteRangesFlag : 0) |
@@ -175,6 +177,7 @@ Bytes encode_epoch(const Epoch& epoch) {
     writer.write_varint(encode_time(bounds.max_overstatement));
     writer.write_varint(encode_time(bounds.max_understatement));
   }
+  if (epoch.outbound.redirected_sequence != 0) writer.write_varint(epoch.outbound.redirected_sequence);
   write_ranges(writer, epoch.inbound.skipped_ranges);
   bytes.resize(writer.get_size());
   return bytes;
@@ -204,6 +207,7 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
   if ((flags & kDowntimeBoundsFlag) != 0) {
     epoch.outbound.downtime_bounds = {decode_time(reader.read_varint()), decode_time(reader.read_varint())};
   }
+  if ((flags & kRedirectedFlag) != 0) epoch.outbound.redirected_sequence = reader.read_varint();
   while (reader.get_remaining_size() > 0) {
     inbound.skipped_ranges.push_back({reader.read_varint(), reader.read_varint()});
   }

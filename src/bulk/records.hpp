@@ -104,10 +104,12 @@ struct MessageRow {
   // In the outbox it may have expired too early. In the inbox it may have arrived too late.
   bool is_lifetime_unverified = false;
 
+  // A receiver that had it has lost its disk, has forgotten whether it had it, or has been replaced by a redirect.
+  bool may_have_arrived = false;
+
   // Outbox only.
-  Duration expiry_time{};         // In store time.
-  bool may_have_arrived = false;  // A receiver that had it has lost its disk, or has forgotten whether it had it.
-  bool is_damaged = false;        // It has no payload.
+  Duration expiry_time{};   // In store time.
+  bool is_damaged = false;  // It has no payload.
 
   // Inbox only.
   std::uint64_t posting_number = 0;
@@ -138,6 +140,8 @@ struct OutboundProgress {
   bool has_complete_ranges = false;  // An earlier version left out the ids of rows that the outbox holds.
   // The sequence numbers above consumed_sequence whose messages have been acknowledged out of order, and deleted here.
   std::vector<SequenceRange> released_ranges;
+  std::uint64_t redirected_sequence =
+      0;  // Up to here a message may have reached the peer from which it was redirected.
 
   // Not stored.
   Duration deferred_downtime{};        // Added to each expiry time until the peer answers.

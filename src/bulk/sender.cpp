@@ -217,7 +217,8 @@ void BulkSender::resolve_message(Epoch& epoch, Transfer& transfer, std::uint64_t
   const bool is_skipped = contains_sequence(transfer.ack.skipped_ranges, sequence);
   const bool is_delivered = !is_skipped && sequence > transfer.ack.forgotten_sequence;
   // A skip does not prove that an earlier disk of the receiver never had the message.
-  std::uint64_t uncertain_number = sequence <= transfer.ack.lost_sequence ? kMaxSequence : 0;
+  std::uint64_t uncertain_number =
+      sequence <= std::max(transfer.ack.lost_sequence, epoch.outbound.redirected_sequence) ? kMaxSequence : 0;
   if (uncertain_number == 0 && sequence <= transfer.earlier_sent_sequence) {
     uncertain_number = std::min(transfer.ack.uncertain_number, sync_reply_.sent_number);
   }
@@ -432,9 +433,10 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
     select_epoch(epoch, output);
     const bool may_be_lost_key = row->key.name_hash != 0 && context_.may_have_lost_posts();
     const std::uint64_t uncertainty_ms = outbox_.get_clock().get_bounds(epoch).max_understatement / 1ms;
-    append_bulk_frame(
-        output, BeginFrame{row->sequence, row->size, transfer.offset, expiry_ms, row->origin,
-                           may_be_lost_key ? 0 : row->payload_key, row->key, std::min(uncertainty_ms, expiry_ms)});
+    append_bulk_frame(output,
+                      BeginFrame{row->sequence, row->size, transfer.offset, expiry_ms, row->origin,
+                                 may_be_lost_key ? 0 : row->payload_key, row->key, std::min(uncertainty_ms, expiry_ms),
+                                 outbox_.may_have_reached_other_peer(epoch, *row)});
     outbox_.record_sent_message(*row);
     used_window_ += kBeginWindowBytes;
     transfer.has_begun = true;

@@ -112,8 +112,8 @@ MessageRow decode_message(const Query& query, Duration expiry_offset) {
           .size = size,
           .state = static_cast<RowState>(state),
           .is_lifetime_unverified = (flags & kUnverifiedLifetimeFlag) != 0,
-          .expiry_time = decode_time(expiry_time) + expiry_offset,
           .may_have_arrived = (flags & kMayHaveArrivedFlag) != 0,
+          .expiry_time = decode_time(expiry_time) + expiry_offset,
           .is_damaged = (flags & kDamagedFlag) != 0,
           .posting_number = posting_number,
           .marks = decode_marks(expired_count, mark_flags)};
@@ -302,6 +302,20 @@ void Store::update_finished_epoch(const std::string& peer, Mailbox mailbox, cons
       "UPDATE finished_epochs SET checksum = ?, state = ? WHERE peer = ? AND mailbox = ? AND id = ?",
       compute_epoch_checksum(epoch.key, peer, to_index(mailbox), epoch.stream, state), state, peer, to_index(mailbox),
       epoch.id);
+}
+
+void Store::move_finished_epochs(const std::string& peer, const std::string& new_peer,
+                                 const std::function<void(Epoch&)>& modify) {
+  const std::uint64_t mailbox = to_index(Mailbox::kOutbox);
+  while (std::optional<StoredEpoch> stored = fetch_epoch(database_.start_query(
+             "SELECT rowid, * FROM finished_epochs WHERE peer = ? AND mailbox = ?", peer, mailbox))) {
+    Epoch& epoch = stored->epoch;
+    modify(epoch);
+    const Bytes state = encode_epoch(epoch);
+    database_.execute_statement(
+        "UPDATE OR REPLACE finished_epochs SET peer = ?, checksum = ?, state = ? WHERE rowid = ?", new_peer,
+        compute_epoch_checksum(epoch.key, new_peer, mailbox, epoch.stream, state), state, stored->position);
+  }
 }
 
 std::optional<Epoch> Store::find_last_finished_epoch(const std::string& peer, Mailbox mailbox,

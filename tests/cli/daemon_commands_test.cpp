@@ -122,6 +122,17 @@ TEST_F(DaemonCommandTest, PurgeNeedsForceForUnexpiredMessages) {
             "{\"count\":1}\n");
 }
 
+TEST_F(DaemonCommandTest, RedirectGivesTheMessagesOfARemovedPeerToAnother) {
+  send_request("POST", "/v1/outbox/drone-1/logs", "text");
+  EXPECT_THAT(run_command({"bulk", "redirect", "drone-1", "drone-1"}).error, HasSubstr("remove it first"));
+  bulk->update_settings({}, {{PeerId{9}, "drone-9", Key{9}}});
+  EXPECT_THAT(run_command({"completion", "--words", "--", "kestrel", "bulk", "redirect"}).output, HasSubstr("drone-1"));
+  EXPECT_THAT(run_command({"bulk", "redirect", "drone-1", "absent"}).error, HasSubstr("no peer is named"));
+  EXPECT_THAT(run_command({"bulk", "redirect", "drone-1", ""}).error, HasSubstr("required"));
+  EXPECT_THAT(run_command({"bulk", "redirect", "drone-1", "drone-9"}).output, HasSubstr("1 message redirected"));
+  EXPECT_THAT(run_command({"bulk", "list"}).output, ContainsRegex("drone-9 +logs +1 .4 B."));
+}
+
 TEST_F(DaemonCommandTest, DoctorGivesRemedyForEachProblem) {
   const std::string path = write_config(R"(
     [[link]]
@@ -239,7 +250,7 @@ TEST_F(DaemonCommandTest, BashCompletesCommandsOptionsAndQuotedPeers) {
     return run_external_program(words).output;
   };
   EXPECT_EQ(complete_words({"p"}), "ping pubkey\n");
-  EXPECT_EQ(complete_words({"bulk", ""}), "list retry purge\n");
+  EXPECT_EQ(complete_words({"bulk", ""}), "list retry purge redirect\n");
   EXPECT_EQ(complete_words({"status", "--w"}), "--watch\n");
   EXPECT_EQ(complete_words({"ping", "--class", "v"}), "voice video\n");
   EXPECT_EQ(complete_words({"ping", "drone-1", "--link", "s"}), "satellite\n");
@@ -251,7 +262,7 @@ TEST_F(DaemonCommandTest, ZshPassesCandidatesToCompadd) {
   const std::string script = "compdef() {}\ncompadd() { print -r -- ${(P)2} }\n" +
                              run_kestrel({"completion", "zsh"}).output + "words=($1 bulk ''); CURRENT=3; _kestrel";
   const ProgramResult result = run_external_program({"zsh", "-fc", script, "zsh", KESTREL_PROGRAM});
-  EXPECT_EQ(result.output, "list retry purge\n") << result.error;
+  EXPECT_EQ(result.output, "list retry purge redirect\n") << result.error;
 }
 
 }  // namespace
