@@ -3,8 +3,8 @@
 key changes", and a restored sender loses only messages that are newer than the copy.
 
 Fault: the post is backed up with orders for engine-7, which is out of range. The peer is renamed, and later gets a new
-key, and the orders follow both changes. The post is then restored. Nothing connects the orders with the peer, so an alert
-must name the command that delivers them. --control leaves out the new key.
+key, and the orders follow both changes. The post is then restored. Nothing connects the orders with the peer, so an
+alert must name the command that delivers them. --control leaves out the new key.
 """
 
 import shutil
