@@ -44,6 +44,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [overhead-budget.md](overhead-budget.md) | How do handshakes and probes stay small in a fleet of mutual peers? |
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How does a group packet reach every member? |
+| [status-evidence.md](status-evidence.md) | What may the status conclude about idle peers, incoming video and delay? |
 | [fleet-state.md](fleet-state.md) | How do a roster, priorities and summaries reach their nodes at little cost? |
 | [classification.md](classification.md) | Which class does a packet get? |
 | [flow-classes.md](flow-classes.md) | Why does a whole flow have one class? |

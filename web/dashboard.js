@@ -41,7 +41,7 @@ function renderStatus() {
       showsProblemsOnly: getElement("problems-only").checked,
     }),
     plots: createPlots(history, Object.keys(status.classes), peer?.name ?? null),
-    streams: [createStreamPanel(selectedPeers), createIncomingVideoPanel(selectedPeers, history)],
+    streams: [createStreamPanel(selectedPeers), createIncomingVideoPanel(selectedPeers)],
     bulk: createBulkPanel(status.bulk),
   };
   for (const [id, content] of Object.entries(contents)) updateChildren(getElement(id), content);

@@ -15,8 +15,10 @@ export function getPeerState(peer) {
     if (peer.other_protocol_version !== null) return ["failing", "other protocol version"];
     return ["failing", peer.silence_ms === null ? "never heard" : `silent for ${formatMilliseconds(peer.silence_ms)}`];
   }
+  if (peer.contact === "unanswered") return ["failing", "no answer"];
   if (peer.command_warning) return ["failing", "P1 cannot hold"];
   if (peer.incoming_video === "stopped") return ["warning", "video stopped"];
+  if (peer.incoming_video === "degraded") return ["warning", "video freezes"];
   return peer.streams.some((stream) => stream.shed_reason) ? ["warning", "shedding video"] : ["holding", "ok"];
 }
 

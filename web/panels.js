@@ -8,7 +8,6 @@ const MAX_LISTED_NAMES = 8;
 const MAX_LISTED_ALERTS = 8;
 const MAX_LISTED_ROWS = 12;
 const MAX_LISTED_BULK_PEERS = 4;
-const AVERAGED_SAMPLE_COUNT = 3; // Keyframes make single samples uneven.
 const PATH_LABELS = { alive: "holding", suspect: "warning", dead: "failing" };
 const PROTECTION_LABELS = { parity: "holding", failover: "enforced", none: "warning" };
 
@@ -139,31 +138,24 @@ export function createStreamPanel(peers) {
   ];
 }
 
-// A stream that fades or stops at its sender shows here as a falling rate.
-export function createIncomingVideoPanel(peers, history) {
-  const createTile = (peer) => {
-    const rates = history
-      .listPoints(peer.name, "video", "received")
-      .slice(-AVERAGED_SAMPLE_COUNT)
-      .map(([, rate]) => rate);
-    const rate = rates.reduce((sum, value) => sum + value, 0) / rates.length;
-    return createElement(
-      "li",
-      { class: rate === 0 ? "warning" : "" },
-      createPeerLink(peer.name),
-      createElement("b", {}, rates.length > 0 ? formatRate(rate) : "–"),
-    );
+export function createIncomingVideoPanel(peers) {
+  const describeFrames = (stream) => {
+    if (stream.state === "stopped") return `stopped ${formatMilliseconds(stream.frame_age_ms)} ago`;
+    const frames = stream.frame_rate === null ? "" : `${stream.frame_rate} frames/s, `;
+    return `${stream.state === "degraded" ? "freezes: " : ""}${frames}${formatRate(stream.rate_kbit)}`;
   };
-  const senders = peers.filter((peer) => peer.classes.video.delivered_packets > 0);
-  if (senders.length === 0) return [];
-  return [
+  const createTile = (peer, stream) =>
     createElement(
-      "h2",
-      {},
-      "Incoming video ",
-      createElement("small", {}, "each sender's own status says what it sheds and why"),
-    ),
-    createElement("ul", { class: "tiles" }, senders.map(createTile)),
+      "li",
+      { class: stream.state === "flowing" ? "" : "warning", title: `to ${stream.destination}` },
+      createPeerLink(peer.name),
+      createElement("b", {}, describeFrames(stream)),
+    );
+  const tiles = peers.flatMap((peer) => peer.incoming_streams.map((stream) => createTile(peer, stream)));
+  if (tiles.length === 0) return [];
+  return [
+    createElement("h2", {}, "Incoming video ", createElement("small", {}, "by complete frames")),
+    createElement("ul", { class: "tiles" }, tiles),
   ];
 }
 

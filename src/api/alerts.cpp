@@ -34,8 +34,8 @@ Subjects& add_problem(const Problem& problem, Alerts& alerts) {
 }
 
 void add_peer_alerts(const Snapshot& snapshot, const PeerStatus& peer, Alerts& alerts) {
-  if (!peer.is_connected) {
-    return add_problem(describe_lost_contact(peer.name, snapshot.get_contact(peer)), alerts).add_peer(peer.name);
+  if (const Contact contact = snapshot.get_contact(peer); contact != Contact::kConnected) {
+    return add_problem(describe_lost_contact(peer.name, contact), alerts).add_peer(peer.name);
   }
   if (snapshot.get_verdict(peer).is_suspect) {
     alerts[{Severity::kWarning, Topic::kCommands, "over 0.1% of recent commands were not delivered in time",
@@ -54,7 +54,9 @@ void add_peer_alerts(const Snapshot& snapshot, const PeerStatus& peer, Alerts& a
 void add_command_alert(const Snapshot& snapshot, Alerts& alerts) {
   std::vector<const PeerStatus*> peers;
   for (const PeerStatus& peer : snapshot.engine.peers) {
-    if (peer.is_connected && !snapshot.holds_command_promise(peer)) peers.push_back(&peer);
+    if (snapshot.get_contact(peer) == Contact::kConnected && !snapshot.holds_command_promise(peer)) {
+      peers.push_back(&peer);
+    }
   }
   if (peers.empty()) return;
   std::ranges::stable_sort(peers, {}, [&](const PeerStatus* peer) {

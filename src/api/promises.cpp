@@ -37,7 +37,8 @@ Standing assess_commands(const Snapshot& snapshot) {
     if (suspect_count == 0) return {"holding", "holds for every peer"};
     return {"warning", fmt::format("over 0.1% of recent commands to {} of {} peers missed", suspect_count, peer_count)};
   }
-  const std::size_t connected_count = std::ranges::count_if(engine.peers, &PeerStatus::is_connected);
+  const std::size_t connected_count = std::ranges::count_if(
+      engine.peers, [&](const PeerStatus& peer) { return snapshot.get_contact(peer) == Contact::kConnected; });
   return {"failing", fmt::format("cannot hold for {} of {} peers ({} unreachable, {} on inadequate links)",
                                  peer_count - holding_count, peer_count, peer_count - connected_count,
                                  connected_count - holding_count)};

@@ -30,7 +30,10 @@ class Snapshot {
   }
 
   [[nodiscard]] Contact get_contact(const PeerStatus& peer) const {
-    if (peer.is_connected) return Contact::kConnected;
+    if (peer.is_connected) {
+      // The links are not to blame until the peer has shown that it still runs.
+      return peer.is_unanswered && !holds_command_promise(peer) ? Contact::kUnanswered : Contact::kConnected;
+    }
     const NodeView* node = find_node(peer.name);
     if (node != nullptr && !node->is_connected) return node->contact;
     return peer.silence ? Contact::kUnanswered : Contact::kNeverHeard;

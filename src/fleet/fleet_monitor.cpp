@@ -38,7 +38,7 @@ FleetStatus FleetMonitor::add_sample(const FleetSample& sample) {
     status.nodes.push_back({peer.name, peer.is_connected,
                             classify_contact(peer, sample.time - monitors.disconnect_time),
                             monitors.commands.add_sample(peer, sample.command_deadline, sample.time),
-                            monitors.streams.list_outgoing_streams(), monitors.streams.get_incoming_video()});
+                            monitors.streams.list_outgoing_streams()});
   }
   status.host_drops = sample.host_drops;
   for (std::size_t index = 0; index < host_drops_.size(); ++index) {
@@ -48,7 +48,7 @@ FleetStatus FleetMonitor::add_sample(const FleetSample& sample) {
         (is_command_drop(static_cast<HostDrop>(index)) ? kCommandDropAlertTime : kDropAlertTime);
   }
   tracker_.start_sample(sample.time);
-  report_problems(status, tracker_);
+  report_problems(sample.engine, status, tracker_);
   status.problems = tracker_.finish_sample();
   return status;
 }

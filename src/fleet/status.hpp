@@ -42,7 +42,6 @@ struct NodeView {
   Contact contact = Contact::kConnected;
   CommandVerdict commands;             // From this node to that one.
   std::vector<StreamSummary> streams;  // The same.
-  std::optional<IncomingVideo> incoming_video;
 };
 
 struct FleetStatus {

@@ -1,16 +1,16 @@
 #include "fleet/stream_monitor.hpp"
 
-#include <cmath>
+#include <algorithm>
 
 namespace kestrel {
 namespace {
 
 // Longer than the gap between the frames of a camera at 1 Hz.
 constexpr Duration kStopTimeout = 1400ms;
-// A slower flow on a video port is RTCP or a stray packet.
-constexpr double kMinStreamRateKbit = 32;
+// A sender that sheds all but keyframes completes a frame at least this often.
+constexpr Duration kMaxKeyframeInterval = 5s;
+constexpr double kMinDegradedRatio = 0.3;
 constexpr double kStoppedRateKbit = 1;
-constexpr Duration kRateTimeConstant = 2s;
 constexpr std::size_t kMaxStreamCount = 16;
 
 StreamCause get_stream_cause(const StreamStatus& stream) {
@@ -43,27 +43,25 @@ StreamAdvice get_stream_advice(StreamCause cause) {
   return kAdvice[to_index(cause)];
 }
 
-void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
-  const ClassCounters& counters = peer.classes[to_index(TrafficClass::kVideo)];
-  if (now_ && now > *now_ && counters.delivered_bytes >= received_.count) {
-    const double seconds = to_seconds(now - *now_);
-    const double rate_kbit = static_cast<double>(counters.delivered_bytes - received_.count) / 125 / seconds;
-    // The first interval of a stream gives its rate at once.
-    const double weight =
-        now - received_.time > kStopTimeout ? 1 : -std::expm1(-seconds / to_seconds(kRateTimeConstant));
-    received_rate_kbit_ += weight * (rate_kbit - received_rate_kbit_);
-  }
-  now_ = now;
-  offered_.add_sample(counters.offered_packets, now);
-  acknowledged_.add_sample(counters.acknowledged_packets, now);
-  received_.add_sample(counters.delivered_bytes, now);
-  has_incoming_stream_ =
-      (has_incoming_stream_ || received_rate_kbit_ >= kMinStreamRateKbit) && now - received_.time < kStreamLifetime;
-  update_outgoing_streams(peer);
+VideoState judge_incoming_stream(const IncomingStreamStatus& stream) {
+  const bool is_degraded = stream.frozen_ratio >= kMinDegradedRatio;
+  if (stream.frame_age >= (is_degraded ? kMaxKeyframeInterval : kStopTimeout)) return VideoState::kStopped;
+  return is_degraded ? VideoState::kDegraded : VideoState::kFlowing;
 }
 
-void StreamMonitor::update_outgoing_streams(const PeerStatus& peer) {
-  const TimePoint now = *now_;
+std::optional<VideoState> judge_incoming_video(const PeerStatus& peer) {
+  if (peer.incoming_streams.empty()) return std::nullopt;
+  return judge_incoming_stream(std::ranges::max(peer.incoming_streams, {}, judge_incoming_stream));
+}
+
+bool has_recent_packets(const IncomingStreamStatus& stream) {
+  return stream.packet_age < std::min(stream.frame_age - kStopTimeout / 2, kMaxKeyframeInterval);
+}
+
+void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
+  const ClassCounters& counters = peer.classes[to_index(TrafficClass::kVideo)];
+  offered_.add_sample(counters.offered_packets, now);
+  acknowledged_.add_sample(counters.acknowledged_packets, now);
   for (auto& [destination, stream] : outgoing_streams_) stream.summary.cause = StreamCause::kNone;
   for (const StreamStatus& status : peer.streams) {
     const std::string destination = status.flow.substr(status.flow.rfind(' ') + 1);
@@ -96,11 +94,6 @@ std::vector<StreamSummary> StreamMonitor::list_outgoing_streams() const {
   streams.reserve(outgoing_streams_.size());
   for (const auto& [destination, stream] : outgoing_streams_) streams.push_back(stream.summary);
   return streams;
-}
-
-std::optional<IncomingVideo> StreamMonitor::get_incoming_video() const {
-  if (!has_incoming_stream_) return std::nullopt;
-  return IncomingVideo{*now_ - received_.time >= kStopTimeout};
 }
 
 }  // namespace kestrel

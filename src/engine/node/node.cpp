@@ -250,6 +250,10 @@ std::optional<DropReason> Node::handle_ip_packet(const Delivery& delivery) {
   } else {
     deliver(delivery.bytes, delivery.expiry_time);
   }
+  // The origin of a repeated group packet may belong to another shard.
+  if (Peer* peer = find_peer(delivery.peer); peer != nullptr && is_real_time(delivery.traffic_class)) {
+    peer->measure_delivery(delivery, *info);
+  }
   return std::nullopt;
 }
 

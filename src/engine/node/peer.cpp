@@ -492,11 +492,20 @@ void Peer::run_pass() {
   observer_.handle_pass(*this);
 }
 
+void Peer::measure_delivery(const Delivery& delivery, const PacketInfo& info) {
+  if (delivery.traffic_class == TrafficClass::kVideo) delivery_meter_.add_video_packet(info, node_.now);
+  // The ingress time is the earliest possible one, which is half a round trip before the most likely one.
+  if (const auto bounds = connection_ ? connection_->get_state().clock.get_inbound_bounds(node_.now) : std::nullopt) {
+    delivery_meter_.add_delay(delivery.traffic_class, node_.now - delivery.ingress_time - bounds->get_round_trip() / 2);
+  }
+}
+
 PeerStatus Peer::get_status() const {
   PeerStatus status{.name = settings_.name, .classes = counters_};
   for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
     status.deadlines[index] = node_.settings.classes[index].deadline;
   }
+  delivery_meter_.fill_status(status, node_.now);
   if (node_.now - other_version_time_ < kOtherVersionTimeout) status.other_protocol_version = other_version_;
   if (connection_) {
     connection_->fill_status(status);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/connection/connection.hpp"
+#include "engine/node/delivery_meter.hpp"
 
 namespace kestrel {
 
@@ -85,6 +86,8 @@ class Peer {
   void schedule_pass() { timer_.schedule(node_.now); }
   void run_pass();
 
+  // Call for each real-time packet from this peer that goes to the host.
+  void measure_delivery(const Delivery& delivery, const PacketInfo& info);
   [[nodiscard]] PeerStatus get_status() const;
 
  private:
@@ -145,6 +148,7 @@ class Peer {
   // Of the last initiation that had another protocol version.
   std::uint8_t other_version_ = 0;
   TimePoint other_version_time_ = kDistantPast;
+  DeliveryMeter delivery_meter_;
 };
 
 }  // namespace kestrel
