@@ -59,6 +59,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [unverified-answers.md](unverified-answers.md) | What does the store answer when it cannot know? |
 | [bulk-repair.md](bulk-repair.md) | What does a read error or a damaged store cost? |
 | [full-disk.md](full-disk.md) | What happens while the disk stays full? |
+| [keep-sent.md](keep-sent.md) | How does a sent file survive the loss of the receiver's disk? |
 | [file-transfer.md](file-transfer.md) | How does a file outlive its messages? |
 | [file-speed.md](file-speed.md) | How does `kestrel send` keep up with rsync? |
 | [file-identity.md](file-identity.md) | When are two files the same, and what does a file cost the inbox? |

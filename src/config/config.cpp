@@ -136,10 +136,13 @@ void check_file_directory(const TomlValue& value, const std::filesystem::path& d
 }
 
 void read_bulk(const TomlValue& value, Config& config) {
-  const TomlTable table(value, {"max_bytes", "lifetime_s", "outbox_directory", "inbox_directory"});
+  const TomlTable table(value, {"max_bytes", "lifetime_s", "outbox_directory", "inbox_directory", "keep_sent_s"});
   config.bulk.max_bytes = table.find_value("max_bytes").get_integer(1, INT64_MAX).value_or(config.bulk.max_bytes);
   if (const auto seconds = table.find_value("lifetime_s").get_number(1, kMaxLifetimeSeconds)) {
     config.bulk.lifetime = from_seconds(*seconds);
+  }
+  if (const auto seconds = table.find_value("keep_sent_s").get_number(0, kMaxLifetimeSeconds)) {
+    config.keep_sent_duration = from_seconds(*seconds);
   }
   const TomlValue inbox = table.find_value("inbox_directory");
   const std::optional<std::filesystem::path> inbox_path = inbox.get_path();

@@ -1,6 +1,7 @@
 #include "files/publication.hpp"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 
 #include <charconv>
 #include <cstdio>
@@ -28,6 +29,10 @@ std::string make_alternative_directory_name(std::string_view name) {
 
 }  // namespace
 
+void mark_possible_repeat(const FileDescriptor& file) {
+  fsetxattr(file.get_number(), kPossibleRepeatAttribute, "1", 1, 0);
+}
+
 std::optional<VerifiedFile> VerifiedFile::verify_file(const FileDescriptor& directory, std::string name,
                                                       const FileDescriptor& file, FileHasher hasher,
                                                       const FileRecord& record) {
@@ -48,7 +53,7 @@ bool VerifiedFile::try_publish_file(const FileDescriptor& directory, const std::
       renameat2(directory_.get_number(), name_.c_str(), directory.get_number(), name.c_str(), RENAME_NOREPLACE);
   if (result == 0) return true;
   if (errno != EEXIST) check_file_operation(result, "move the file into the inbox");
-  if (is_moved_ || !is_same_file(directory, name, stop_token)) return false;
+  if ((is_moved_ && !is_possible_repeat_) || !is_same_file(directory, name, stop_token)) return false;
   remove_entry(directory_, name_);
   return true;
 }
@@ -59,6 +64,11 @@ bool VerifiedFile::is_same_file(const FileDescriptor& directory, const std::stri
   if (!target || !S_ISREG(target->st_mode)) return false;
   if (!get_file_version(*target).has_same_size_and_modification_time(version_)) return false;
   const FileDescriptor existing = open_entry(directory, name, O_RDONLY);
+  // An outbox can send equal files, so one possible repeat does not stand for another.
+  if (is_possible_repeat_ &&
+      (fgetxattr(existing.get_number(), kPossibleRepeatAttribute, nullptr, 0) >= 0 || errno != ENODATA)) {
+    return false;
+  }
   // Another program may have written the existing file without a sync.
   return compute_file_hash(existing, version_.size, stop_token) == hash_ && fsync(existing.get_number()) == 0;
 } catch (const FileError&) {

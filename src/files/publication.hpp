@@ -5,6 +5,11 @@
 
 namespace kestrel {
 
+inline constexpr const char* kPossibleRepeatAttribute = "user.kestrel.possible_repeat";
+
+// Sets kPossibleRepeatAttribute, if the file system has extended attributes.
+void mark_possible_repeat(const FileDescriptor& file);
+
 // An entry that had the expected size and hash. The inbox gets a file only through try_publish_file.
 class VerifiedFile {
  public:
@@ -14,9 +19,9 @@ class VerifiedFile {
                                                  const FileDescriptor& file, FileHasher hasher,
                                                  const FileRecord& record);
 
-  // Renames the file to `name` in `directory`, or returns false if that name is taken. Unless the sender deletes its
-  // source, an entry with the same content and modification time is the same file, and this one is deleted. Throws
-  // FileError if the file has changed since its verification.
+  // Renames the file to `name` in `directory`, or returns false if that name is taken. For a command's file or a
+  // possible repeat, an entry with the same content and modification time is the same file, and this one is deleted.
+  // Throws FileError if the file has changed since its verification.
   [[nodiscard]] bool try_publish_file(const FileDescriptor& directory, const std::string& name,
                                       const std::stop_token& stop_token) const;
 
@@ -26,7 +31,8 @@ class VerifiedFile {
         name_(std::move(name)),
         version_(version),
         hash_(record.hash),
-        is_moved_(record.is_moved) {}
+        is_moved_(record.is_moved),
+        is_possible_repeat_(record.is_possible_repeat) {}
 
   [[nodiscard]] bool is_same_file(const FileDescriptor& directory, const std::string& name,
                                   const std::stop_token& stop_token) const;
@@ -36,6 +42,7 @@ class VerifiedFile {
   FileVersion version_;
   FileHash hash_;
   bool is_moved_;
+  bool is_possible_repeat_;
 };
 
 // Inserts a part of `hash` before the extension of `name`, and with `is_random` a random part too.

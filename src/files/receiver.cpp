@@ -33,9 +33,7 @@ FileDescriptor create_work_directory(const FileDescriptor& root) {
 }
 
 SpaceBudget read_space_budget(const FileDescriptor& directory, PeerUsage& usage, TimePoint now) {
-  struct statvfs status{};
-  check_file_operation(fstatvfs(directory.get_number(), &status), "read the inbox's free space");
-  return {status, usage, now};
+  return {read_file_system_status(directory), usage, now};
 }
 
 RecordResult describe_failure(const FileError& error) {
@@ -141,6 +139,9 @@ class FileReceiver::Batch {
       }
     }
     apply_releases();
+    for (RecordResult& result : results) {
+      if (result.status == RecordStatus::kReleased) result.position = inbox_.ledger.get_position();
+    }
     sync_partial_files();
     inbox_.ledger.record_progress(storage_name_, verified_entries_, written_sizes_);
     publish_records(records, results);
@@ -150,6 +151,9 @@ class FileReceiver::Batch {
     }
     return results;
   }
+
+  // The size of the largest file that did not fit, or 0.
+  [[nodiscard]] std::uint64_t get_missing_bytes() const { return missing_bytes_; }
 
  private:
   RecordResult apply_record(const FileRecord& record) {
@@ -171,8 +175,10 @@ class FileReceiver::Batch {
       return {RecordStatus::kPartial};
     }
     if (record.type == RecordType::kRelease) {
-      queue_release(record);
-      return {RecordStatus::kPartial};
+      return {queue_release(record) ? RecordStatus::kReleased : RecordStatus::kPartial};
+    }
+    if (record.type == RecordType::kRunQuery) {
+      return {RecordStatus::kPartial, inbox_.ledger.find_release_count(record.id)};
     }
 
     const auto partial = find_entry(partial_directory_, format_hexadecimal(record.id));
@@ -207,18 +213,24 @@ class FileReceiver::Batch {
   }
 
   // The entry still recognizes the source on a disk that was restored from an image. It also answers a command that is
-  // sending the same version, whose partial file is then useless.
-  void queue_release(const FileRecord& record) {
-    if (record.id != record.version_id && !verified_files_.contains(record.version_id) &&
-        find_entry(partial_directory_, format_hexadecimal(record.version_id)) &&
-        inbox_.ledger.find_entry(storage_name_, record.id)) {
+  // sending the same version, whose partial file is then useless. Returns false if the file has not been published.
+  bool queue_release(const FileRecord& record) {
+    const auto has_partial_file = [&](const FileId& id) {
+      return find_entry(partial_directory_, format_hexadecimal(id)).has_value();
+    };
+    // The entry has the version id if the release is repeated.
+    const bool has_entry = inbox_.ledger.find_entry(storage_name_, record.id).has_value();
+    if (!has_entry && !inbox_.ledger.find_entry(storage_name_, record.version_id)) return false;
+    if (has_partial_file(has_entry ? record.id : record.version_id)) return false;
+    if (has_entry && !verified_files_.contains(record.version_id) && has_partial_file(record.version_id)) {
       discard_partial_file(record.version_id);
       sync_batch_.add_file(partial_directory_);
     }
     released_ids_.emplace_back(record.id, record.version_id);
+    return true;
   }
 
-  void apply_releases() { inbox_.ledger.change_ids(storage_name_, std::exchange(released_ids_, {})); }
+  void apply_releases() { inbox_.ledger.release_entries(storage_name_, std::exchange(released_ids_, {})); }
 
   // The entry of a command does not stand for an outbox file, whose source is deleted.
   bool is_known_outbox_file(const FileRecord& query) {
@@ -231,7 +243,10 @@ class FileReceiver::Batch {
     space_->check_space(size, 1);
   } catch (const FileError&) {
     const std::vector<FileId> ids = policy_.select_files_for_space(partial_directory_, id, size, *space_);
-    if (ids.empty()) throw;
+    if (ids.empty()) {
+      missing_bytes_ = std::max(missing_bytes_, size);
+      throw;
+    }
     for (const FileId& idle_id : ids) discard_partial_file(idle_id);
     inbox_.get_usage(peer_).invalidate_count();
     space_.emplace(read_space_budget(inbox_.root, inbox_.get_usage(peer_), now_));
@@ -277,6 +292,7 @@ class FileReceiver::Batch {
                              std::pair(std::move(hasher), get_file_version(read_file_status(file))));
       return {RecordStatus::kPartial, offset};
     }
+    if (record.is_possible_repeat) mark_possible_repeat(file);
     fchmod(file.get_number(), file_mode_);  // Fails where there are no modes.
     set_modification_time(file, record.modification_time_ns);
     std::optional<VerifiedFile> verified =
@@ -386,11 +402,15 @@ class FileReceiver::Batch {
   std::set<FileId> new_partial_ids_;
   std::vector<std::pair<FileId, FileId>> released_ids_;
   PartialSizes written_sizes_;
+  std::uint64_t missing_bytes_ = 0;
   std::vector<LedgerEntry> verified_entries_;
 };
 
-FileReceiver::FileReceiver(std::filesystem::path inbox_directory, std::stop_token stop_token)
-    : inbox_directory_(std::move(inbox_directory)), stop_token_(std::move(stop_token)) {}
+FileReceiver::FileReceiver(std::filesystem::path inbox_directory, std::stop_token stop_token,
+                           SpaceRequester request_space)
+    : inbox_directory_(std::move(inbox_directory)),
+      stop_token_(std::move(stop_token)),
+      request_space_(std::move(request_space)) {}
 
 FileReceiver::~FileReceiver() = default;
 
@@ -418,7 +438,12 @@ std::vector<RecordResult> FileReceiver::apply_records(const std::string& peer, s
       inbox_.reset();
       inbox_ = std::make_unique<OpenInbox>(inbox_directory_, peers_);
     }
-    return Batch(*inbox_, peer, stop_token_, now).apply_records(records);
+    Batch batch(*inbox_, peer, stop_token_, now);
+    std::vector<RecordResult> results = batch.apply_records(records);
+    if (batch.get_missing_bytes() > 0 && request_space_) {
+      request_space_(read_file_status(inbox_->root).st_dev, batch.get_missing_bytes());
+    }
+    return results;
   } catch (const std::runtime_error& error) {
     inbox_.reset();
     return fail_records(RecordStatus::kDeferred,

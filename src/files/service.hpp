@@ -16,8 +16,8 @@ class FileService {
  public:
   FileService(FileChannel& channel, BulkService& bulk, const FileSettings& settings, const FileLogger& log_event)
       : channel_(channel),
-        inbox_worker_(channel, settings, log_event),
         outbox_worker_(channel, settings, log_event),
+        inbox_worker_(channel, settings, log_event, std::bind_front(&OutboxWorker::request_space, &outbox_worker_)),
         migration_(bulk, std::bind_front(&InboxWorker::submit_stored_request, &inbox_worker_)) {}
 
   void update_settings(const FileSettings& settings) {
@@ -46,8 +46,8 @@ class FileService {
  private:
   FileChannel& channel_;
   TimePoint start_time_ = read_clock();
-  InboxWorker inbox_worker_;
   OutboxWorker outbox_worker_;
+  InboxWorker inbox_worker_;
   StoreMigration migration_;
 };
 

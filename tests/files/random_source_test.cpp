@@ -204,6 +204,7 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
 TEST_P(RandomSourceTest, EachFileStaysOrArrivesWholeAndOnce) {
   for (const fs::path& path : {sent_, links_}) fs::create_directory(path);
   step_duration = 500ms;
+  context.keep_duration = std::array<Duration, 3>{1h, 0s, 10s}[GetParam() % 3];
   start_command();
   for (int step = 0; step < kFaultyStepCount; ++step) {
     apply_random_fault();
