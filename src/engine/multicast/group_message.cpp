@@ -71,6 +71,7 @@ void write_packet(ByteWriter& writer, const GroupPacket& packet) {
     writer.write_varint(to_ticks(packet.origin->ingress_time, kCoarseTick));
     write_delay(writer, packet.origin->round_trip);
     write_delay(writer, packet.origin->reference_delay);
+    writer.write_integer(packet.origin->origin_ticks, sizeof(std::uint16_t));
   }
   writer.write_bytes(packet.bytes);
 }
@@ -82,7 +83,8 @@ GroupPacket read_packet(ByteReader& reader) {
   packet.sequence = reader.read_varint(kMaxCounter);
   if ((stream_and_class & kHasOriginFlag) != 0) {
     packet.origin = {static_cast<NodeTag>(read_id(reader)), from_ticks(read_ticks(reader), kCoarseTick),
-                     read_delay(reader), read_delay(reader)};
+                     read_delay(reader), read_delay(reader),
+                     static_cast<std::uint16_t>(reader.read_integer(sizeof(std::uint16_t)))};
   }
   packet.requests_repeat = (stream_and_class & kRequestsRepeatFlag) != 0;
   packet.bytes = reader.read_remaining_bytes();

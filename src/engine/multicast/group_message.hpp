@@ -30,10 +30,17 @@ constexpr bool is_urgent_stream(std::uint64_t stream_id) { return stream_id % 2 
 struct GroupPacket {
   // What a repeater knows about the first hop. The delays are ages counted from `ingress_time`.
   struct Origin {
+    void set_origin_time(TimePoint time) { origin_ticks = static_cast<std::uint16_t>(to_ticks(time, kCoarseTick)); }
+    // Returns the ingress time on the origin's clock, if `estimate` is within half a minute of it.
+    [[nodiscard]] TimePoint expand_origin_time(TimePoint estimate) const {
+      return from_ticks(expand_low_bits(origin_ticks, 16, to_ticks(estimate, kCoarseTick) - INT16_MAX), kCoarseTick);
+    }
+
     NodeTag tag{};
-    TimePoint ingress_time;      // On the repeater's clock, and no later than the true time.
-    Duration round_trip{};       // The age of a packet that met no queue on the quickest path ever.
-    Duration reference_delay{};  // The same for the quickest live path, with its jitter.
+    TimePoint ingress_time;          // On the repeater's clock, and no later than the true time.
+    Duration round_trip{};           // The age of a packet that met no queue on the quickest path ever.
+    Duration reference_delay{};      // The same for the quickest live path, with its jitter.
+    std::uint16_t origin_ticks = 0;  // The low bits of the ingress time on the origin's clock.
   };
 
   TrafficClass traffic_class{};

@@ -1,0 +1,36 @@
+# Repeated group voice outlived the deadline of the talker's own path (WRONG116, WRONG118)
+
+**Found by** an independent tester (a model). On idle links, all 1,000 packets reached a member at 261 ms against 150, because its uplink took 350 ms (WRONG116). In an audit, 243
+packets took 800 to 1,030 ms at a member with only a satellite link (WRONG118). Those were not traced; the random test below shows the same symptom.
+
+**Cause.** A repeat had the deadline of its two hops, unless half of a direct path's round trip was fast. A slow way back hid a fast path. A slow direct path did not count at all, so a
+detour could exceed `max_deadline_ms` where the satellite would not.
+
+**Fix.** A repeat may be no older than the talker's own copy could be. The gateway passes on two bytes of the ingress time on the talker's clock, and the member applies
+[the one deadline rule](../deadline-rule.md) to its own paths from the talker. Both ages are then raw ones on the same pair of clocks, and no round trip is halved. If a working path makes
+the repeat late, the member asks for its own copies, as before. While it accepts slow repeats, it pings its idle paths, so that it learns within 1 s of one that has become fast.
+
+Calling every path fast whose round trip is ambiguous would have needed no new field. It was rejected by arithmetic: behind a hub, each member with a round trip of over 150 ms would have needed its own copies.
+
+`GroupAsymmetryTest` draws 3 to 5 nodes with a cellular and a satellite link, 5 to 600 ms in each direction, and two changes during 18 s of speech. The table counts runs of the first 1,000 seeds.
+
+| Version | Late beside a fast link | Beyond the longest deadline | A member gets under 90% from 3.5 s after a change |
+| --- | --- | --- | --- |
+| Before | 59 | 25 | 64 |
+| The origin's clock | 0 | 0 | 41 |
+| And an unconfirmed second hop counts with its lowest delay, and slow routes do not count | 0 | 0 | 31 |
+| Unicast speech, for comparison | 0 | 0 | 30 |
+
+The loaded second hop of a member whose cellular link had just appeared was never confirmed, which stopped its speech for good.
+
+On 3,000 seeds no packet was late, but seven members still got nothing in a whole phase. In most, one hop had risen by about 45 ms, which made only the sum late, so neither hop verified it.
+A member whose repeated speech has been late for 1.5 s now asks for its own copies whatever the reason. That leaves one run, seed 2389, which was not traced.
+
+**Wrong guesses.**
+
+- Judging a detour against the direct path's delay with its jitter lowered voice in `multicast-metered-delay-rise` from 0.87 to 0.75. Against its base delay it is 0.869, and 0.882 ± 0.015 before (30 seeds).
+- A lone path that the talker reports as failed behind its own queue seemed to need no limit. That let 11 packets through late in one of 30 seeds, so it counts until the member's pings fail.
+
+**Cost.** Two bytes in each repeat, and the pings. Ten other multicast scenarios did not change beyond the noise (12 seeds, with the table's third row). A member that needs its own copies loses about two of its round trips of speech first.
+
+**Tests.** `GroupAsymmetryTest` and `GroupRepeatTest.AListenerWithASlowWayBackGetsItsOwnCopies`.
