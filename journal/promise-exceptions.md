@@ -17,7 +17,7 @@ its bug, forced by physics, or a [known issue](../README.md#known-issues).
 | W10 | A new or slower path delivers no commands for 4 to 32 s. | [Removed](bugs/hang1-to-hang4-deadline-cliff.md). |
 | W11 | After 320 ms of silence a link counts as failed, and commands may be older than 80 ms. | Forced: a long fade cannot be told from a failure, after which the satellite must carry them. |
 | W12 | "Never late" assumes bounded drift, an asymmetry of 2:1, and little queue in the lowest round trip. | The asymmetry is [removed](deadline-rule.md). Drift is forced: without a bound on it, no clock measures an age. The queue is WRONG10. |
-| W13 | "Never late" assumes that the host does not stall in the write. | [Forced](bugs/w13-w16-age-limits.md), and listed as WRONG58. |
+| W13 | "Never late" assumes that the host does not stall in the write. | [Forced](bugs/w13-w16-age-limits.md), and counted in the status. |
 | W14 | Long asymmetric paths can deliver late. | [Removed](deadline-rule.md) up to a round trip of 450 ms. Beyond it, one fast direction cannot be detected without a second link or synchronized clocks. |
 | W15 | With a slow way back, commands resume 6 s after a restart, and other classes never. | All classes resume. The remaining wait is HANG85. |
 | W16 | The age starts at the daemon's read. | [Removed](bugs/w13-w16-age-limits.md): it starts in the kernel. |

@@ -221,6 +221,8 @@ void write_host_drops(MetricWriter& writer, const FleetStatus& fleet) {
   for (std::size_t reason = 0; reason < kHostDropNames.size(); ++reason) {
     writer.add_sample({{"reason", kHostDropNames[reason]}}, fleet.host_drops[reason]);
   }
+  writer.start_family("possibly_late_packets_total", "Packets whose write to the host ended after their deadline.");
+  writer.add_sample({}, fleet.late_write_count);
 }
 
 void write_bulk(MetricWriter& writer, const BulkStatus& bulk) {

@@ -1,5 +1,5 @@
 // The states are "holding", "warning" and "failing". P2 and P4 are "enforced": the engine discards what would break
-// them.
+// them. P2 is "warning" after a stall of the host, which the engine cannot prevent.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -44,9 +44,13 @@ Standing assess_commands(const Snapshot& snapshot) {
                                  connected_count - holding_count)};
 }
 
-Standing assess_deadlines(const EngineStatus& engine) {
-  return {"enforced",
-          fmt::format("packets discarded instead of delivered late: {}", count_drops(engine, DropReason::kLate))};
+Standing assess_deadlines(const Snapshot& snapshot) {
+  std::string summary =
+      fmt::format("packets discarded instead of delivered late: {}", count_drops(snapshot.engine, DropReason::kLate));
+  if (const std::uint64_t count = snapshot.fleet->late_write_count; count > 0) {
+    summary += fmt::format("; possibly late because this host stalled: {}", count);
+  }
+  return {snapshot.fleet->has_recent_late_writes ? "warning" : "enforced", std::move(summary)};
 }
 
 Standing assess_bulk(const BulkStatus& bulk) {
@@ -86,7 +90,7 @@ Json encode_promise(std::string_view id, std::string_view name, const Standing& 
 
 Json encode_promises(const Snapshot& snapshot) {
   return Json::array({encode_promise("P1", "commands on time", assess_commands(snapshot)),
-                      encode_promise("P2", "never late", assess_deadlines(snapshot.engine)),
+                      encode_promise("P2", "never late", assess_deadlines(snapshot)),
                       encode_promise("P3", "bulk exactly once", assess_bulk(snapshot.bulk)),
                       encode_promise("P4", "nothing stale", assess_restarts(snapshot.engine))});
 }

@@ -209,6 +209,7 @@ std::string format_status_json(const Snapshot& snapshot) {
                                   {"rejected_frames", encode_counters(kFrameErrorNames, engine.rejected_frames)},
                                   {"relay_dropped_frames", encode_counters(kRelayDropNames, engine.relay_drops)},
                                   {"host_dropped_packets", encode_counters(kHostDropNames, snapshot.fleet->host_drops)},
+                                  {"possibly_late_packets", snapshot.fleet->late_write_count},
                                   {"bulk", encode_bulk(snapshot.bulk)}});
   // Peers are appended one at a time, because a tree of all of them is several times larger than its text.
   text.pop_back();

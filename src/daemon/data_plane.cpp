@@ -75,7 +75,9 @@ void DataPlane::check_progress(const EventLoop::Callback& callback, std::size_t 
 }
 
 void DataPlane::collect_status(std::size_t shard_index, const std::shared_ptr<StatusRequest>& request) {
-  if (shard_index == get_shard_count()) return request->complete_request(get_host_drops());
+  if (shard_index == get_shard_count()) {
+    return request->complete_request(get_host_drops(), shared_.tun->get_drop_counter().get_late_write_count());
+  }
   shared_.shards[shard_index]->post_task([=, this](Shard& shard) {
     shard.collect_status(*request, [=, this] { collect_status(shard_index + 1, request); });
   });

@@ -47,6 +47,9 @@ FleetStatus FleetMonitor::add_sample(const FleetSample& sample) {
         sample.time - host_drops_[index].time <
         (is_command_drop(static_cast<HostDrop>(index)) ? kCommandDropAlertTime : kDropAlertTime);
   }
+  status.late_write_count = sample.late_write_count;
+  late_writes_.add_sample(sample.late_write_count, sample.time);
+  status.has_recent_late_writes = sample.time - late_writes_.time < kDropAlertTime;
   tracker_.start_sample(sample.time);
   report_problems(sample.engine, status, tracker_);
   status.problems = tracker_.finish_sample();

@@ -49,6 +49,8 @@ struct FleetStatus {
   std::vector<Problem> problems;
   HostDropCounts host_drops{};
   std::array<bool, kHostDropNames.size()> has_recent_host_drops{};
+  std::uint64_t late_write_count = 0;  // Real-time packets whose write to the host ended after their deadline.
+  bool has_recent_late_writes = false;
 };
 
 // What the daemon's control thread knows.

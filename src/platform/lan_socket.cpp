@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 
+#include "platform/late_write.hpp"
 #include "platform/packet_filter.hpp"
 #include "platform/socket_options.hpp"
 #include "traffic/checksum.hpp"
@@ -120,13 +121,18 @@ void LanSocket::arm_timer(TimePoint now) {
   timerfd_settime(timer_.get_number(), 0, &setting, nullptr);
 }
 
-void LanSocket::receive_packets(const PacketHandler& handle_packet) {
+std::size_t LanSocket::receive_packets(const PacketHandler& handle_packet) {
   read_frames(handle_packet);
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock();
   if (now >= announcement_time_) send_announcement(now);
-  for (const Bytes& packet : arbiter_.take_due_packets(now)) write_packet(packet);
+  std::size_t late_count = 0;
+  for (const LanArbiter::HeldPacket& packet : arbiter_.take_due_packets(now)) {
+    write_packet(packet.bytes);
+    if (is_write_late(packet.expiry_time)) ++late_count;
+  }
   arm_timer(now);
+  return late_count;
 }
 
 void LanSocket::read_frames(const PacketHandler& handle_packet) {
@@ -183,13 +189,18 @@ void LanSocket::read_frames(const PacketHandler& handle_packet) {
   }
 }
 
-void LanSocket::send_packet(ByteView packet, TimePoint expiry_time) {
+std::size_t LanSocket::send_packet(ByteView packet, TimePoint expiry_time) {
   const std::optional<PacketInfo> info = parse_ip_packet(packet);
-  if (!info || std::ranges::count(groups_, info->key.destination) == 0) return;
+  if (!info || std::ranges::count(groups_, info->key.destination) == 0) return 0;
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock();
-  if (now <= expiry_time && arbiter_.admit_packet(packet, expiry_time, now)) write_packet(packet);
+  std::size_t late_count = 0;
+  if (now <= expiry_time && arbiter_.admit_packet(packet, expiry_time, now)) {
+    write_packet(packet);
+    if (is_write_late(expiry_time)) ++late_count;
+  }
   arm_timer(now);
+  return late_count;
 }
 
 void LanSocket::write_packet(ByteView packet) const {

@@ -50,6 +50,16 @@ class MonitoringTest : public testing::Test {
   Duration frame_age{};
 };
 
+TEST_F(MonitoringTest, LateWriteIsRecentForTenSecondsAndStaysCounted) {
+  EXPECT_FALSE(status.has_recent_late_writes);
+  sample.late_write_count = 2;
+  run_for(9s);
+  EXPECT_TRUE(status.has_recent_late_writes);
+  run_for(2s);
+  EXPECT_FALSE(status.has_recent_late_writes);
+  EXPECT_EQ(status.late_write_count, 2);
+}
+
 TEST_F(MonitoringTest, EachCauseOfMissingPictureIsNamedWithinThreeSeconds) {
   EXPECT_THAT(list_problems(), IsEmpty());
   const auto expect_problem = [&](const char* text) {
