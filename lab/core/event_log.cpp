@@ -13,8 +13,9 @@ constexpr Duration kFlightTime = 100ms;
 constexpr Duration kMaxEffectTime = 10s;
 
 bool is_repair(Action action) {
-  constexpr std::array kRepairs = {Action::kUp,      Action::kRelease,      Action::kPlug,  Action::kDrainPort,
-                                   Action::kUnblock, Action::kUnblockPorts, Action::kStart, Action::kResume};
+  constexpr std::array kRepairs = {Action::kUp,        Action::kRelease, Action::kPlug,
+                                   Action::kDrainPort, Action::kUnblock, Action::kUnblockPorts,
+                                   Action::kStart,     Action::kResume,  Action::kJoin};
   return std::ranges::count(kRepairs, action) > 0;
 }
 

@@ -27,7 +27,8 @@ struct EventCost {
 
 struct Report {
   Metrics metrics;
-  std::vector<std::string> incidents;  // The first missed commands, broken GOPs and broken promises.
+  std::vector<std::string> incidents;              // The first missed commands, broken GOPs and broken promises.
+  std::map<std::string, std::string> worst_cases;  // By metric: the node or pair that decided it.
   std::vector<EventCost> events;
   Duration series_interval = 1s;
   std::vector<Series> series;

@@ -27,6 +27,7 @@ SimulatedHost::SimulatedHost(const Topology& topology, NodeIndex node, EventQueu
       wall_clock_error_(plan_.wall_clock_error),
       random_(topology.scenario.seed, SeedDomain::kEngine, {node}),
       timer_(queue, [this] { process_timeouts(); }),
+      unlisted_nodes_(topology.scenario.joining_nodes),
       links_(plan_.links.size()) {}
 
 void SimulatedHost::start_bulk_core() {
@@ -43,19 +44,38 @@ void SimulatedHost::start_daemon(bool wipes_state) {
   clock_ = HostClock(queue_.get_time(), draw_clock_offset(topology_, node_, start_count_++), plan_.drift_ppm);
   if (wipes_state) volume_.restore_snapshot({});
   start_bulk_core();
-  const EngineSettings settings = make_engine_settings(topology_, node_);
+  const EngineSettings settings = make_engine_settings(topology_, node_, unlisted_nodes_);
   engine_ = std::make_unique<Engine>(settings, static_cast<EngineOutput&>(*this), &bulk_core_->get_channel_handler(),
                                      random_, read_clock());
-  std::vector<BulkPeer> peers;
-  peers.reserve(settings.peers.size());
-  for (const PeerSettings& peer : settings.peers) peers.push_back({*engine_->find_peer(peer.name), peer.name});
-  const NodeSpec& spec = topology_.scenario.nodes[node_];
-  bulk_core_->update_settings({spec.bulk_max_bytes, spec.bulk_lifetime}, peers, read_clock());
+  is_reload_due_ = false;
+  update_bulk_settings(settings);
   for (LinkIndex link = 0; link < links_.size(); ++link) {
     links_[link].id = *engine_->find_link(plan_.links[link].name);
     link_indexes_[links_[link].id] = link;
   }
   for (LinkIndex link = 0; link < links_.size(); ++link) report_link_state(link);
+  timer_.set_expiry(queue_.get_time());
+}
+
+void SimulatedHost::update_bulk_settings(const EngineSettings& settings) {
+  std::vector<BulkPeer> peers;
+  peers.reserve(settings.peers.size());
+  for (const PeerSettings& peer : settings.peers) peers.push_back({*engine_->find_peer(peer.name), peer.name});
+  const NodeSpec& spec = topology_.scenario.nodes[node_];
+  bulk_core_->update_settings({spec.bulk_max_bytes, spec.bulk_lifetime}, peers, read_clock());
+}
+
+void SimulatedHost::set_unlisted_nodes(const NodeList& unlisted_nodes) {
+  unlisted_nodes_ = unlisted_nodes;
+  is_reload_due_ = true;
+  if (is_running()) reload_settings();
+}
+
+void SimulatedHost::reload_settings() {
+  is_reload_due_ = false;
+  const EngineSettings settings = make_engine_settings(topology_, node_, unlisted_nodes_);
+  engine_->update_settings(settings, read_clock());
+  update_bulk_settings(settings);
   timer_.set_expiry(queue_.get_time());
 }
 
@@ -77,6 +97,7 @@ void SimulatedHost::pause_daemon() {
 // pause.
 void SimulatedHost::resume_daemon() {
   is_paused_ = false;
+  if (is_reload_due_) reload_settings();
   for (LinkIndex link = 0; link < links_.size(); ++link) {
     if (links_[link].is_plugged != links_[link].is_reported_up) report_link_state(link);
     const InputBuffer input = std::exchange(links_[link].input, {});
