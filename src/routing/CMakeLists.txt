@@ -1,0 +1,1 @@
+add_kestrel_module(routing kestrel_base)
