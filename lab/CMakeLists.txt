@@ -9,7 +9,3 @@ target_link_libraries(kestrel-lab PRIVATE kestrel_simulator kestrel_compare kest
 if(BUILD_TESTING)
   include(${PROJECT_SOURCE_DIR}/tests/lab/simulations.cmake)
 endif()
-
-add_subdirectory(${PROJECT_SOURCE_DIR}/src/routing ${PROJECT_BINARY_DIR}/src/routing)
-add_executable(tree-study ${PROJECT_SOURCE_DIR}/bench/routing/tree_study.cpp)
-target_link_libraries(tree-study PRIVATE kestrel_lab kestrel_routing)

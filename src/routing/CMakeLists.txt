@@ -1,1 +1,0 @@
-add_kestrel_module(routing kestrel_base)
