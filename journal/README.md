@@ -42,6 +42,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [sessions.md](sessions.md) | How are ciphers called, and serial frames delimited? |
 | [path-mtu.md](path-mtu.md) | What happens at an MTU black hole or a blocked port? |
 | [overhead-budget.md](overhead-budget.md) | How do handshakes and probes stay small in a fleet of mutual peers? |
+| [tree.md](tree.md) | Can one tree carry the routes, groups and time of 1,000 moving nodes? |
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How does a group packet reach every member? |
 | [status-evidence.md](status-evidence.md) | What may the status conclude about idle peers, incoming video and delay? |
@@ -83,6 +84,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [lab.md](lab.md) | How do the simulator and the namespace lab share one core? |
 | [link-models.md](link-models.md) | How are real radios modeled, and what can video reach on them? |
 | [distributions.md](distributions.md) | How are two builds compared, and what does CI assert? |
+| [campaign-lab.md](campaign-lab.md) | How does the lab judge 1,000 moving nodes, and how far is the engine from that target? |
 | [namespace-lab.md](namespace-lab.md) | How does the emulator stay punctual and clean up? |
 | [fuzzing.md](fuzzing.md) | What did random and hostile inputs find? |
 
