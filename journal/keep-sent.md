@@ -63,6 +63,28 @@ A kept link of a user's log changes when the logger appends. If the user then de
 which looks like a late writer. Sending it would disclose bytes that were never in the outbox. So the manifest records whether the file had another link when it was kept.
 Links that are kept files themselves do not count, or a file that went to two peers would have no link that saves a late write.
 
+## Cost
+
+Two daemons on a veth pair shared three cores and one ext4 disk, which compilers on the other cores also used. The data was random, and the versions ran in turn, three times each. An outbox's time runs
+until its directory is empty, and includes the 1 s of staging.
+
+| Input | ba2e32f | With kept files |
+| --- | --- | --- |
+| `kestrel send`, 10,000 files of 1 kB | 1.62-1.74 s | 1.62-1.82 s |
+| `kestrel send`, 500 MB | 2.99-3.33 s | 3.00-3.24 s |
+| Outbox, 500 MB | 4.10-4.56 s | 4.36-4.57 s |
+| Outbox, 10,000 files of 1 kB | 12.2-13.7 s | 3.3-3.8 s |
+| The same on tmpfs | 2.69-2.78 s | 2.69-2.90 s |
+| The same on tmpfs, with `keep_sent_s = 0` | | 2.84-2.95 s |
+
+The fourth row is no saving. The check for references creates and deletes a directory for each file, which waited about 1 ms on this busy disk, and that now happens at the expiry. With `keep_sent_s = 0` the disk's
+load decided the time: 5,000 files took 3.1, 22.7 and 9.3 s, against 3.7, 6.4 and 7.4 s for ba2e32f. The tmpfs rows remove that noise.
+
+The cost is linear. From arrival to deletion, the outbox's thread used 3.1 s of CPU for 10,000 files and 12.1 s for 40,000, and the daemon's peak memory was 31 and 33 MiB (one run each). The last comparison reads
+each file once more, which took about 0.5 s for 500 MB in the page cache. The outbox serves no peer during that read, as during the one after the confirmation. A slow card was not measured.
+
+A logger that wrote 400 MB through an outbox on a 128 MiB disk, at up to 10 MB/s, got no `ENOSPC`, and at most 56 MB were kept.
+
 ## Wrong guesses
 
 - **The inotify watch of the directory reports every late writer.** Once the reference check has replaced an expired file's entry, its writer causes no event, and `kestrel wait --bulk` could
@@ -72,4 +94,5 @@ Links that are kept files themselves do not count, or a file that went to two pe
 ## Tests
 
 `KeptFilesCrashTest` ends the sender before each of its syncs, renames and unlinks, with and without a wipe of the peer. `RandomDiskLossTest` mixes wipes, restored images, restarts and lost messages.
-The cases `files-lost-with-receivers-disk` and `files-outbox-on-ntfs` use real daemons.
+The cases `files-lost-with-receivers-disk` and `files-outbox-on-ntfs` use real daemons. Both random tests passed 400 seeds. On exFAT through FUSE, 200 files were kept,
+offered again after a remount and a wipe, and deleted. The kernel's FAT driver was not available.
