@@ -26,6 +26,12 @@ differs, and knows that it has read this stream before. The sender's store id on
 discarded, and its marks waited on a disk that was then lost. A receiver that has lost its records of a stream now sets `Kestrel-Gap-Unverified` too.
 
 **The random test** used to allow any lifetime to be off by the jumps of the wall clock, and excused every gap and repeat without evidence. It now allows those only with the mark, and fails on a mark for which
-no reboot or lost disk accounts.
+no reboot or lost disk accounts. The stricter test failed 10 of its first 10,000 runs on fresh seeds, for three reasons:
+
+| Runs | Fault | Fix |
+| --- | --- | --- |
+| 4 | A wiped receiver moved the marks of an epoch whose messages were still to come to a later epoch. `Kestrel-Gap` and the expired count had always had this fault. | An epoch that is still being sent keeps its marks. |
+| 4 | A restored receiver deleted a marked message that the sender had since expired, and its marks with it. | The next message has `Kestrel-Gap-Unverified`. |
+| 2 | A read-only sender skipped a delivered message that the receiver had lost, and the expiry had no mark. | That skip sets it too. |
 
 **Cost.** No frame grows unless a lifetime is unverified. An epoch with unverified downtime has up to 16 more bytes.

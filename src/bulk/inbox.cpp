@@ -238,18 +238,25 @@ Result<Epoch*> Inbox::open_epoch(const EpochFrame& frame) {
 
 // This node has not seen, or no longer has a record of, some of the messages that the sender counts as missing.
 void Inbox::restore_marks(Epoch& epoch, std::uint64_t missing_count, bool are_marks_outdated) {
-  StreamMarks marks = take_marks(epoch);
+  // An earlier epoch whose messages are still to come keeps its marks, and has been announced with its own count.
+  std::uint64_t first_key = 0;
+  for (const Epoch* earlier : epochs_.get_stream_epochs(epoch.stream)) {
+    const bool is_sending = earlier->inbound.is_announced && earlier->resolved_sequence < earlier->last_sequence;
+    if (earlier->key < epoch.key && is_sending) first_key = earlier->key + 1;
+  }
+  StreamMarks marks = take_marks(epoch, first_key);
   marks.expired_count = std::max(missing_count, are_marks_outdated ? 0 : marks.expired_count);
   // The message in between may have been a second copy, whose marks then waited on the disk that is lost.
   if (are_marks_outdated && std::exchange(marks.is_stream_start, false)) marks.is_gap_unverified = true;
   epoch.inbound.marks = marks;
 }
 
-StreamMarks Inbox::take_marks(const Epoch& epoch) {
-  StreamMarks marks = context_.store.take_pending_marks({epochs_.get_peer(), epoch.stream});
+StreamMarks Inbox::take_marks(const Epoch& epoch, std::uint64_t first_key) {
+  StreamMarks marks;
+  if (first_key == 0) marks = context_.store.take_pending_marks({epochs_.get_peer(), epoch.stream});
   for (Epoch* earlier : epochs_.get_stream_epochs(epoch.stream)) {
     if (earlier->key > epoch.key) break;
-    if (earlier->inbound.marks == StreamMarks{}) continue;
+    if (earlier->key < first_key || earlier->inbound.marks == StreamMarks{}) continue;
     marks += std::exchange(earlier->inbound.marks, {});
     epochs_.mark_modified(*earlier);
   }
@@ -278,7 +285,14 @@ Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
     progress.lost_sequence = std::max(progress.lost_sequence, frame.consumed_sequence);
   }
   while (epoch->usage.inbox.count > 0 && get_consumed_sequence(*epoch) < frame.consumed_sequence) {
-    epochs_.delete_message(*epoch, load_first_message(*epoch));
+    MessageRow row = load_first_message(*epoch);
+    if (encode_mark_flags(row.marks) == 0) {
+      epochs_.delete_message(*epoch, row);
+      continue;
+    }
+    // The reader has seen these marks only if the message was acknowledged, and it may have expired instead.
+    row.marks = {.is_gap_unverified = true};
+    discard_message(*epoch, row, {});
   }
   const bool is_behind = epoch->resolved_sequence < frame.consumed_sequence;
   if (is_behind || frame.last_sequence <= epoch->resolved_sequence) discard_partial_message(*epoch);

@@ -93,8 +93,9 @@ class Inbox {
   MessageRow load_first_message(Epoch& epoch);
   Result<Epoch*> open_epoch(const EpochFrame& frame);
   void restore_marks(Epoch& epoch, std::uint64_t missing_count, bool are_marks_outdated);
-  // Takes the unreported marks of `epoch` and of the stream's earlier epochs.
-  StreamMarks take_marks(const Epoch& epoch);
+  // Takes the unreported marks of `epoch` and of the stream's earlier epochs. A `first_key` above 0 leaves out the
+  // epochs below that key, and the finished ones.
+  StreamMarks take_marks(const Epoch& epoch, std::uint64_t first_key = 0);
   // Deletes a message that the reader does not get, and passes its marks and `marks` to the stream's next message.
   void discard_message(Epoch& epoch, const MessageRow& row, StreamMarks marks);
   // For an acknowledged message that is not the first of its stream, so the reader has not seen its marks.

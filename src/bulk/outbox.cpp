@@ -304,7 +304,9 @@ void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arr
   MessageRow new_row = row;
   new_row.state = RowState::kExpired;
   new_row.may_have_arrived |= may_have_arrived || row.state == RowState::kDelivered;
-  if (row.state == RowState::kStored) {
+  // A read-only store skips a delivered message that the receiver has lost, if its lifetime has ended.
+  if (row.state == RowState::kStored ||
+      (row.state == RowState::kDelivered && row.expiry_time <= context_.get_store_time())) {
     new_row.is_lifetime_unverified = clock_.is_expiry_unverified(epoch, row.expiry_time);
   }
   if (!keeps_lifetime) new_row.expiry_time = std::min(row.expiry_time, context_.get_store_time());

@@ -33,7 +33,6 @@ class BulkReceiver {
 
  private:
   struct Reception {
-    bool is_announced = false;
     std::optional<BeginFrame> message;    // The one that is being received.
     Bytes buffer;                         // Its fragments that have not been written.
     TimePoint buffer_time{};              // When the first of them arrived.
@@ -47,7 +46,6 @@ class BulkReceiver {
   StartFrame make_start_frame();
   Result<Epoch*> get_selected_epoch();
   void buffer_fragment(Epoch& epoch, Reception& reception, const DataFrame& frame);
-  [[nodiscard]] bool is_unannounced(const Epoch& epoch) const;
   void end_message(Reception& reception);
   [[nodiscard]] bool is_space_credit_low() const;
   [[nodiscard]] std::uint64_t get_space_allowance() const;

@@ -170,6 +170,7 @@ struct InboundProgress {
   std::uint64_t lost_sequence = 0;
   bool is_format_1 = false;            // forgotten_sequence is unknown until the sender announces the epoch.
   std::uint64_t deleted_sequence = 0;  // Up to here the epoch is known to hold no message. Not stored.
+  bool is_announced = false;           // In the current session. Not stored.
 };
 
 // The messages of one stream that one run of the sender posted, numbered from 1.

@@ -88,6 +88,24 @@ TEST_F(BulkUnverifiedTest, ExpiryByAWallClockAloneStaysMarkedUntilTheRetry) {
   }
 }
 
+TEST_F(BulkUnverifiedTest, DeliveredMessageThatAReadOnlyStoreSkipsIsMarkedToo) {
+  const MessageId id = post_message(10);
+  network_.run_for(2s, 100ms);
+  network_.set_connected(0, 1, false);
+  get_volume(0).set_fault_injector([](DiskOperation operation) {
+    return operation == DiskOperation::kWrite ? DiskOutcome::kFail : DiskOutcome::kSucceed;
+  });
+  reboot_sender(5s, 1h);
+  network_.cut_power(1);
+  network_.restart_node(1, {});
+  network_.set_connected(0, 1, true);
+  network_.run_for(15s, 100ms);
+  get_volume(0).set_fault_injector({});
+  network_.run_for(15s, 100ms);
+  EXPECT_EQ(get_info(id).state, MessageState::kExpired);
+  EXPECT_TRUE(get_info(id).is_lifetime_unverified);
+}
+
 TEST_F(BulkUnverifiedTest, ExpiryThatThePeerOrTheUptimeProvesIsNotMarked) {
   for (const bool is_peer_away : {false, true}) {
     const MessageId id = post_during_outage();
@@ -145,6 +163,22 @@ TEST_F(BulkUnverifiedTest, GapIsUnverifiedOnceAfterAPowerLossOrARestoredImage) {
       EXPECT_FALSE(message.follows_gap);
     }
   }
+}
+
+TEST_F(BulkUnverifiedTest, MarkOfAMessageThatExpiredWhileTheReceiverHadAnotherDiskIsNotLost) {
+  reboot_node(0);
+  post_message(10);
+  end_outage();
+  const MemoryVolume::Snapshot backup = get_volume(1).take_snapshot();
+  network_.run_for(602s, 2s);
+  network_.restart_node(1, {});
+  end_outage();
+  network_.restart_node(1, backup);
+  post_message(20);
+  end_outage();
+  const InboxMessage message = consume_message();
+  EXPECT_EQ(message.payload.size(), 20);
+  EXPECT_TRUE(message.is_gap_unverified);
 }
 
 TEST_F(BulkUnverifiedTest, StreamStartsAnewOnlyIfBothNodesHaveLostIt) {
