@@ -249,6 +249,31 @@ TEST_F(MavlinkFlowTest, KeysStateBySenderMessageAndInstance) {
   EXPECT_NE(get_traits(kAttitude, {}, {1, 2}).supersession_key, key);
 }
 
+TEST_F(MavlinkFlowTest, KeysStateByTheFieldsThatItsDialectMarksAsTheInstance) {
+  struct Field {
+    std::uint32_t message_id;
+    std::size_t offset;
+  };
+  for (const auto [message_id, offset] : {Field{147, 32},  // BATTERY_STATUS.id
+                                          {271, 53},       // CAMERA_FOV_STATUS.stream_id
+                                          {290, 42},       // ESC_INFO.index
+                                          {295, 10},       // AIRSPEED.id
+                                          {296, 38},       // GLOBAL_POSITION_SENSOR.id
+                                          {334, 10},       // CELLULAR_STATUS.id
+                                          {372, 44},       // BATTERY_INFO.id
+                                          {10151, 84},     // LOWEHEISER_GOV_EFI.efi_index
+                                          {11060, 13}}) {  // NAMED_VALUE_STRING.name
+    Bytes payload(100, 1);
+    const std::uint64_t key = get_traits(message_id, {}, payload).supersession_key;
+    payload[0] = payload[offset + 1] = 2;
+    EXPECT_EQ(get_traits(message_id, {}, payload).supersession_key, key) << "message " << message_id;
+    payload[offset] = 2;
+    EXPECT_NE(get_traits(message_id, {}, payload).supersession_key, key) << "message " << message_id;
+  }
+  constexpr std::uint32_t kParamError = 345;
+  EXPECT_TRUE(get_traits(kParamError, {}, Bytes(21)).is_urgent);
+}
+
 TEST_F(MavlinkFlowTest, GivesAnUnalignedStreamOneClassAndFindsItsEvents) {
   for (const bool is_signed : {false, true}) {
     const auto [stream, event_ends] = make_vehicle_stream(is_signed, 300);
