@@ -347,7 +347,7 @@ TEST_F(MavlinkFlowTest, DoesNotRecognizeOtherContentOnItsPorts) {
     ASSERT_EQ(result.traffic_class, size <= 1120 ? kPosition : kDefault) << "size=" << size;
     ASSERT_EQ(PacketTraits(result), PacketTraits());
     ASSERT_FALSE(result.accepts_radio_status);
-    ASSERT_EQ(result.follows_position, size > 1120 && size - unknown_flag.size() <= 1120) << "size=" << size;
+    ASSERT_EQ(result.previous_class == kPosition, size > 1120 && size - unknown_flag.size() <= 1120) << "size=" << size;
   }
   expire_flows();
   for (int i = 0; i < 3000; ++i) ASSERT_EQ(classify_mavlink(draw_bytes(1200)).traffic_class, kDefault);
