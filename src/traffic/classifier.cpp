@@ -178,11 +178,9 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
     const MavlinkFlow& mavlink = flow.mavlink->flow;
     const bool is_multicast = info.key.destination.is_multicast();
     if (!result.is_configured) {
-      // A receiver refuses a command under a group key, which only the command class does not use. It judges each
-      // datagram alone.
-      const bool is_group_command = is_multicast && (mavlink.has_command() || is_command(info));
-      result.traffic_class =
-          is_group_command ? TrafficClass::kCommand : mavlink.get_datagram_class(info.payload.size());
+      // The receiver judges each datagram alone.
+      result.needs_own_copies = is_multicast && (mavlink.has_command() || is_command(info));
+      result.traffic_class = mavlink.get_datagram_class(info.payload.size());
       if (result.traffic_class == TrafficClass::kPosition && mavlink.has_only_transfers() &&
           flow.mavlink->detect_download(info.payload.size(), now)) {
         if (mavlink.may_be_overtaken()) {

@@ -24,6 +24,8 @@ struct Classification : PacketTraits {
   std::optional<TrafficClass> previous_class;
   // Set for a datagram of a MAVLink download that must keep its order in the flow, and so its class.
   std::optional<MavlinkCuts> download_cuts;
+  // A command to a group, which a member accepts from neither a broadcast nor a repeater.
+  bool needs_own_copies = false;
   bool accepts_radio_status = false;        // The flow carries an autopilot's telemetry.
   std::optional<TrafficClass> radio_class;  // Replaces the command class while only radios carry commands.
 

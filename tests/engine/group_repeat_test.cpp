@@ -94,5 +94,19 @@ TEST_F(GroupRepeatTest, AListenerWithASlowWayBackGetsItsOwnCopies) {
   network_->expect_arrivals(kListener, 500, 150ms);
 }
 
+TEST_F(GroupRepeatTest, AListenerRefusesARepeatedCommand) {
+  start_nodes(
+      [](std::size_t link, std::size_t low, std::size_t /*high*/) { return delay_if(link == 0 && low == kGateway); },
+      true);
+  send_speech(50);
+  network_->expect_arrivals(kListener, 45, 150ms);
+  FieldNetwork::Host& talker = network_->hosts[kTalker];
+  talker.settings.rules[0].traffic_class = TrafficClass::kVoice;
+  talker.engine->update_settings(talker.settings, talker.get_now());
+  network_->send_stream(kTalker, kGroup, FieldNetwork::kCommandPort, 10);
+  network_->expect_arrivals(kGateway, 10, 150ms);
+  EXPECT_TRUE(network_->hosts[kListener].arrivals.empty());
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -377,13 +377,15 @@ TEST_F(MavlinkFlowTest, AppliesTraitsInAConfiguredClass) {
   EXPECT_EQ(get_traits(kAttitude), PacketTraits());
 }
 
-TEST_F(MavlinkFlowTest, TreatsEveryMulticastCommandAsACommandAtBothEnds) {
+TEST_F(MavlinkFlowTest, BothEndsAgreeOnTheCommandsInAVehiclesFlowToAGroup) {
   for (const auto id : {kAttitude, kHeartbeat, kCommandLong, kLogData, kManualControl}) {
-    const TrafficClass traffic_class = classify_udp("239.1.1.1:14550", make_mavlink_frame(id)).traffic_class;
+    const Classification result = classify_udp("239.1.1.1:14550", make_mavlink_frame(id));
     const bool is_command = id == kCommandLong || id == kManualControl;
-    EXPECT_EQ(traffic_class, is_command ? kCommand : kPosition) << "message " << id;
+    EXPECT_EQ(result.traffic_class, kPosition) << "message " << id;
+    EXPECT_EQ(result.needs_own_copies, is_command) << "message " << id;
     EXPECT_EQ(classifier.is_command(info), is_command) << "message " << id;
   }
+  EXPECT_EQ(classify_udp("239.1.1.2:14550", make_mavlink_frame(kCommandLong, kGroundStation)).traffic_class, kCommand);
 }
 
 }  // namespace

@@ -191,11 +191,17 @@ void GroupReceiver::handle_unicast_packet(const Delivery& delivery) {
   record_inbound_load(delivery.peer, delivery.link, delivery.bytes.size() + kCopyOverhead, true);
   if (packet->origin) return add_repeated_packet(*source, *packet, delivery.link);
   Delivery copy = delivery;
+  copy.is_own_copy = true;
   if (!is_urgent_stream(packet->stream_id)) {
     copy.expiry_time = compute_copy_expiry_time(source->peer.get_connection()->get_state(), delivery);
   }
-  // While broadcasts arrive too, they may still bring the packets before this one.
-  source->merger.add_packet(*packet, copy, source->link || packet->requests_repeat);
+  // Broadcasts may still bring the packets before this one, and so may repeats, if it is a command in a vehicle's flow.
+  const bool may_overtake_repeats =
+      packet->traffic_class == TrafficClass::kPosition && !source->needs_own_copies &&
+      node_.now - source->repeated_position_time < node_.get_class(TrafficClass::kPosition).max_deadline;
+  source->merger.add_packet(*packet, copy, source->link || packet->requests_repeat || may_overtake_repeats);
+  if (packet->requests_repeat && packet->traffic_class == TrafficClass::kPosition)
+    source->repeated_position_time = node_.now;
   if (!std::exchange(packet->requests_repeat, false)) return;
   packet->origin = describe_first_hop(source->peer.get_connection()->get_state(), delivery);
   packet->origin->tag = make_node_tag(source->peer.get_settings().public_key);
@@ -256,6 +262,7 @@ void GroupReceiver::resolve_repeats(Source& origin) {
 void GroupReceiver::merge_repeated_packet(PeerId origin, const GroupPacket& packet, const Repeat& repeat) {
   Source* source = find_source(origin);
   if (source == nullptr) return find_merger(origin).add_packet(packet, repeat.delivery, true);
+  if (packet.traffic_class == TrafficClass::kPosition) source->repeated_position_time = node_.now;
   WaitingRepeat& waiting = source->waiting_repeats.emplace_back(packet, copy_bytes(packet.bytes), repeat, node_.now);
   waiting.packet.bytes = waiting.bytes;
   resolve_repeats(*source);

@@ -70,7 +70,8 @@ class GroupReceiver {
     // The repeats of this peer's packets that are late if a path from it still works.
     std::list<WaitingRepeat> waiting_repeats;
     Timer repeat_timer;
-    TimePoint late_repeat_time = kDistantPast;  // When a repeat last showed the need for the peer's own copies.
+    TimePoint late_repeat_time = kDistantPast;        // When a repeat last showed the need for the peer's own copies.
+    TimePoint repeated_position_time = kDistantPast;  // By a repeater, or by this node as one.
     TimePoint repeated_voice_time = kDistantPast;
     TimePoint late_speech_start;  // Every repeat of voice since then has been late.
     bool needs_own_copies = false;

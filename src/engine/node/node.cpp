@@ -257,10 +257,11 @@ std::optional<DropReason> Node::handle_ip_packet(const Delivery& delivery) {
   return std::nullopt;
 }
 
-// Any member could have forged a packet under a group key, so it must not be a command or a unicast packet.
+// Any member could have forged a packet under a group key, and a repeater its repeats, so those must not be commands.
 std::optional<DropReason> Node::deliver_group_packet(const Delivery& delivery) {
   std::optional<PacketInfo> info = parse_ip_packet(delivery.bytes);
-  if (!info || !info->key.destination.is_multicast() || context_.classifier.is_command(*info)) {
+  if (!info || !info->key.destination.is_multicast() ||
+      (!delivery.is_own_copy && context_.classifier.is_command(*info))) {
     return DropReason::kWrongSource;
   }
   return handle_ip_packet(delivery);

@@ -29,6 +29,8 @@ struct Delivery {
   TimePoint ingress_time;  // On the local clock, and no later than the true time. Real-time classes only.
   TimePoint expiry_time = kNever;
   LinkId link{};  // Of the frame that arrived last.
+  bool is_own_copy =
+      false;  // A group packet that came on the session with its origin, so no member can have forged it.
 };
 
 // The calls from a connection to the node. They may queue packets on any connection, but must not send frames.
