@@ -144,8 +144,9 @@ Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
 // Also sets the class of `result`, unless a rule has.
 MediaKind Classifier::detect_media(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) {
   const auto update_class = [&] {
-    if (!result.is_configured)
+    if (!result.is_configured) {
       result.traffic_class = get_udp_class(info, flow.media.get_kind(), flow.has_verified_media);
+    }
   };
   update_class();
   // The port or the DSCP alone is not enough: mosh marks AF42, and WireGuard marks its handshakes AF41.

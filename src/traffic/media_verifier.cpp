@@ -48,8 +48,9 @@ bool MediaVerifier::verify_transport_stream(const PacketInfo& info) {
   std::size_t offset = has_packets_from(next_packet_offset_) ? next_packet_offset_ : 0;
   if (has_packets_from(offset)) {
     for (std::size_t start = offset; start < datagram.size(); start += kTransportPacketSize) {
-      if (has_program_table(datagram.subspan(start, std::min(kTransportPacketSize, datagram.size() - start))))
+      if (has_program_table(datagram.subspan(start, std::min(kTransportPacketSize, datagram.size() - start)))) {
         return true;
+      }
     }
   } else {
     offset = find_transport_packet(datagram).value_or(next_packet_offset_);
@@ -81,8 +82,9 @@ MediaKind MediaVerifier::verify_rtp(const RtpPacket& packet) {
     run->audio_step_count = is_audio_step ? previous.audio_step_count + 1 : 0;
     return run->audio_step_count >= kMinAudioStepCount ? MediaKind::kRtpAudio : MediaKind::kUnknown;
   }
-  if (is_next && is_transport_stream(packet.payload) && find_transport_packet(packet.payload))
+  if (is_next && is_transport_stream(packet.payload) && find_transport_packet(packet.payload)) {
     return MediaKind::kRtpVideo;
+  }
   // Only video has frames of several packets, of which the last has the marker, whatever the codec or encryption. The
   // class changes between frames, so that no frame is split over two classes.
   if (step != 0 && previous.has_video_frame) return MediaKind::kRtpVideo;

@@ -200,8 +200,9 @@ void GroupReceiver::handle_unicast_packet(const Delivery& delivery) {
       packet->traffic_class == TrafficClass::kPosition && !source->needs_own_copies &&
       node_.now - source->repeated_position_time < node_.get_class(TrafficClass::kPosition).max_deadline;
   source->merger.add_packet(*packet, copy, source->link || packet->requests_repeat || may_overtake_repeats);
-  if (packet->requests_repeat && packet->traffic_class == TrafficClass::kPosition)
+  if (packet->requests_repeat && packet->traffic_class == TrafficClass::kPosition) {
     source->repeated_position_time = node_.now;
+  }
   if (!std::exchange(packet->requests_repeat, false)) return;
   packet->origin = describe_first_hop(source->peer.get_connection()->get_state(), delivery);
   packet->origin->tag = make_node_tag(source->peer.get_settings().public_key);
