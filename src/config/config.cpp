@@ -75,9 +75,9 @@ std::vector<GroupSettings> read_groups(const TomlValue& value) {
 }
 
 void read_node(const TomlValue& value, const std::optional<Key>& private_key, Config& config) {
-  const TomlTable table(value, {"name", "private_key_file", "address", "interface", "mtu", "state_directory", "shards",
-                                "control_socket", "dashboard", "relay", "groups", "lan", "min_delay_fraction",
-                                "clock_error_ms", "rekey_interval_s", "congestion_control"});
+  const TomlTable table(
+      value, {"name", "private_key_file", "address", "interface", "mtu", "state_directory", "shards", "control_socket",
+              "dashboard", "relay", "groups", "lan", "clock_error_ms", "rekey_interval_s", "congestion_control"});
   NodeConfig& node = config.node;
   EngineSettings& engine = config.engine;
   engine.name = read_name(table.require_value("name", "\"engine-7\" under [node]")).value_or("");
@@ -103,8 +103,6 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
   if (node.lan_interface == node.interface) {
     lan.report_error("is the tunnel's own interface; name the LAN's, like \"eth0\"");
   }
-  // Configuration files that have this key still open. It has no effect.
-  std::ignore = table.find_value("min_delay_fraction").get_number(0, 0.5);
   if (const auto error_ms = table.find_value("clock_error_ms").get_integer(1, 1000)) {
     engine.clock_error = *error_ms * 1ms;
   }

@@ -71,7 +71,6 @@ TEST_F(ConfigTest, ReadsEveryKey) {
     dashboard = "[::1]:7471"
     relay = false
     groups = "239.2.3.1"
-    min_delay_fraction = 0
     clock_error_ms = 2
     rekey_interval_s = 30
     congestion_control = false
@@ -190,7 +189,8 @@ TEST_F(ConfigTest, ReportsLineKeyAndRemedy) {
       {"mtu = true", ":5: node.mtu: is a boolean"},
       {"relay = \"no\"", ":5: node.relay: is a string; write true or false"},
       {"clock_error_ms = 0", ":5: node.clock_error_ms: 0 is out of range"},
-      {"min_delay_fraction = nan", ":5: node.min_delay_fraction: nan is out of range"},
+      {"min_delay_fraction = 0", ":5: node.min_delay_fraction: unknown key"},
+      {"[bulk]\nlifetime_s = nan", ":6: bulk.lifetime_s: nan is out of range"},
       {"lan = \"kestrel0\"", ":5: node.lan: is the tunnel's own interface"},
       {"groups = [\n\"10.0.0.1\"]", ":6: node.groups: \"10.0.0.1\" is not a multicast address"},
       {"dashboard = \"7471\"", ":5: node.dashboard: "},
