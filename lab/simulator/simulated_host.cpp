@@ -42,7 +42,10 @@ void SimulatedHost::start_bulk_core() {
 
 void SimulatedHost::start_daemon(bool wipes_state) {
   clock_ = HostClock(queue_.get_time(), draw_clock_offset(topology_, node_, start_count_++), plan_.drift_ppm);
-  if (wipes_state) volume_.restore_snapshot({});
+  if (wipes_state) {
+    volume_.restore_snapshot({});
+    saved_endpoints_.clear();
+  }
   start_bulk_core();
   const EngineSettings settings = make_engine_settings(topology_, node_, unlisted_nodes_);
   engine_ = std::make_unique<Engine>(settings, static_cast<EngineOutput&>(*this), &bulk_core_->get_channel_handler(),
@@ -53,7 +56,11 @@ void SimulatedHost::start_daemon(bool wipes_state) {
     links_[link].id = *engine_->find_link(plan_.links[link].name);
     link_indexes_[links_[link].id] = link;
   }
+  // The daemon may read its file before a link is up.
+  engine_->restore_endpoints(saved_endpoints_, read_clock());
+  if (!saved_endpoints_.empty()) engine_->process_timeouts(read_clock());
   for (LinkIndex link = 0; link < links_.size(); ++link) report_link_state(link);
+  endpoint_save_time_ = read_clock() + kEndpointSaveInterval;
   timer_.set_expiry(queue_.get_time());
 }
 
@@ -180,6 +187,10 @@ void SimulatedHost::process_timeouts() {
   for (const PeerId peer : readable_channels_) engine_->notify_channel_readable(peer, now);
   readable_channels_.clear();
   engine_->process_timeouts(now);
+  if (now >= endpoint_save_time_) {
+    endpoint_save_time_ = now + kEndpointSaveInterval;
+    saved_endpoints_ = engine_->list_learned_endpoints();
+  }
   const TimePoint next_timeout = std::min(engine_->get_next_timeout(), bulk_core_->get_next_timeout());
   timer_.set_expiry(next_timeout <= now ? queue_.get_time() + kMinSleep : clock_.to_lab_time(next_timeout));
 }

@@ -107,6 +107,8 @@ class SimulatedHost final : private EngineOutput {
   std::vector<Bytes> tun_packets_;
   std::vector<PeerId> readable_channels_;
   MemoryVolume volume_;
+  std::vector<LearnedEndpoint> saved_endpoints_;
+  TimePoint endpoint_save_time_;
   std::unique_ptr<BulkCore> bulk_core_;
   std::unique_ptr<Engine> engine_;
 };

@@ -22,11 +22,23 @@ constexpr std::size_t kMaxInitiationCount = 2;
 constexpr double kMaxFailureBurst = 300;
 constexpr double kMaxFailureRate = 1200;
 
+// All peers may connect at once, and roaming ones arrive from unknown sources. Failures have their own limit, so only
+// authentic messages can use what each peer adds to a budget.
+constexpr double kRatePerPeer = 2;
+constexpr double kCapacityPerPeer = 6;
+
 // Counts X25519 scalar multiplications. Accepting an initiation takes five, and a response two.
 class TokenBucket {
  public:
   TokenBucket(double rate_per_second, double capacity)
       : rate_per_second_(rate_per_second), capacity_(capacity), tokens_(capacity) {}
+
+  // Never lowers a limit.
+  void raise_limits(double rate_per_second, double capacity) {
+    rate_per_second_ = std::max(rate_per_second_, rate_per_second);
+    tokens_ += std::max(0.0, capacity - capacity_);
+    capacity_ = std::max(capacity_, capacity);
+  }
 
   // Returns true if a message may be processed. Its cost is charged as it is incurred, and may leave a small debt.
   bool admit_message(TimePoint now) {
@@ -241,7 +253,6 @@ struct SessionTable::State {
   HandshakeMac mac;
   FeatureSet features = kSupportedFeatures;
   SourceThrottle throttle;
-  // Each capacity covers 1,000 peers that connect at once, since roaming peers arrive from unknown sources.
   KeyAgreementBudget known_source_budget{{8000, 8000}};
   KeyAgreementBudget unknown_source_budget{{1200, 6000}};
   SessionDirectory directory;  // Must outlive `peers`.
@@ -268,6 +279,10 @@ void SessionTable::add_peer(PeerId peer, const Key& public_key) {
   const auto [entry, is_inserted] =
       state_->peers.try_emplace(peer, peer, public_key, state_->draw_incarnation(), state_->directory);
   KESTREL_CHECK(is_inserted && state_->peers_by_key.emplace(public_key, &entry->second).second);
+  const auto peer_count = static_cast<double>(state_->peers.size());
+  for (KeyAgreementBudget* budget : {&state_->known_source_budget, &state_->unknown_source_budget}) {
+    budget->total.raise_limits(kRatePerPeer * peer_count, kCapacityPerPeer * peer_count);
+  }
 }
 
 void SessionTable::remove_peer(PeerId peer) {

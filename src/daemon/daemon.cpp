@@ -9,6 +9,7 @@
 #include "daemon/config_update.hpp"
 #include "daemon/data_plane.hpp"
 #include "daemon/dns_resolver.hpp"
+#include "daemon/endpoint_file.hpp"
 #include "daemon/fleet_service.hpp"
 #include "daemon/lan_manager.hpp"
 #include "daemon/link_manager.hpp"
@@ -58,6 +59,7 @@ class Daemon {
   void publish_config(Config config);
   void update_tunnel(std::span<const IpPrefix> obsolete_addresses);
   void report_backlogs(TimePoint now);
+  void save_endpoints(TimePoint now);
   void notify_watchdog(TimePoint now);
 
   std::filesystem::path config_path_;
@@ -69,6 +71,7 @@ class Daemon {
   std::string tunnel_error_;
   bool is_reload_refused_ = false;
   SlowdownMarker slowdown_marker_{config_.node.state_directory};
+  EndpointFile endpoint_file_{config_.node.state_directory};
   DataPlane data_plane_;
   LinkManager link_manager_;
   LanManager lan_manager_{loop_, std::bind_front(&DataPlane::set_lan_device, &data_plane_)};
@@ -82,6 +85,7 @@ class Daemon {
   std::unique_ptr<ApiServer> api_;
   TimePoint network_update_time_ = kNever;
   TimePoint backlog_report_time_ = kDistantPast;
+  TimePoint endpoint_save_time_ = kDistantPast;
   TimePoint watchdog_time_ = kDistantPast;
   std::optional<Result<>> exit_result_;
 };
@@ -121,6 +125,7 @@ Daemon::~Daemon() {
   data_plane_.stop();
   fleet_.stop();
   if (bulk_) bulk_->stop();
+  endpoint_file_.stop();
 }
 
 Result<> Daemon::start() {
@@ -139,6 +144,7 @@ Result<> Daemon::start() {
   if (Result<> result = start_bulk_service(); !result) return result;
   published_config_ = std::make_shared<const Config>(resolve_config(config_, dns_addresses_));
   data_plane_.start(*published_config_, *bulk_, file_channel_);
+  endpoint_file_.start(std::bind_front(&DataPlane::restore_endpoints, &data_plane_));
   publish_daemon_status();
   fleet_.start();
   link_manager_.update_config(config_);
@@ -176,13 +182,14 @@ Result<> Daemon::start_bulk_service() {
 
 Result<> Daemon::run_loop() {
   while (!exit_result_) {
-    loop_.dispatch_events(
-        std::min({link_manager_.get_next_timeout(), network_update_time_, backlog_report_time_, watchdog_time_}),
-        read_clock());
+    loop_.dispatch_events(std::min({link_manager_.get_next_timeout(), network_update_time_, backlog_report_time_,
+                                    endpoint_save_time_, watchdog_time_}),
+                          read_clock());
     const TimePoint now = read_clock();
     if (now >= link_manager_.get_next_timeout()) link_manager_.refresh_links();
     if (now >= network_update_time_) update_network();
     if (now >= backlog_report_time_) report_backlogs(now);
+    if (now >= endpoint_save_time_) save_endpoints(now);
     if (now >= watchdog_time_) notify_watchdog(now);
   }
   return *exit_result_;
@@ -312,6 +319,14 @@ void Daemon::report_backlogs(TimePoint now) {
     if (peer.usage.stored.count > 0) peers.insert(peer.name);
   }
   for (const std::string& peer : peers) data_plane_.notify_channel_backlog(peer);
+}
+
+void Daemon::save_endpoints(TimePoint now) {
+  endpoint_save_time_ = now + kEndpointSaveInterval;
+  data_plane_.request_endpoints([this](std::size_t shard, std::vector<LearnedEndpoint> endpoints) {
+    loop_.post_task(
+        [this, shard, endpoints = std::move(endpoints)] { endpoint_file_.update_endpoints(shard, endpoints); });
+  });
 }
 
 // The notification passes through the data plane, so it stops if any thread hangs.

@@ -51,6 +51,17 @@ void DataPlane::set_loop_filter(const LoopFilter& filter) {
   get_primary().post_task([filter](Shard& shard) { shard.set_loop_filter(filter); });
 }
 
+void DataPlane::request_endpoints(const std::function<void(std::size_t, std::vector<LearnedEndpoint>)>& callback) {
+  for (std::size_t index = 0; index < get_shard_count(); ++index) {
+    shared_.shards[index]->post_task(
+        [=](Shard& shard) { callback(index, shard.get_engine().list_learned_endpoints()); });
+  }
+}
+
+void DataPlane::restore_endpoints(const std::vector<LearnedEndpoint>& endpoints) {
+  shared_.post_to_all([endpoints](Shard& shard) { shard.get_engine().restore_endpoints(endpoints, read_clock()); });
+}
+
 void DataPlane::notify_channel_readable(PeerId peer) {
   get_owner(peer).post_task([peer](Shard& shard) { shard.get_engine().notify_channel_readable(peer, read_clock()); });
 }

@@ -16,6 +16,13 @@ void Engine::update_settings(const EngineSettings& settings, TimePoint now) {
   node_->apply_settings(settings);
 }
 
+std::vector<LearnedEndpoint> Engine::list_learned_endpoints() const { return node_->list_learned_endpoints(); }
+
+void Engine::restore_endpoints(std::span<const LearnedEndpoint> endpoints, TimePoint now) {
+  node_->advance_time(now);
+  for (const LearnedEndpoint& entry : endpoints) node_->restore_endpoint(entry);
+}
+
 std::optional<LinkId> Engine::find_link(std::string_view name) const {
   const Link* link = node_->find_link(name);
   return link != nullptr ? std::optional(link->get_id()) : std::nullopt;

@@ -19,11 +19,22 @@
 namespace kestrel {
 
 inline constexpr Duration kBacklogReportInterval = 1s;
+inline constexpr Duration kEndpointSaveInterval = 2s;
 
 struct PingReply {
   std::uint64_t request_id = 0;
   Duration round_trip{};
   std::string link_name;  // The link on which the reply arrived.
+};
+
+// Where a peer was last reached on a UDP link, if that is not its configured endpoint.
+struct LearnedEndpoint {
+  Key public_key{};
+  std::string link_name;
+  Endpoint endpoint;
+  bool is_on_alternate_port = false;  // Of this node. The peer's NAT passes datagrams only from that port.
+
+  bool operator==(const LearnedEndpoint&) const = default;
 };
 
 struct ShardComponents;
@@ -84,6 +95,12 @@ class Engine {
   // Applies new links, peers, rules, groups and classes. Links are matched by name, and peers by name and public key;
   // those that remain keep their identifiers and sessions. A new private key replaces every peer.
   void update_settings(const EngineSettings& settings, TimePoint now);
+
+  // Of this shard's peers. The driver saves them once in each kEndpointSaveInterval.
+  [[nodiscard]] std::vector<LearnedEndpoint> list_learned_endpoints() const;
+  // Starts handshakes at the endpoints that the previous run saved, since an idle peer behind NAT takes long to notice
+  // a restart. Ignores those of unknown links, and of peers that are unknown, connected or on another shard.
+  void restore_endpoints(std::span<const LearnedEndpoint> endpoints, TimePoint now);
 
   [[nodiscard]] std::optional<LinkId> find_link(std::string_view name) const;
   // Also finds the peers of other shards.

@@ -157,6 +157,23 @@ void Node::apply_peers(const std::vector<PeerSettings>& peers) {
   group_receiver_.update_groups();
 }
 
+void Node::restore_endpoint(const LearnedEndpoint& entry) {
+  const std::optional<PeerId> id = context_.directory.find_peer(entry.public_key);
+  Peer* peer = id ? find_peer(*id) : nullptr;
+  Link* link = find_link(entry.link_name);
+  if (peer == nullptr || peer->get_connection() != nullptr || link == nullptr || link->is_serial()) return;
+  link->ports.select_port(entry.endpoint, entry.is_on_alternate_port);
+  peer->restore_endpoint(*link, entry.endpoint);
+}
+
+std::vector<LearnedEndpoint> Node::list_learned_endpoints() const {
+  std::vector<LearnedEndpoint> endpoints;
+  for (const auto& peer : peers_) {
+    if (peer) peer->append_learned_endpoints(endpoints);
+  }
+  return endpoints;
+}
+
 Link* Node::find_link(LinkId id) const { return to_index(id) < links_.size() ? links_[to_index(id)].get() : nullptr; }
 Peer* Node::find_peer(PeerId id) const { return to_index(id) < peers_.size() ? peers_[to_index(id)].get() : nullptr; }
 
@@ -180,6 +197,9 @@ void Node::set_link_state(Link& link, bool is_up, std::size_t mtu) {
   link.set_state(is_up, mtu);
   // Peers with a learned path on the link notice at their next timer.
   for (const PeerId id : peers_by_link_[to_index(link.get_id())]) find_peer(id)->schedule_pass();
+  for (const auto& peer : peers_) {
+    if (peer && peer->has_inherited_paths()) peer->schedule_pass();
+  }
 }
 
 void Node::forget_remote_index(PeerId peer, std::optional<std::uint32_t> index) {

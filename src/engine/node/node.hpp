@@ -21,6 +21,8 @@ class Node final : private DeliveryHandler, private PeerObserver {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
   void apply_settings(const EngineSettings& settings);
+  [[nodiscard]] std::vector<LearnedEndpoint> list_learned_endpoints() const;
+  void restore_endpoint(const LearnedEndpoint& entry);
 
   // Each returns null if there is none.
   [[nodiscard]] Link* find_link(LinkId id) const;

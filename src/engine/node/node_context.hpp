@@ -74,6 +74,7 @@ struct NodeContext {
   Duration backlog_age{};
   Duration pass_interval{};  // See TimeoutOptions.
   TimePoint next_pass_time = kDistantPast;
+  TimePoint restore_turn_time = kDistantPast;  // The last time reserved for an initiation to a restored endpoint.
   // When the daemon last resumed after a pause. Silence before this time is its own, and says nothing about a link.
   TimePoint resume_time = kDistantPast;
   // A packet that waited during a pause is late by no fault of the fast paths. To a peer the pause looks like an

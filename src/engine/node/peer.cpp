@@ -15,6 +15,14 @@ constexpr std::uint64_t kRekeyFrameCount = std::uint64_t{1} << 26;
 constexpr Duration kHandshakeRequestLifetime = 3s;
 constexpr unsigned kFirstContactAttemptCount = 2;
 constexpr unsigned kPromptAttemptCount = 12;
+// The peers at restored endpoints were connected a moment ago, and their own initiations after a restart would take as
+// many frames. So the first attempts have a rate of their own, which takes two fifths of a CPU, outside the link's
+// budget.
+constexpr Duration kRestoreTurnInterval = 500us;
+constexpr Duration kRestoreAttemptInterval = 200ms;
+constexpr unsigned kPromptRestoreAttemptCount = 8;
+// The address may since belong to another host.
+constexpr unsigned kMaxRestoreAttemptCount = 40;
 // No daemon restarts within this time.
 constexpr Duration kMinRestartDuration = 20ms;
 constexpr Duration kMinSparseGap = 1s;
@@ -28,6 +36,10 @@ constexpr Duration kSpeculativeAttemptInterval = 2s;
 constexpr Duration kMinPassInterval = 50us;
 // For this long after its use, a peer's state is still in the CPU's cache.
 constexpr Duration kCacheLifetime = 2ms;
+
+bool has_learned_endpoint(const PeerPath& path) {
+  return path.link.get_settings().type == LinkType::kUdp && path.endpoint && path.endpoint != path.configured_endpoint;
+}
 
 }  // namespace
 
@@ -129,6 +141,26 @@ void Peer::inherit_paths(PreviousPaths paths) {
   });
   for (const PreviousPaths::Entry& entry : paths.entries) entry.link->get_overhead_budget().add_peer(id_);
   inherited_paths_ = std::move(paths);
+}
+
+void Peer::restore_endpoint(Link& link, const Endpoint& endpoint) {
+  if (inherited_paths_.entries.size() >= kMaxPathsPerPeer) return;
+  inherited_paths_.entries.push_back({.link = &link, .endpoint = endpoint, .is_alive = true, .is_restored = true});
+  schedule_pass();
+}
+
+void Peer::append_learned_endpoints(std::vector<LearnedEndpoint>& endpoints) const {
+  const auto append_endpoint = [&](const Link& link, const Endpoint& endpoint) {
+    endpoints.push_back(
+        {settings_.public_key, link.get_settings().name, endpoint, link.ports.uses_alternate_port(endpoint)});
+  };
+  for (const PreviousPaths::Entry& entry : inherited_paths_.entries) {
+    if (entry.is_restored) append_endpoint(*entry.link, entry.endpoint);
+  }
+  if (!connection_) return;
+  for (const auto& path : connection_->get_state().paths) {
+    if (has_learned_endpoint(*path)) append_endpoint(path->link, *path->endpoint);
+  }
 }
 
 // A configured endpoint is replaced only by one that was alive.
@@ -295,9 +327,14 @@ void Peer::handle_handshake_result(const HandshakeResult& result, const Received
     frame.link.get_overhead_budget().charge_connection();
     frame.link.ports.select_port(frame.source, frame.is_on_alternate_port);
     const bool is_known = connection_ && connection_->owns_session(*result.session);
+    PreviousPaths answered_paths;
+    std::ranges::copy_if(inherited_paths_.entries, std::back_inserter(answered_paths.entries), [&](const auto& entry) {
+      return entry.is_restored && entry.link == &frame.link && entry.endpoint == frame.source;
+    });
     adopt_session(*result.session);
     if (!is_known) release_held_packets();
     // The responder waits for a frame, which needs a path.
+    restore_paths(answered_paths);
     if (frame.link.get_settings().is_multipoint && find_path(frame.link) == nullptr) {
       connection_->get_path_table().add_path(frame.link);
     }
@@ -439,7 +476,11 @@ TimePoint Peer::send_initiation(Link& link, std::span<const ConfiguredPath> targ
   Attempts& attempts = find_attempts(link);
   const std::optional<TrafficClass> waiting_class = get_waiting_class();
   const bool is_routine = is_reachable() && node_.now - handshake_request_time_ >= kHandshakeRequestLifetime;
+  const auto is_restored = [&](const PreviousPaths::Entry& entry) { return entry.is_restored && entry.link == &link; };
+  const bool is_restoring =
+      attempts.count < kPromptRestoreAttemptCount && std::ranges::any_of(inherited_paths_.entries, is_restored);
   const auto get_interval = [&]() -> Duration {
+    if (is_restoring) return kRestoreAttemptInterval;
     // A routine rekey leaves room for the commands on a radio.
     if (link.get_traits().is_reserved_for_commands && is_routine) return 1500ms;
     if (attempts.count < kPromptAttemptCount) return link.get_settings().is_multipoint ? 250ms : 80ms;
@@ -461,7 +502,16 @@ TimePoint Peer::send_initiation(Link& link, std::span<const ConfiguredPath> targ
   OverheadPurpose purpose = is_routine ? OverheadPurpose::kKeepalive : OverheadPurpose::kRecovery;
   if (!is_routine && attempts.count < kFirstContactAttemptCount) purpose = OverheadPurpose::kFirstContact;
   if (waiting_class) purpose = get_overhead_purpose(*waiting_class);
-  if (!link.get_overhead_budget().acquire_turn(id_, purpose)) return kNever;
+  if (is_restoring) {
+    if (!attempts.restore_turn_time) {
+      node_.restore_turn_time = std::max(node_.restore_turn_time + kRestoreTurnInterval, node_.now);
+      attempts.restore_turn_time = node_.restore_turn_time;
+    }
+    if (node_.now < *attempts.restore_turn_time) return *attempts.restore_turn_time;
+    attempts.restore_turn_time.reset();
+  } else if (!link.get_overhead_budget().acquire_turn(id_, purpose)) {
+    return kNever;
+  }
 
   const ByteView initiation = node_.sessions.get_initiation(id_, node_.now);
   const auto send = [&](const Endpoint& endpoint) { link.send_unscheduled_frame(id_, endpoint, initiation); };
@@ -473,7 +523,7 @@ TimePoint Peer::send_initiation(Link& link, std::span<const ConfiguredPath> targ
       link.ports.use_other_ports(*target.endpoint, attempts.count / 2, send);
     }
   }
-  ++attempts.count;
+  if (++attempts.count >= kMaxRestoreAttemptCount) std::erase_if(inherited_paths_.entries, is_restored);
   attempts.time = node_.now;
   return node_.now + get_interval();
 }

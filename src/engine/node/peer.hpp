@@ -30,6 +30,7 @@ struct PreviousPaths {
     Endpoint endpoint;
     bool is_configured = false;
     bool is_alive = false;
+    bool is_restored = false;  // The daemon's previous run learned it.
   };
 
   std::uint64_t peer_incarnation = 0;
@@ -64,6 +65,10 @@ class Peer {
   [[nodiscard]] PreviousPaths list_direct_paths() const;
   // For the paths that the same key had under another name. Call after update_settings.
   void inherit_paths(PreviousPaths paths);
+  [[nodiscard]] bool has_inherited_paths() const { return !inherited_paths_.entries.empty(); }
+  // Requires that there is no connection.
+  void restore_endpoint(Link& link, const Endpoint& endpoint);
+  void append_learned_endpoints(std::vector<LearnedEndpoint>& endpoints) const;
   void add_relayed_link(Link& link);
   void remove_link(const Link& link);
 
@@ -104,6 +109,7 @@ class Peer {
     const Link* link = nullptr;
     unsigned count = 0;
     TimePoint time = kDistantPast;
+    std::optional<TimePoint> restore_turn_time;  // Reserved for the next one.
   };
 
   void prefetch_state();
