@@ -71,6 +71,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | --- | --- |
 | [data-path.md](data-path.md) | How do packets pass the kernel cheaply? |
 | [speed.md](speed.md) | What limits throughput and scale? |
+| [time-breakdown.md](time-breakdown.md) | Where does the main job's time go, and how far is it from the limits? |
 | [shards.md](shards.md) | How does a gateway use several cores? |
 | [http-server.md](http-server.md) | Which server holds thousands of idle connections? |
 | [slow-clients.md](slow-clients.md) | How is memory bounded if no client may wait for another? |
