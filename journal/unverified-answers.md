@@ -30,8 +30,10 @@ no reboot or lost disk accounts. The stricter test failed 10 of its first 10,000
 
 | Runs | Fault | Fix |
 | --- | --- | --- |
-| 4 | A wiped receiver moved the marks of an epoch whose messages were still to come to a later epoch. `Kestrel-Gap` and the expired count had always had this fault. | An epoch that is still being sent keeps its marks. |
+| 4 | A wiped receiver moved the marks of an epoch whose messages were still to come to a later epoch. `Kestrel-Gap` and the expired count had [always had this fault](bugs/store-marks-moved-to-later-epoch.md). | An epoch that is still being sent keeps its marks. |
 | 4 | A restored receiver deleted a marked message that the sender had since expired, and its marks with it. | The next message has `Kestrel-Gap-Unverified`. |
 | 2 | A read-only sender skipped a delivered message that the receiver had lost, and the expiry had no mark. | That skip sets it too. |
+
+The next 6,000 runs found one more of the last kind: the sender then rebooted with its clock set back, so no record explained the skip. Any early skip of a message with an unverified lifetime is now marked.
 
 **Cost.** No frame grows unless a lifetime is unverified. An epoch with unverified downtime has up to 16 more bytes.

@@ -304,14 +304,15 @@ void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arr
   MessageRow new_row = row;
   new_row.state = RowState::kExpired;
   new_row.may_have_arrived |= may_have_arrived || row.state == RowState::kDelivered;
-  // A read-only store skips a delivered message that the receiver has lost, if its lifetime has ended.
-  if (row.state == RowState::kStored ||
-      (row.state == RowState::kDelivered && row.expiry_time <= context_.get_store_time())) {
-    new_row.is_lifetime_unverified = clock_.is_expiry_unverified(epoch, row.expiry_time);
+  if (row.state == RowState::kStored || row.state == RowState::kDelivered) {
+    // A read-only store can have skipped it in an earlier boot, by a downtime that it could not record.
+    const bool is_early = !keeps_lifetime && row.expiry_time > context_.get_store_time();
+    new_row.is_lifetime_unverified =
+        is_early ? clock_.is_lifetime_unverified(epoch) : clock_.is_expiry_unverified(epoch, row.expiry_time);
+    ++context_.counters.outbox_expired_count;
   }
   if (!keeps_lifetime) new_row.expiry_time = std::min(row.expiry_time, context_.get_store_time());
   epochs_.replace_message(epoch, row, new_row);
-  if (row.state == RowState::kStored || row.state == RowState::kDelivered) ++context_.counters.outbox_expired_count;
   // Format 1 left a pending retry at its first position, which the receiver may have skipped.
   if (row.state == RowState::kRetryPending) retry_message(epoch, new_row);
 }

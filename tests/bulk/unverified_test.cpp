@@ -89,21 +89,24 @@ TEST_F(BulkUnverifiedTest, ExpiryByAWallClockAloneStaysMarkedUntilTheRetry) {
 }
 
 TEST_F(BulkUnverifiedTest, DeliveredMessageThatAReadOnlyStoreSkipsIsMarkedToo) {
-  const MessageId id = post_message(10);
-  network_.run_for(2s, 100ms);
-  network_.set_connected(0, 1, false);
-  get_volume(0).set_fault_injector([](DiskOperation operation) {
-    return operation == DiskOperation::kWrite ? DiskOutcome::kFail : DiskOutcome::kSucceed;
-  });
-  reboot_sender(5s, 1h);
-  network_.cut_power(1);
-  network_.restart_node(1, {});
-  network_.set_connected(0, 1, true);
-  network_.run_for(15s, 100ms);
-  get_volume(0).set_fault_injector({});
-  network_.run_for(15s, 100ms);
-  EXPECT_EQ(get_info(id).state, MessageState::kExpired);
-  EXPECT_TRUE(get_info(id).is_lifetime_unverified);
+  for (const bool is_clock_set_back : {false, true}) {
+    const MessageId id = post_message(10);
+    network_.run_for(2s, 100ms);
+    network_.set_connected(0, 1, false);
+    get_volume(0).set_fault_injector([](DiskOperation operation) {
+      return operation == DiskOperation::kWrite ? DiskOutcome::kFail : DiskOutcome::kSucceed;
+    });
+    reboot_sender(5s, 1h);
+    network_.cut_power(1);
+    network_.restart_node(1, {});
+    network_.set_connected(0, 1, true);
+    network_.run_for(15s, 100ms);
+    get_volume(0).set_fault_injector({});
+    if (is_clock_set_back) reboot_sender(0s, -1h);
+    network_.run_for(15s, 100ms);
+    EXPECT_EQ(get_info(id).state, MessageState::kExpired);
+    EXPECT_TRUE(get_info(id).is_lifetime_unverified);
+  }
 }
 
 TEST_F(BulkUnverifiedTest, ExpiryThatThePeerOrTheUptimeProvesIsNotMarked) {
