@@ -1,7 +1,7 @@
 # Repeated group voice outlived the deadline of the talker's own path (WRONG116, WRONG118)
 
 **Found by** an independent tester (a model). On idle links, all 1,000 packets reached a member at 261 ms against 150, because its uplink took 350 ms (WRONG116). In an audit, 243
-packets took 800 to 1,030 ms at a member with only a satellite link (WRONG118). Those were not traced; the random test below shows the same symptom.
+packets took 800 to 1,030 ms at a member with only a satellite link. The random test below shows that symptom on a detour (WRONG118), but the audit has [a second cause](#what-remains).
 
 **Cause.** A repeat had the deadline of its two hops, unless half of a direct path's round trip was fast. A slow way back hid a fast path. A slow direct path did not count at all, so a
 detour could exceed `max_deadline_ms` where the satellite would not.
@@ -34,3 +34,13 @@ A member whose repeated speech has been late for 1.5 s now asks for its own copi
 **Cost.** Two bytes in each repeat, and the pings. Ten other multicast scenarios did not change beyond the noise (12 seeds, with the table's third row). A member that needs its own copies loses about two of its round trips of speech first.
 
 **Tests.** `GroupAsymmetryTest` and `GroupRepeatTest.AListenerWithASlowWayBackGetsItsOwnCopies`.
+
+## What remains
+
+After the fix, `audit.run --drones 1 --vehicles 4 --duration 200 --fault-interval 4 --faults foreign_queue satellite_only kill --seed 70108` had no packet late beside a fast link, but 324 of up to 928 ms against 800.
+All but one fell in 8 s in which the talker had only LTE, behind another program's queue of 450 ms, and the member only the satellite. The two hops were then the only route, and took about 800 ms.
+
+[P2](../../docs/promises.md#p2-never-late) keeps packets flowing while half of the round trip is within `max_deadline_ms`, and admits a higher age on an asymmetric route. The audit's checker does not.
+The nodes cannot tell that route from one of 100 ms forward and 550 ms back before the same rise, on which the packets are 600 ms old and must be delivered. Nobody else has checked this argument.
+
+By the code, status does not show this either: a peer's guaranteed age covers only its own paths, and not the two hops of its repeats.
