@@ -1,5 +1,7 @@
 #include "api/bulk_routes.hpp"
 
+#include "api/event_log.hpp"
+
 #include "api/snapshot.hpp"
 
 namespace kestrel {
@@ -149,6 +151,18 @@ Operation prepare_redirect(const RouteRequest& request) {
       [source, target](BulkService& bulk) { return bulk.redirect_messages(source, target).map(make_count_response); };
 }
 
+std::string describe_action(std::string_view name, const RouteRequest& request) {
+  std::string text = fmt::format("bulk {}", name);
+  for (const auto& [key, value] : request.arguments) text += fmt::format(" {}={:?}", key, value);
+  return text;
+}
+
+// `response` is from make_count_response.
+void log_action(EventLog& events, const std::string& action, const HttpResponse& response) {
+  events.add_event(EventKind::kAction, Topic::kBulk,
+                   fmt::format("{}: count={}", action, Json::parse(response.body).at("count").dump()));
+}
+
 }  // namespace
 
 HttpResponse make_bulk_error_response(const BulkError& error) {
@@ -159,7 +173,8 @@ HttpResponse make_bulk_error_response(const BulkError& error) {
   return response;
 }
 
-BulkRoutes::BulkRoutes(BulkService* bulk, std::shared_ptr<TaskQueue> task_queue) : bulk_(bulk), pool_(task_queue) {
+BulkRoutes::BulkRoutes(BulkService* bulk, EventLog& events, std::shared_ptr<TaskQueue> task_queue)
+    : bulk_(bulk), events_(events), pool_(task_queue) {
   if (bulk) inbox_reader_.emplace(*bulk, pool_, std::move(task_queue));
 }
 
@@ -182,16 +197,21 @@ void BulkRoutes::add_routes(Router& router) {
 
 void BulkRoutes::add_operation(Router& router, std::string method, std::string_view pattern,
                                Operation (*prepare_operation)(const RouteRequest&), BodyUse body_use) {
+  constexpr std::string_view kManagementPrefix = "/v1/bulk/";
+  const bool is_action = method == "POST" && pattern.starts_with(kManagementPrefix);
+  const std::string action_name(is_action ? pattern.substr(0, pattern.find('?')).substr(kManagementPrefix.size()) : "");
   router.add_route(
       std::move(method), pattern,
-      [this, prepare_operation](const RouteRequest& request) {
+      [this, prepare_operation, action_name](const RouteRequest& request) {
         check_service();
         const std::size_t body_size = request.exchange->get_request().body.size();
         pool_.submit_job(
             *request.exchange,
-            [&bulk = *bulk_, operation = prepare_operation(request),
+            [&bulk = *bulk_, &events = events_, operation = prepare_operation(request),
+             action = action_name.empty() ? "" : describe_action(action_name, request),
              exchange = std::weak_ptr(request.exchange)]() -> Task {
               auto result = operation(bulk);
+              if (result && !action.empty()) log_action(events, action, *result);
               return [exchange,
                       response = result ? std::move(*result) : make_bulk_error_response(result.error())]() mutable {
                 send_response(exchange, std::move(response));

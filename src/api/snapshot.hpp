@@ -48,6 +48,7 @@ class Snapshot {
   BulkStatus bulk;
   DaemonStatus daemon;
   Duration uptime{};
+  std::uint64_t event_revision = 0;
 
  private:
   std::unordered_map<std::string_view, const NodeView*> nodes_by_name_;
@@ -59,7 +60,9 @@ Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer);
 Json encode_bulk_usage(const BulkUsage& usage);
 // The standing of the four promises.
 Json encode_promises(const Snapshot& snapshot);
-// What needs the operator's attention now, most severe first. Equal problems of several nodes are one entry.
+// Everything that needs the operator's attention now, with one entry for each peer or link.
+std::vector<Problem> list_problems(const Snapshot& snapshot);
+// The same, most severe first. Equal problems of several nodes are one entry.
 Json encode_alerts(const Snapshot& snapshot);
 
 // The Prometheus text format. Every label value is a configured name or an enumerator.

@@ -1,6 +1,7 @@
 #include <cmath>
 #include <set>
 
+#include "api/event.hpp"
 #include "api/snapshot.hpp"
 
 namespace kestrel {
@@ -200,8 +201,10 @@ std::string format_status_json(const Snapshot& snapshot) {
   const EngineStatus& engine = snapshot.engine;
   std::string text = format_json({{"name", engine.name},
                                   {"version", KESTREL_VERSION},
+                                  {"time_ms", read_event_time().time_since_epoch().count()},
                                   {"uptime_ms", encode_milliseconds(snapshot.uptime)},
                                   {"config_digest", snapshot.daemon.config_digest},
+                                  {"event_revision", snapshot.event_revision},
                                   {"promises", encode_promises(snapshot)},
                                   {"alerts", encode_alerts(snapshot)},
                                   {"links", encode_links(engine)},

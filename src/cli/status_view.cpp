@@ -325,7 +325,10 @@ Rows list_alerts(const Json& alerts) {
   Rows rows;
   for (auto alert = alerts.begin(); alert != alerts.end(); ++alert) {
     const std::string severity = get_text(*alert, "severity");
-    rows.push_back({{severity, get_state_style(severity)}, describe_alert(*alert)});
+    const Json& duration = alert->at("duration_ms");
+    rows.push_back(
+        {{severity, get_state_style(severity)},
+         describe_alert(*alert) + (duration.is_null() ? "" : fmt::format(" (for {})", format_time(duration)))});
     const auto next = std::next(alert);
     if (next == alerts.end() || next->at("remedy") != alert->at("remedy")) {
       rows.push_back({"", "remedy: " + get_text(*alert, "remedy")});
@@ -353,9 +356,9 @@ Rows list_store(const Json& status) {
 
 }  // namespace
 
-std::string describe_alert(const Json& alert) {
+std::string describe_alert(const Json& alert, std::size_t max_name_count) {
   const Json& subjects = alert.at(alert.at("peers").empty() ? "links" : "peers");
-  return (subjects.empty() ? "" : format_names(subjects) + ": ") + get_text(alert, "message");
+  return (subjects.empty() ? "" : format_names(subjects, max_name_count) + ": ") + get_text(alert, "message");
 }
 
 std::string format_node_status(const Json& status, const StatusViewOptions& options) {

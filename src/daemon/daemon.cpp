@@ -75,7 +75,7 @@ class Daemon {
   DataPlane data_plane_;
   LinkManager link_manager_;
   LanManager lan_manager_{loop_, std::bind_front(&DataPlane::set_lan_device, &data_plane_)};
-  FleetService fleet_{std::bind_front(&DataPlane::request_fleet_sample, &data_plane_)};
+  FleetService fleet_{std::bind_front(&DataPlane::request_fleet_sample, &data_plane_), config_.node.state_directory};
   DnsResolver dns_resolver_;
   DnsAddresses dns_addresses_;
   std::shared_ptr<const Config> published_config_;
@@ -146,7 +146,6 @@ Result<> Daemon::start() {
   data_plane_.start(*published_config_, *bulk_, file_channel_);
   endpoint_file_.start(std::bind_front(&DataPlane::restore_endpoints, &data_plane_));
   publish_daemon_status();
-  fleet_.start();
   link_manager_.update_config(config_);
   link_manager_.refresh_links();
   lan_manager_.update_config(config_);
@@ -154,6 +153,7 @@ Result<> Daemon::start() {
 
   files_.emplace(file_channel_, *bulk_, get_file_settings(config_),
                  [](std::string_view text) { spdlog::info("files: {}", text); });
+  fleet_.start(*bulk_, std::bind_front(&FileService::list_problems, &*files_));
   auto api = ApiServer::start(
       {config_.node.control_socket, config_.node.dashboard,
        std::bind_front(&FileService::handle_readable_stream, &*files_), config_.node.state_directory,
@@ -208,6 +208,8 @@ void Daemon::handle_signal() {
   const Result<> result = reload_config();
   is_reload_refused_ = !result;
   publish_daemon_status();
+  fleet_.get_event_log().add_event(EventKind::kAction, Topic::kDaemon,
+                                   result ? "the configuration was reloaded" : "a reload was refused");
   if (result) {
     spdlog::info("reloaded {}", config_path_.native());
   } else {

@@ -73,9 +73,10 @@ void report_incoming_streams(const PeerStatus& peer, ProblemTracker& tracker) {
     const char* message = state == VideoState::kDegraded ? "video from it is often frozen, because frames are missing"
                           : has_recent_packets(stream)   ? "video from it has stopped: only incomplete frames arrive"
                                                          : "video from it has stopped";
-    tracker.report_problem({Topic::kVideo, peer.name, "from " + stream.destination, Severity::kWarning, message,
-                            peer.is_connected ? get_incoming_stream_remedy(peer, stream) : kLostPeerRemedy},
-                           state == VideoState::kStopped ? kStoppedStreamTiming : kDegradedStreamTiming);
+    tracker.report_problem(
+        {Topic::kVideo, peer.name, "from " + stream.destination, Severity::kWarning, message,
+         peer.is_connected ? get_incoming_stream_remedy(peer, stream) : kLostPeerRemedy, "", "", stream.frame_age},
+        state == VideoState::kStopped ? kStoppedStreamTiming : kDegradedStreamTiming);
   }
 }
 
@@ -106,7 +107,7 @@ void report_dead_paths(const PeerStatus& peer, const LinkLabels& labels, Problem
   }
   std::erase_if(dead_links, [&](std::string_view name) { return live_links.contains(name); });
   if (dead_links.empty()) return;
-  tracker.report_problem({Topic::kLink, peer.name, "", Severity::kWarning,
+  tracker.report_problem({Topic::kLink, peer.name, "paths", Severity::kWarning,
                           fmt::format("no answer on {}; commands use {}", fmt::join(dead_links, ", "),
                                       fmt::join(command_links.empty() ? live_links : command_links, ", ")),
                           "check the coverage, the antennas and the modems of those links at both ends"},
@@ -118,7 +119,7 @@ void report_dead_paths(const PeerStatus& peer, const LinkLabels& labels, Problem
 Problem describe_lost_contact(const std::string& peer_name, Contact contact) {
   Problem problem{Topic::kPeer,
                   peer_name,
-                  "",
+                  "contact",
                   Severity::kFailing,
                   contact == Contact::kLost ? "contact lost on every link" : "stopped answering",
                   kLostPeerRemedy};

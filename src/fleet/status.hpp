@@ -14,13 +14,21 @@ inline constexpr std::array<std::string_view, 6> kTopicNames = {"peer", "command
 enum class Severity : std::uint8_t { kFailing, kWarning };
 inline constexpr std::array<std::string_view, 2> kSeverityNames = {"failing", "warning"};
 
+// Identifies a problem from one sample to the next.
+using ProblemKey = std::tuple<Topic, std::string, std::string, std::string>;
+
 struct Problem {
   Topic topic{};
-  std::string node;  // The peer concerned, or empty.
-  std::string subject;
+  std::string node;     // The peer concerned, or empty.
+  std::string subject;  // Tells the problems of one node and topic apart. If it is empty, the message does.
   Severity severity = Severity::kWarning;
   std::string message;  // Names neither the node nor any figure, so that equal problems of many nodes are one alert.
   std::string_view remedy;
+  std::string detail;       // The figures.
+  std::string link;         // The local link concerned, or empty.
+  Duration min_duration{};  // It is known to have lasted this long already.
+
+  [[nodiscard]] ProblemKey get_key() const { return {topic, node, link, subject.empty() ? message : subject}; }
 };
 
 // kUnanswered lasts until the peer's packets show whether one direction has failed, or both.
@@ -47,6 +55,8 @@ struct NodeView {
 struct FleetStatus {
   std::vector<NodeView> nodes;  // The peers.
   std::vector<Problem> problems;
+  // Of every problem of the node, and not only of those above.
+  std::map<ProblemKey, std::chrono::steady_clock::time_point> problem_start_times;
   HostDropCounts host_drops{};
   std::array<bool, kHostDropNames.size()> has_recent_host_drops{};
   std::uint64_t late_write_count = 0;  // Real-time packets whose write to the host ended after their deadline.

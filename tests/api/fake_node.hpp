@@ -7,6 +7,8 @@
 #include <atomic>
 #include <mutex>
 
+#include "../support/temporary_directory.hpp"
+#include "api/event_log.hpp"
 #include "api/server.hpp"
 #include "fleet/fleet_monitor.hpp"
 
@@ -98,6 +100,8 @@ class FakeNode final : public NodeBackend, public FleetBackend {
     return fleet_status_;
   }
 
+  EventLog& get_event_log() override { return events_; }
+
   // Each snapshot has more video than the previous one, and more voice from drone-3 that took 320 ms.
   void request_status(std::function<void(EngineStatus)> callback) override {
     const std::lock_guard lock(mutex_);
@@ -163,6 +167,8 @@ class FakeNode final : public NodeBackend, public FleetBackend {
     return peer == status_.peers.end() ? std::nullopt : std::optional(*peer);
   }
 
+  TemporaryDirectory directory_;
+  EventLog events_{{directory_.get_path("events.jsonl")}};
   std::mutex mutex_;
   EngineStatus status_ = make_fleet_status();
   std::function<void(EngineStatus)> paused_callback_;

@@ -49,6 +49,23 @@ TEST_F(DaemonCommandTest, StatusOfOnePeerGivesReasons) {
   EXPECT_EQ(run_command({"status", "absent"}).error, "no peer is named \"absent\"\n");
 }
 
+TEST_F(DaemonCommandTest, EventsAreSelectedByAgeAndPrintedAsText) {
+  const EventTime now = read_event_time();
+  node.get_event_log().add_event({.time = now - 25h, .message = "old\x1b[2J"});
+  node.get_event_log().add_event(
+      {now - 80min, EventKind::kCleared, Topic::kPeer, "lost", Severity::kFailing, {"a", "b"}, {}, 16s});
+  const std::string text = run_command({"events"}).output;
+  EXPECT_THAT(
+      text, ContainsRegex("daemon +old[^\n]*\n[-0-9]{10} [:0-9]{8} [-+][0-9]{4} +ended +a, b: lost .lasted 16 s.\n$"));
+  EXPECT_THAT(text, testing::Not(HasSubstr("\x1b")));
+  for (const auto& [since, count] : {std::pair{"90s", 0}, {"1h", 0}, {"1h30m", 1}, {"1d", 1}, {"36500d", 2}}) {
+    EXPECT_EQ(std::ranges::count(run_command({"events", "--since", since, "--json"}).output, '\n'), count) << since;
+  }
+  for (const char* since : {"", "5", "h", "-1h", "1.5h", "1h ", "1w", "36501d", "99999999999999999999s"}) {
+    EXPECT_EQ(run_command({"events", "--since", since}).exit_status, 2) << since;
+  }
+}
+
 TEST_F(DaemonCommandTest, ControlCharactersNeverReachTerminal) {
   const std::string text = "a\x1b]0;title\x07\xc2\x9b\xff";
   node.modify_status([&](EngineStatus& engine) {
