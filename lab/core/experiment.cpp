@@ -161,7 +161,7 @@ class Experiment::Implementation {
     const LabTime now = queue.get_time();
     if (now >= topology.scenario.duration) return;
     for (const MediumState& medium : fleet.media) {
-      recorder.get_series(kLinkStateChart, medium.get_spec().name + ".up", Aggregation::kMean)
+      recorder.get_series(kLinkStateChart, medium.get_spec().name + ".up", Aggregation::kLevel)
           .add_sample(now, medium.compute_working_ratio());
     }
     queue.schedule_event(now + kLinkSampleInterval, [this] { sample_link_states(); });

@@ -15,6 +15,7 @@ struct Series {
   std::string chart;  // Series with one unit share a chart.
   std::string name;
   std::vector<double> values;
+  std::vector<std::pair<LabTime, double>> changes;  // Of a value that stays constant between them. Otherwise empty.
 };
 
 // The events of one instant, with the packets, or for video the frames, that were sent from then to the next event.
