@@ -69,14 +69,25 @@ void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
     if (status.offered_rate_kbit < (is_known ? kStoppedRateKbit : kMinStreamRateKbit)) continue;
     if (!is_known && outgoing_streams_.size() == kMaxStreamCount) continue;
     OutgoingStream& stream = outgoing_streams_.try_emplace(destination, StreamSummary{destination}).first->second;
+    if (!is_known) {
+      const auto source = parse_endpoint(std::string_view(status.flow).substr(0, status.flow.find(' ')));
+      stream.span = {source.value_or(Endpoint{}).address, now, now};
+    }
+    // The rate of a flow that has ended takes many seconds to decay.
+    if (std::exchange(stream.rate_kbit, status.offered_rate_kbit) <= status.offered_rate_kbit) {
+      stream.span.end_time = now;
+    }
     stream.offer_time = offered_.time;
     stream.summary.cause = std::max(stream.summary.cause, get_stream_cause(status));
   }
+  std::vector<StreamSpan*> spans;
   for (auto& [destination, stream] : outgoing_streams_) {
     StreamSummary& summary = stream.summary;
     // Without a session the engine lists no stream, although the encoder may run.
     if (!peer.is_connected && now - offered_.time < kStopTimeout) stream.offer_time = offered_.time;
     const bool has_input = now - stream.offer_time < kStopTimeout;
+    stream.span.is_silent = !has_input;
+    spans.push_back(&stream.span);
     summary.is_stopped = !has_input || !peer.is_connected || now - acknowledged_.time >= kStopTimeout;
     if (!has_input) {
       summary.cause = StreamCause::kNoInput;
@@ -86,7 +97,10 @@ void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
       summary.cause = StreamCause::kNotArriving;
     }
   }
-  std::erase_if(outgoing_streams_, [&](const auto& entry) { return now - entry.second.offer_time >= kStreamLifetime; });
+  mark_replaced_streams(spans);
+  std::erase_if(outgoing_streams_, [&](const auto& entry) {
+    return entry.second.span.is_replaced || now - entry.second.offer_time >= kStreamLifetime;
+  });
 }
 
 std::vector<StreamSummary> StreamMonitor::list_outgoing_streams() const {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "engine/status.hpp"
+#include "engine/stream_span.hpp"
 #include "fleet/counter_activity.hpp"
 
 namespace kestrel {
@@ -54,6 +55,8 @@ class StreamMonitor {
   struct OutgoingStream {
     StreamSummary summary;
     TimePoint offer_time = kDistantPast;
+    StreamSpan span;
+    double rate_kbit = 0;
   };
 
   CounterActivity offered_;

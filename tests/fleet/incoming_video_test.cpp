@@ -30,7 +30,7 @@ class IncomingVideoTest : public testing::TestWithParam<Format> {
       ++timestamp_;
       for (int packet_index = 0; packet_index < kPacketsPerFrame; ++packet_index) {
         const Bytes payload = make_payload(index % kFrameRate == 0, packet_index);
-        if (is_delivered(index % kFrameRate, packet_index)) deliver_datagram(5600, payload);
+        if (is_delivered(index % kFrameRate, packet_index)) deliver_datagram(stream_port, payload);
       }
       if (index >= 6 * kFrameRate) states.push_back(judge_incoming_video(get_status()));
     }
@@ -51,6 +51,7 @@ class IncomingVideoTest : public testing::TestWithParam<Format> {
   }
 
   TimePoint now;
+  std::uint16_t stream_port = 5600;
 
  private:
   Bytes make_payload(bool is_keyframe, int packet_index) {
@@ -114,11 +115,22 @@ TEST_P(IncomingVideoTest, FewCompleteFramesAreADegradedStreamUntilAllArrive) {
 }
 
 TEST_P(IncomingVideoTest, FlowingStreamDoesNotHideAStoppedOne) {
+  run_stream(keep_all);
   for (int index = 0; index < 20; ++index) deliver_datagram(5602, Bytes(1000));
   EXPECT_EQ(judge_incoming_video(get_status()), VideoState::kFlowing);
   EXPECT_THAT(run_stream(keep_all), Each(VideoState::kStopped));
+  stream_port = 40'000;
+  EXPECT_THAT(run_stream(keep_all), Each(VideoState::kStopped));
   now += kStreamLifetime - 1s;
   EXPECT_THAT(run_stream(keep_all), Each(VideoState::kFlowing));
+}
+
+TEST_P(IncomingVideoTest, StreamThatMovesToAnotherPortHasNotStopped) {
+  for (const std::uint16_t port : {5600, 40'000, 40'002, 5600}) {
+    stream_port = port;
+    EXPECT_THAT(run_stream(keep_all), Each(VideoState::kFlowing)) << "port " << port;
+    EXPECT_EQ(get_status().incoming_streams.size(), 1);
+  }
 }
 
 TEST_P(IncomingVideoTest, StrayPacketsAreNoStreamAndEvictNone) {

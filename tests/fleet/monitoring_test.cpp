@@ -89,6 +89,18 @@ TEST_F(MonitoringTest, EndedStreamStopsAlerting) {
   EXPECT_THAT(list_problems(), IsEmpty());
 }
 
+TEST_F(MonitoringTest, OutgoingStreamThatMovesToAnotherPortHasNotStopped) {
+  peer.streams.push_back({.flow = "10.99.0.2:40000 > 10.99.0.1:41000", .offered_rate_kbit = 4000});
+  for (int step = 0; step < 200; ++step) {
+    peer.streams[0].offered_rate_kbit *= 0.95;
+    run_for(100ms);
+    ASSERT_THAT(list_problems(), IsEmpty()) << "step " << step;
+  }
+  has_input = false;
+  run_for(3s);
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("its encoder sends nothing")));
+}
+
 TEST_F(MonitoringTest, RemedyForMissingVideoFollowsWhatTheReceiverKnows) {
   peer.streams.clear();
   peer.paths = {{.link_name = "mesh", .state = PathState::kAlive, .answer_age = 1s}};

@@ -9,6 +9,7 @@ constexpr double kBytesPerKbit = 125;
 constexpr Duration kMaxBoundaryInterval = 1s;
 // One long outage must not count against the stream for long after its end.
 constexpr Duration kMaxCountedInterval = 1s;
+constexpr Duration kReviewInterval = 100ms;
 
 }  // namespace
 
@@ -23,22 +24,35 @@ void DeliveryMeter::add_video_packet(const PacketInfo& packet, TimePoint now) {
                                                   ? fragment_destination_
                                                   : Endpoint{packet.key.destination, packet.key.destination_port};
   if (packet.is_first_fragment) fragment_destination_ = destination;
-  if (destination) find_or_add_stream(*destination, now).add_packet(packet, now);
+  if (destination) find_or_add_stream(packet.key.source, *destination, now).add_packet(packet, now);
+  if (streams_.size() > 1 && now >= review_time_) erase_replaced_streams(now);
 }
 
-DeliveryMeter::Stream& DeliveryMeter::find_or_add_stream(const Endpoint& destination, TimePoint now) {
+void DeliveryMeter::erase_replaced_streams(TimePoint now) {
+  review_time_ = now + kReviewInterval;
+  std::vector<StreamSpan*> spans;
+  for (Stream& stream : streams_) {
+    stream.span.is_silent = now - stream.span.end_time > kMaxBoundaryInterval;
+    if (stream.is_video) spans.push_back(&stream.span);
+  }
+  mark_replaced_streams(spans);
+  std::erase_if(streams_, [](const Stream& stream) { return stream.span.is_replaced; });
+}
+
+DeliveryMeter::Stream& DeliveryMeter::find_or_add_stream(const IpAddress& source, const Endpoint& destination,
+                                                         TimePoint now) {
   const auto stream = std::ranges::find(streams_, destination, &Stream::destination);
   if (stream != streams_.end()) return *stream;
   if (streams_.size() == kMaxStreamCount) {
     streams_.erase(std::ranges::min_element(
-        streams_, {}, [](const Stream& other) { return std::pair(other.is_video, other.packet_time); }));
+        streams_, {}, [](const Stream& other) { return std::pair(other.is_video, other.span.end_time); }));
   }
-  return streams_.emplace_back(Stream{.destination = destination, .packet_time = now, .frame_time = now});
+  return streams_.emplace_back(Stream{.destination = destination, .span = {source, now, now}, .frame_time = now});
 }
 
 void DeliveryMeter::Stream::add_packet(const PacketInfo& packet, TimePoint now) {
   const MediaInfo info = parser.parse_packet(packet);
-  packet_time = now;
+  span.end_time = now;
   bytes.add_value(static_cast<double>(packet.payload.size()), now);
   is_video =
       is_video || info.format != MediaFormat::kOpaque || bytes.get_rate(now) >= kMinStreamRateKbit * kBytesPerKbit;
@@ -69,9 +83,9 @@ void DeliveryMeter::Stream::count_frame(TimePoint now) {
 void DeliveryMeter::fill_status(PeerStatus& status, TimePoint now) const {
   status.received_delays = delays_;
   for (const Stream& stream : streams_) {
-    if (!stream.is_video || now - stream.packet_time >= kStreamLifetime) continue;
+    if (!stream.is_video || now - stream.span.end_time >= kStreamLifetime) continue;
     const double total_seconds = stream.total_seconds.get_sum(stream.frame_time);
-    const bool has_frames = stream.packet_time - stream.boundary_time <= kMaxBoundaryInterval;
+    const bool has_frames = stream.span.end_time - stream.boundary_time <= kMaxBoundaryInterval;
     status.incoming_streams.push_back(
         {.destination = format_endpoint(stream.destination),
          .rate_kbit = stream.bytes.get_rate(now) / kBytesPerKbit,
@@ -79,7 +93,7 @@ void DeliveryMeter::fill_status(PeerStatus& status, TimePoint now) const {
          .frozen_ratio =
              has_frames && total_seconds > 0 ? stream.frozen_seconds.get_sum(stream.frame_time) / total_seconds : 0,
          .frame_age = now - stream.frame_time,
-         .packet_age = now - stream.packet_time});
+         .packet_age = now - stream.span.end_time});
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "base/averages.hpp"
 #include "engine/status.hpp"
+#include "engine/stream_span.hpp"
 #include "traffic/media_parser.hpp"
 
 namespace kestrel {
@@ -24,7 +25,7 @@ class DeliveryMeter {
     void count_frame(TimePoint now);
 
     Endpoint destination;  // It survives a restart of the encoder, which the source port does not.
-    TimePoint packet_time;
+    StreamSpan span;
     TimePoint frame_time;  // Of the last complete frame, or else of the first packet.
     TimePoint boundary_time = kDistantPast;
     MediaParser parser;
@@ -39,10 +40,12 @@ class DeliveryMeter {
     DecayingSum frozen_seconds{kTimeConstant};
   };
 
-  Stream& find_or_add_stream(const Endpoint& destination, TimePoint now);
+  Stream& find_or_add_stream(const IpAddress& source, const Endpoint& destination, TimePoint now);
+  void erase_replaced_streams(TimePoint now);
 
   std::array<DelayTotals, kRealTimeClassCount> delays_{};
   std::vector<Stream> streams_;
+  TimePoint review_time_ = kDistantPast;
   std::optional<Endpoint> fragment_destination_;  // Of the last first fragment. Later ones have no port.
 };
 
