@@ -43,6 +43,22 @@ void KeptFiles::load_directory(const std::string& path) try {
   log_error(fmt::format("cannot read the sent files in {:?}: {:?}", path, error.what()));
 }
 
+void KeptFiles::load_tree(const std::string& path) try {
+  const FileDescriptor directory = open_directory_beneath(context_.root, path);
+  visit_entries(directory, [&](const std::string& name) {
+    if (context_.stop_token.stop_requested()) throw OperationStopped();
+    if (name == kKeepDirectoryName) load_directory(path + "/" + name);
+    if (name.starts_with('.') || path.size() > kMaxNameComponentBytes + kMaxFileNameBytes) return true;
+    if (const auto status = find_entry(directory, name); status && S_ISDIR(status->st_mode)) {
+      load_tree(path + "/" + name);
+    }
+    return true;
+  });
+} catch (const FileError&) {
+  // `path` is a file, or a directory from which this daemon cannot have sent any.
+  return;
+}
+
 void KeptFiles::load_segment(const std::string& path, std::vector<Segment*>& loaded_segments) try {
   const KeptSegment open_segment(context_.root, path);
   const Manifest manifest = open_segment.read_manifest();
@@ -108,10 +124,11 @@ void KeptFiles::erase_deleted_segments() {
 }
 
 void KeptFiles::keep_files(const std::string& peer, std::span<const ReleasedFile> files) {
-  if (context_.keep_duration == Duration{}) return;
   update_clock_offset();
   Admission admission{peer};
-  for (const ReleasedFile& source : files) admit_file(source, admission);
+  for (const ReleasedFile& source : files) {
+    if (context_.keep_duration > Duration{} || source.is_lost()) admit_file(source, admission);
+  }
   for (const auto& [key, candidates] : admission.candidates) {
     try {
       for (std::span rest(candidates); !rest.empty();) {
@@ -146,9 +163,8 @@ void KeptFiles::admit_file(const ReleasedFile& source, Admission& admission) try
   if (!admission.budgets.contains(device)) {
     admission.budgets.emplace(device, KeepBudget(read_file_system_status(directory), get_evictable_usage(device)));
   }
-  if (!admission.budgets.at(device).can_keep(file.has_other_link ? DiskUsage{} : DiskUsage{file.allocated_bytes, 1})) {
-    throw FileError("free space is short");
-  }
+  const DiskUsage usage = file.has_other_link ? DiskUsage{} : DiskUsage{file.allocated_bytes, 1};
+  if (!source.is_lost() && !admission.budgets.at(device).can_keep(usage)) throw FileError("free space is short");
   if (!admission.keep_paths.contains(path)) {
     admission.keep_paths.emplace(path, create_keep_directory(context_.root, path, admission.sync_batch));
   }

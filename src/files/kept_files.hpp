@@ -17,6 +17,8 @@ struct ReleasedFile {
   SentFile sent;
   FileId version_id{};
   LedgerPosition position;  // Its count is 0 if the peer no longer has the file.
+
+  [[nodiscard]] bool is_lost() const { return position.release_count == 0; }
 };
 
 // No method throws FileError unless it says so. They log the error, and try again later.
@@ -24,15 +26,19 @@ class KeptFiles {
  public:
   static constexpr Duration kStepInterval = 1s;
   static constexpr Duration kRetryInterval = 10s;
+  static constexpr Duration kLinkCheckInterval = 1min;
 
   // `context.root` must be open.
   explicit KeptFiles(const OutboxContext& context);
 
   // Makes the known segments of the keep directory `path` equal to those on the disk.
   void load_directory(const std::string& path);
+  // Loads each keep directory at or below `path`, which no peer's outbox scans.
+  void load_tree(const std::string& path);
   // Call it when `context.peers` has changed.
   void update_owners();
-  // Moves each file out of the outbox, unless it has changed or there is no space for it.
+  // Moves each file out of the outbox, unless it has changed or there is no space for it. One that the peer has lost
+  // is moved whatever the space and the keep duration, because only its segment records that it is a possible repeat.
   void keep_files(const std::string& peer, std::span<const ReleasedFile> files);
   // Returns when to call it again.
   TimePoint run_step();
@@ -82,8 +88,10 @@ class KeptFiles {
     dev_t device = 0;
     Duration clock_offset{};  // Of its wall times from the monotonic clock.
     FileSet present_files;
-    FileSet postponed_files;         // Until retry_time, because they are in use or have failed.
-    DiskUsage usage;                 // Of the present files without another link.
+    FileSet postponed_files;  // Until retry_time, because they are in use or have failed.
+    DiskUsage usage;          // Of the present files without another link.
+    // By index, the bytes in `usage` of each file whose other links have all been deleted, or are kept files.
+    std::map<std::size_t, std::uint64_t> last_link_bytes;
     TimePoint oldest_time = kNever;  // Of the present files that are not postponed.
     TimePoint retry_time = kNever;
     TimePoint confirmation_time = kDistantPast;  // The peer had every file at or after this time.
@@ -156,6 +164,8 @@ class KeptFiles {
   void delete_files_until(Segment& segment, TimePoint time, const std::function<bool()>& should_continue);
   // Returns false if more files are due.
   bool delete_expired_files(TimePoint now);
+  // No event reports the deletion of a file's other link, after which the kept one holds the space.
+  void update_link_usage();
   void evict_files(dev_t device, std::uint64_t needed_bytes);
   [[nodiscard]] DiskUsage get_evictable_usage(dev_t device) const;
   void save_header(Segment& segment);
@@ -170,6 +180,7 @@ class KeptFiles {
   Duration clock_offset_ = kDistantPast.time_since_epoch();
   FileDescriptor inotify_;
   TimePoint step_time_ = kDistantPast;
+  TimePoint link_check_time_ = kDistantPast;
   std::set<std::string> logged_errors_;
 };
 

@@ -25,6 +25,7 @@ TimePoint KeptFiles::run_step() {
     segment.retry_time = kNever;
     check_postponed_files(segment, std::exchange(segment.postponed_files, {}));
   }
+  if (now >= link_check_time_) update_link_usage();
   for (const dev_t device : devices) evict_files(device, 0);
   step_time_ = delete_expired_files(now) ? now + kStepInterval : now;
   erase_deleted_segments();
@@ -61,6 +62,7 @@ void KeptFiles::check_postponed_files(Segment& segment, FileSet files) {
 }
 
 void KeptFiles::free_space(dev_t device, std::uint64_t size) {
+  update_link_usage();
   evict_files(device, size);
   erase_deleted_segments();
 }
@@ -111,6 +113,7 @@ void KeptFiles::visit_file(Entry entry, const std::function<Outcome(const Entry&
   }
   if (outcome != Outcome::kGone) return;
   segment.present_files.reset(entry.index);
+  if (const auto node = segment.last_link_bytes.extract(entry.index)) segment.usage.size -= node.mapped();
   if (!entry.file.has_other_link) {
     segment.usage -= {entry.file.allocated_bytes, 1};
   } else if (const auto count = link_counts_.find({entry.status.st_dev, entry.status.st_ino});
@@ -188,6 +191,24 @@ bool KeptFiles::delete_expired_files(TimePoint now) {
     if (count >= kMaxDeletionCount) return false;
   }
   return true;
+}
+
+void KeptFiles::update_link_usage() {
+  link_check_time_ = context_.read_time() + kLinkCheckInterval;
+  const auto is_linked = [](std::size_t, const KeptFile& file) { return file.has_other_link; };
+  const auto update_usage = [&](const Entry& entry) {
+    Segment& segment = entry.segment;
+    const std::uint64_t link_count = std::max<std::uint64_t>(entry.status.st_nlink, 1);
+    if (const auto node = segment.last_link_bytes.extract(entry.index)) segment.usage.size -= node.mapped();
+    if (link_count == 1 || link_count <= count_kept_links(entry.status)) {
+      segment.usage.size += segment.last_link_bytes[entry.index] = get_allocated_bytes(entry.status) / link_count;
+    }
+    return Outcome::kStays;
+  };
+  for (auto& [path, segment] : segments_) {
+    // The usage has an inode only for each file that was kept without another link.
+    if (segment.usage.inode_count < segment.present_files.count()) visit_files(segment, is_linked, update_usage);
+  }
 }
 
 void KeptFiles::evict_files(dev_t device, std::uint64_t needed_bytes) {

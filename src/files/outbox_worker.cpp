@@ -155,7 +155,8 @@ void OutboxWorker::scan_peers() {
   if (settings_.outbox_directory.empty()) return;
   try {
     if (root_.is_open() && !root_.is_file_at(settings_.outbox_directory.c_str())) close_outbox();
-    if (!root_.is_open()) open_outbox();
+    const bool is_new_root = !root_.is_open();
+    if (is_new_root) open_outbox();
     const auto request_scan = [&](const std::string& peer) {
       outboxes_.try_emplace(peer, context_, *kept_files_, peer).first->second.request_scan(kDistantPast);
     };
@@ -170,6 +171,9 @@ void OutboxWorker::scan_peers() {
       } else if (!name.starts_with('.') && name != "lost+found") {
         if (unknown_names_.size() < kMaxUnknownNameCount) unknown_names_.push_back(name);
         if (unaddressed_file_.empty()) unaddressed_file_ = find_regular_file(root_, name);
+        if (is_new_root || std::ranges::find(previous_names, name) == previous_names.end()) {
+          kept_files_->load_tree(name);
+        }
       }
       return true;
     });

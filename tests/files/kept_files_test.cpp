@@ -84,6 +84,18 @@ TEST_F(KeptFilesTest, DeletesTheFilesOfARemovedPeerAfterTheDuration) {
   EXPECT_TRUE(wait_for_deletion(3s));
 }
 
+TEST_F(KeptFilesTest, DeletesTheFilesBelowTheDirectoryOfARemovedPeerAfterARestart) {
+  context.keep_duration = 10s;
+  send_file("card/a", "first");
+  fs::rename(keep_directory, source / "card" / kKeepDirectoryName);
+  set_peers({});
+  restart_sender();
+  kept_files->load_tree("post");
+  EXPECT_EQ(kept_files->get_usage().inode_count, 1U);
+  for (const TimePoint end_time = now + 12s; now < end_time; now += step_duration) kept_files->run_step();
+  EXPECT_TRUE(fs::is_empty(source / "card"));
+}
+
 TEST_F(KeptFilesTest, AgeLastsThroughARestartAndNoClockThatIsSetBackExtendsIt) {
   context.keep_duration = 200s;
   for (const Duration clock_step : {Duration{}, Duration(-1000h)}) {
@@ -213,6 +225,29 @@ TEST_F(KeptFilesTest, GivesItsSpaceToAnInboxThatCanUseIt) {
   EXPECT_EQ(query_file(1'550'000), RecordStatus::kDeferred);
   EXPECT_EQ(read_kept_letters(), "cd");
   EXPECT_EQ(query_file(1'550'000), RecordStatus::kPartial);
+}
+
+TEST_F(KeptFilesTest, CountsTheSpaceOfALinkOnceItIsTheLast) {
+  write_test_file(original_, std::string(102'400, 'a'));
+  fs::create_hard_link(original_, source / "log");
+  ASSERT_TRUE(drain_outbox());
+  run_for(2min);
+  EXPECT_EQ(kept_files->get_usage().size, 0U);
+  fs::remove(original_);
+  EXPECT_TRUE(run_until([&] { return kept_files->get_usage().size >= 102'400; }, 2min));
+}
+
+TEST_F(KeptFilesTest, GivesTheSpaceOfALastLinkToAnInbox) {
+  const SmallDisk disk(source.parent_path(), 2'000'000);
+  write_test_file(original_, std::string(409'600, 'a'));
+  fs::create_hard_link(original_, source / "log");
+  ASSERT_TRUE(drain_outbox());
+  run_for(2s);
+  fs::remove(original_);
+  FileReceiver own_receiver(own_inbox, {}, std::bind_front(&KeptFiles::free_space, &*kept_files));
+  const FileRecord query{.size = 1'550'000};
+  EXPECT_EQ(own_receiver.apply_records("post", {&query, 1}).at(0).status, RecordStatus::kDeferred);
+  EXPECT_EQ(own_receiver.apply_records("post", {&query, 1}).at(0).status, RecordStatus::kPartial);
 }
 
 TEST_F(KeptFilesTest, DrainsTheOutboxIfTheManifestCannotBeWritten) {

@@ -107,6 +107,27 @@ TEST_F(RepeatSenderTest, OffersAFileThatIsLostBeforeItsRelease) {
   }
 }
 
+TEST_F(RepeatSenderTest, FileThatIsLostBeforeItsReleaseKeepsItsMarkThroughARestart) {
+  SmallDisk disk(source.parent_path(), 100'000'000);
+  for (const bool is_space_short : {false, true}) {
+    context.keep_duration = is_space_short ? Duration(1h) : Duration{};
+    disk.other_bytes = is_space_short ? 92'000'000 : 0;
+    write_test_file(source / "a", "first");
+    while (fs::exists(source / "a")) {
+      deliver_requests();
+      advance_sender();
+    }
+    wipe_receiver();
+    ASSERT_TRUE(run_until([&] { return fs::exists(source / "a") || fs::is_empty(source); }));
+    restart_sender();
+    run_for(10s);
+    EXPECT_EQ(read_tree(received), (FileContents{{"a", "first"}}));
+    EXPECT_TRUE(is_marked("a")) << is_space_short;
+    EXPECT_FALSE(fs::exists(keep_directory));
+    consume_files();
+  }
+}
+
 TEST_F(RepeatSenderTest, EachFileOfOneNameArrivesAgainAlsoWithEqualContents) {
   for (const char* content : {"drop", "drop", "drop", "refill"}) {
     write_test_file(source / "events", content);
