@@ -32,3 +32,6 @@ back a repeat, which is worse than a wait that the response names and that `allo
 the same input. No part is left over: a message that arrives after the reboot follows the peer's watermarks, which open the inbox.
 
 **Closed as a limit.** The answer already said what it withholds. The case now demands `Kestrel-Inbox-Closed`, and `Kestrel-Possible-Repeat` with `allow_repeats=true`.
+
+**Verdict** of an independent checker (a model): WRONG47 is a limit. The two histories cover the whole old row, and the read names what it withholds. With real daemons, kills and clean restarts within
+one boot closed no inbox and marked no message.

@@ -28,3 +28,6 @@ A requires `Kestrel-Possible-Repeat`, and B forbids it.
 Only the reader's own memory differs, so the answer must give it something to compare.
 
 **Closed as a limit.** The stream's first message has `Kestrel-Stream-Start`, or `Kestrel-Gap-Unverified` after two images ([the marks](../unverified-answers.md)). The random test no longer excuses such a repeat without one.
+
+**Verdict** of an independent checker (a model): WRONG84 is a limit. The marks are on the stream's first message after the loss, which need not be the repeat itself, so a reader must remember that it has seen one.
+The manual says so. With real daemons, no restart set either mark.

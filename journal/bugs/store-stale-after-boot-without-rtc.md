@@ -43,3 +43,6 @@ A has the hour after the post and B before it, and the peer measures the same su
 if the sum itself is within the lifetime, the age is proven. The sender therefore keeps the bound, and not only whether it measured the time.
 
 **Closed as a limit.** A message that arrives later than that bound allows has `Kestrel-Age-Unverified` ([the marks](../unverified-answers.md)), which the case demands.
+
+**Verdict** of an independent checker (a model): WRONG79 is a limit. A downtime that no peer's monotonic clock spans has no upper bound in `PeerClock`, whatever the wall clock does later, so the mark covers all three parts of
+the old row. With real daemons it was absent after restarts, and after a reboot of the sender alone, which the peer measured.

@@ -22,3 +22,6 @@ In a record check (a model), all 46 wrong figures came before the first contact 
 where B requires `stored`. What the sender can prove alone, it already uses: the message expires once the uptime exceeds its lifetime.
 
 **Closed as a limit.** The state has `lifetime_unverified` until the peer has measured the time ([the marks](../unverified-answers.md)). Both cases demand it, and demand its absence after a restart.
+
+**Verdict** of an independent checker (a model): WRONG80 is a limit, for both the state and `remaining_lifetime_ms`. The mark is in each message's state and in `kestrel bulk list`. The totals in
+`kestrel status` count such a message as stored, and have no mark.

@@ -20,3 +20,6 @@ call, the clock tells A from B.
 The count is an upper bound, because the stall may have followed the delivery. The case demands the count and the state.
 
 **Tests.** `TunDeviceTest.DatesPacketsThatWaitedInTheQueue` and `TunDeviceTest.DropsAndCountsAnExpiredPacket`.
+
+**Verdict** of an independent checker (a model): WRONG58 is a limit. The clock is read after each real-time write to the tunnel and to the LAN, and a joined write counts each of its packets. The case counts at least the late
+commands, and its control stays `enforced`. The count is in memory, so a restart clears it.

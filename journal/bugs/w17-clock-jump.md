@@ -38,3 +38,6 @@ A third node that has not rebooted could report the downtime, and the argument f
 or stolen node could then expire, or revive, the messages to every other. It is not used.
 
 **Closed as a limit.** The expired message has `lifetime_unverified`, and a retry sends it. [The marks](../unverified-answers.md) are described together.
+
+**Verdict** of an independent checker (a model): LOSS31 is a limit. The histories cover a peer that has rebooted, one that was never met, and a clock that is set after the reboot. Against a third node's clock the argument holds
+only because a node may be faulty. Each path to `expired` stores the mark from the epoch's bounds, and the case and its control pass with real daemons.

@@ -33,3 +33,6 @@ clean stop against a clean reboot, and for a whole directory from before the upg
 
 **Closed as a limit.** The first message of each stream after a reboot of the sender has `Kestrel-Gap-Unverified`, and that of a stream without any record has `Kestrel-Stream-Start`
 ([the marks](../unverified-answers.md)). The case `store-restore-unmarked-after-reboot` demands the first.
+
+**Verdict** of an independent checker (a model): WRONG57 is a limit. An image and a directory from before the upgrade get `Kestrel-Gap-Unverified`, and a wipe or an image without the stream gets `Kestrel-Stream-Start`.
+With real daemons, a reboot marked exactly the first later post. Six kills and stops, and an upgrade from ba2e32f within one boot, marked none. The mark cannot appear until the stream has another message.

@@ -25,3 +25,6 @@ and both reboot. A calls for a clear flag, and B forbids it.
 and no bound on its own time without power. A wiped sender has the same pair, because its new store id can be a backup's.
 
 **Closed as a limit.** The flag is itself the mark, and the manual now defines it as an arrival that cannot be ruled out. The case demands it after the reboot, and its absence after a restart.
+
+**Verdict** of an independent checker (a model): WRONG85 is a limit. B does not depend on the choice that a read-only store sends: an image of the sender from before the transmission gives the same disk. The flag
+states only that an arrival cannot be ruled out, and the control shows that it clears after a restart.
