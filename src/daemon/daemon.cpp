@@ -120,12 +120,12 @@ Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr
         loop_.post_task([this, host, addresses] { handle_dns_addresses(host, addresses); });
       }}) {}
 
-// The store stops first, which ends the API requests that wait for it.
+// The store stops before the API server, which ends the requests that wait for it.
 Daemon::~Daemon() {
   data_plane_.stop();
   fleet_.stop();
+  endpoint_file_.stop();  // A later change of the state directory would void the store's record of a clean stop.
   if (bulk_) bulk_->stop();
-  endpoint_file_.stop();
 }
 
 Result<> Daemon::start() {

@@ -18,7 +18,8 @@ constexpr Duration kSampleIntervalPerPeer = 1ms;
 void FleetService::start(BulkService& bulk, ProblemSource list_other_problems) {
   bulk_ = &bulk;
   list_other_problems_ = std::move(list_other_problems);
-  events_.add_event(EventKind::kDaemon, Topic::kDaemon, "the daemon started");
+  events_.emplace(EventLogSettings{event_path_});
+  events_->add_event(EventKind::kDaemon, Topic::kDaemon, "the daemon started");
   thread_ = std::thread(&FleetService::run_loop, this);
 }
 
@@ -26,8 +27,8 @@ void FleetService::stop() {
   if (!thread_.joinable()) return;
   loop_.post_task([this] { is_stopping_ = true; });
   thread_.join();
-  for (const Event& event : history_.flush_events()) events_.add_event(event);
-  events_.add_event(EventKind::kDaemon, Topic::kDaemon, "the daemon stopped");
+  for (const Event& event : history_.flush_events()) events_->add_event(event);
+  events_->add_event(EventKind::kDaemon, Topic::kDaemon, "the daemon stopped");
 }
 
 void FleetService::run_loop() {
@@ -56,7 +57,7 @@ void FleetService::handle_sample(FleetSample sample) {
   snapshot.daemon = get_daemon_status();
   std::ranges::move(list_other_problems_(), std::back_inserter(snapshot.daemon.problems));
   for (const Event& event : history_.add_sample(list_problems(snapshot), read_clock(), read_event_time())) {
-    events_.add_event(event);
+    events_->add_event(event);
   }
   const auto now = std::chrono::steady_clock::now();
   for (const auto& [key, duration] : history_.list_durations()) new_status->problem_start_times[key] = now - duration;

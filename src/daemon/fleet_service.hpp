@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "api/alert_history.hpp"
@@ -20,7 +21,7 @@ class FleetService final : public FleetBackend {
   using ProblemSource = std::function<std::vector<Problem>()>;
 
   FleetService(SampleRequester request_sample, const std::filesystem::path& state_directory)
-      : request_sample_(std::move(request_sample)), events_({state_directory / "events.jsonl"}) {}
+      : request_sample_(std::move(request_sample)), event_path_(state_directory / "events.jsonl") {}
   ~FleetService() override { stop(); }
 
   // `list_other_problems` must not block. It and `bulk` are used until stop returns.
@@ -29,7 +30,7 @@ class FleetService final : public FleetBackend {
 
   std::shared_ptr<const FleetStatus> get_fleet_status() override;
   DaemonStatus get_daemon_status() override;
-  EventLog& get_event_log() override { return events_; }
+  EventLog& get_event_log() override { return events_.value(); }
   void set_daemon_status(DaemonStatus status);
 
  private:
@@ -40,7 +41,9 @@ class FleetService final : public FleetBackend {
   SampleRequester request_sample_;
   BulkService* bulk_ = nullptr;
   ProblemSource list_other_problems_;
-  EventLog events_;
+  std::filesystem::path event_path_;
+  // From start on. Its file must not be created before the store has read its record of a clean stop.
+  std::optional<EventLog> events_;
   EventLoop loop_;
   FleetMonitor monitor_;
   AlertHistory history_;
