@@ -31,3 +31,10 @@ the process that parses network input change the mode of any device, so it was n
 **Cost.** A file's space is freed 1 s later, and its name can be sent again only then. Each deletion creates and deletes a directory.
 
 **Tests.** `LateWriterTest`, `KeptFilesTest.FindsTheBytesOfALateWriterAfterARestart`, and the cases `files-suspended-writer` and `files-suspended-writer-of-other-user`.
+
+**Verdict** of an independent checker (a model): the limit is rejected, and LOSS6 is open again with what remains.
+
+- The second history requires the deletion only if the disk is full. The daemon also deletes after 1 s when the keep budget refuses a file, and with `keep_sent_s = 0`. In `files-suspended-writer-on-short-disk` a file of
+  6 bytes loses its writer's line while 4 of 64 MiB are free.
+- The argument leaves out the restart of the old row. By the code, a file whose deletion has begun and waits for a reference is deleted after a restart, which forgets that reference. This was not run.
+- No answer says that a file was deleted without the check for references. `ReferenceTracker::track_entry` returns nothing, and neither the status nor the log counts its failures.
