@@ -46,6 +46,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How does a group packet reach every member? |
 | [status-evidence.md](status-evidence.md) | What may the status conclude about idle peers, incoming video and delay? |
+| [event-log.md](event-log.md) | Where do events come from, and how are they kept without waiting for the disk? |
 | [fleet-state.md](fleet-state.md) | How do a roster, priorities and summaries reach their nodes at little cost? |
 | [classification.md](classification.md) | Which class does a packet get? |
 | [flow-classes.md](flow-classes.md) | Why does a whole flow have one class? |

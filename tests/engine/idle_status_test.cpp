@@ -57,6 +57,45 @@ TEST_F(IdleHubTest, SilentLinkIsDeadForEveryPeerUntilOneAnswers) {
   EXPECT_EQ(count_live_paths(0), kSpokeCount);
 }
 
+// WRONG115
+TEST_F(IdleHubTest, DISABLED_StoppedPeersAreDisconnectedAndTheirLinksStayAlive) {
+  constexpr std::size_t kStoppedCount = 3;
+  for (std::size_t node = 1; node <= kStoppedCount; ++node) network.hosts[node].engine.reset();
+  for (int step = 0; step < 48; ++step) {
+    network.run_for(250ms);
+    ASSERT_GE(count_live_paths(0), kSpokeCount - kStoppedCount) << "step " << step;
+  }
+  for (std::size_t node = 1; node <= kStoppedCount; ++node) EXPECT_FALSE(get_spoke_status(node).is_connected);
+}
+
+class IdleMeteredPairTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kSatellite = 1;
+
+  IdleMeteredPairTest() {
+    for (const std::size_t host : {0, 1}) network.get_host(host).settings.links[kSatellite].is_metered = true;
+    network.start_engines(10s);
+  }
+
+  EngineNetwork network{2, {make_mesh(), make_satellite()}};
+};
+
+TEST_F(IdleMeteredPairTest, LinksAreNeverBlamedForAStoppedPeer) {
+  network.get_host(1).stop_engine();
+  for (int step = 0; step < 100; ++step) {
+    network.run_for(50ms);
+    const PeerStatus peer = network.get_host(0).get_peer_status(1);
+    ASSERT_TRUE(!peer.is_connected || peer.is_unanswered || peer.command_warning.empty()) << peer.command_warning;
+  }
+}
+
+// WRONG115
+TEST_F(IdleMeteredPairTest, DISABLED_StoppedPeerIsSoonDisconnected) {
+  network.get_host(1).stop_engine();
+  network.run_for(5s);
+  EXPECT_FALSE(network.get_host(0).get_peer_status(1).is_connected);
+}
+
 TEST(ReceivedDelayTest, EachClassHasTheDelayOfTheLinkThatCarriesIt) {
   EngineNetwork network(2, {make_radio(), make_mesh(), make_satellite()});
   network.start_engines();
