@@ -16,6 +16,7 @@ const collator = new Intl.Collator("en", { numeric: true });
 
 // `alert` is the most severe one that names the peer, if any does.
 export function getPeerState(peer, alert) {
+  if (peer.contact === "idle") return [alert?.severity ?? "holding", "idle"];
   if (!peer.connected) {
     if (peer.contact === "one_way") return ["failing", "one-way contact"];
     if (peer.other_protocol_version !== null) return ["failing", "other protocol version"];

@@ -46,6 +46,7 @@ void SimulatedHost::start_daemon(bool wipes_state) {
     volume_.restore_snapshot({});
     saved_endpoints_.clear();
   }
+  backlog_report_time_ = read_clock();
   start_bulk_core();
   const EngineSettings settings = make_engine_settings(topology_, node_, unlisted_nodes_);
   engine_ = std::make_unique<Engine>(settings, static_cast<EngineOutput&>(*this), &bulk_core_->get_channel_handler(),
@@ -179,6 +180,13 @@ bool SimulatedHost::run_bulk_operation(const std::function<void(BulkCore&, TimeP
   return true;
 }
 
+void SimulatedHost::keep_bulk_connections(TimePoint now) {
+  backlog_report_time_ = now + kBacklogReportInterval;
+  for (const BulkPeerStatus& peer : bulk_core_->get_status().peers) {
+    if (const std::optional<PeerId> id = engine_->find_peer(peer.name)) engine_->keep_connection(*id, now);
+  }
+}
+
 void SimulatedHost::process_timeouts() {
   if (!is_running()) return;
   const TimePoint now = read_clock();
@@ -186,6 +194,7 @@ void SimulatedHost::process_timeouts() {
   if (bulk_core_->get_next_timeout() <= now) bulk_core_->process_timeouts(now);
   for (const PeerId peer : readable_channels_) engine_->notify_channel_readable(peer, now);
   readable_channels_.clear();
+  if (now >= backlog_report_time_) keep_bulk_connections(now);
   engine_->process_timeouts(now);
   if (now >= endpoint_save_time_) {
     endpoint_save_time_ = now + kEndpointSaveInterval;

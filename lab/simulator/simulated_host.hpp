@@ -81,6 +81,7 @@ class SimulatedHost final : private EngineOutput {
   void log_event(std::string_view message) override { output_.log_event(node_, message); }
 
   void start_bulk_core();
+  void keep_bulk_connections(TimePoint now);
   void update_bulk_settings(const EngineSettings& settings);
   void reload_settings();
   void report_link_state(LinkIndex link);
@@ -106,6 +107,7 @@ class SimulatedHost final : private EngineOutput {
   std::map<LinkId, LinkIndex> link_indexes_;
   std::vector<Bytes> tun_packets_;
   std::vector<PeerId> readable_channels_;
+  TimePoint backlog_report_time_;
   MemoryVolume volume_;
   std::vector<LearnedEndpoint> saved_endpoints_;
   TimePoint endpoint_save_time_;

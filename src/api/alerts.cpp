@@ -12,6 +12,7 @@ namespace {
 using Problems = std::vector<Problem>;
 
 void add_peer_problems(const Snapshot& snapshot, const PeerStatus& peer, Problems& problems) {
+  if (peer.is_idle) return;
   if (const Contact contact = snapshot.get_contact(peer); contact != Contact::kConnected) {
     problems.push_back(describe_lost_contact(peer.name, contact));
     problems.back().min_duration = peer.silence.value_or(0us);

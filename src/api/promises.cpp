@@ -24,8 +24,9 @@ std::uint64_t count_drops(const EngineStatus& engine, DropReason reason) {
 
 Standing assess_commands(const Snapshot& snapshot) {
   const EngineStatus& engine = snapshot.engine;
-  const std::size_t peer_count = engine.peers.size();
-  if (peer_count == 0) return {"warning", "no peer is configured"};
+  const std::size_t idle_count = std::ranges::count_if(engine.peers, &PeerStatus::is_idle);
+  const std::size_t peer_count = engine.peers.size() - idle_count;
+  if (engine.peers.empty()) return {"warning", "no peer is configured"};
   const std::size_t holding_count =
       std::ranges::count_if(engine.peers, [&](const PeerStatus& peer) { return snapshot.holds_command_promise(peer); });
   if (holding_count == peer_count) {
@@ -34,7 +35,9 @@ Standing assess_commands(const Snapshot& snapshot) {
     }
     const std::size_t suspect_count = std::ranges::count_if(
         engine.peers, [&](const PeerStatus& peer) { return snapshot.get_verdict(peer).is_suspect; });
-    if (suspect_count == 0) return {"holding", "holds for every peer"};
+    if (suspect_count == 0) {
+      return {"holding", idle_count == 0 ? "holds for every peer" : "holds for every peer that is not idle"};
+    }
     return {"warning", fmt::format("over 0.1% of recent commands to {} of {} peers missed", suspect_count, peer_count)};
   }
   const std::size_t connected_count = std::ranges::count_if(

@@ -34,6 +34,7 @@ class Snapshot {
       // The links are not to blame until the peer has shown that it still runs.
       return peer.is_unanswered && !holds_command_promise(peer) ? Contact::kUnanswered : Contact::kConnected;
     }
+    if (peer.is_idle) return Contact::kIdle;
     const NodeView* node = find_node(peer.name);
     if (node != nullptr && !node->is_connected) return node->contact;
     return peer.silence ? Contact::kUnanswered : Contact::kNeverHeard;

@@ -364,8 +364,9 @@ Findings diagnose_daemon(const Json& status, const Config* config) {
   const Json& running_peers = status.at("peers");
   if (running_peers.empty()) findings.push_back({"peers", "warning", "no peer is configured", "add a [[peer]] table"});
   if (std::ranges::count(findings, "peers", &Finding::check) == 0) {
-    findings.push_back(
-        {"peers", "ok", format_count(running_peers.size(), "peer") + " connected, with commands on time"});
+    const auto connected_count =
+        std::ranges::count_if(running_peers, [](const Json& peer) { return peer.at("connected").get<bool>(); });
+    findings.push_back({"peers", "ok", format_count(connected_count, "peer") + " connected, with commands on time"});
   }
   for (const Json& promise : status.at("promises")) {
     if (promise.at("id") != "P3") continue;

@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::size_t kMinIpv4Mtu = 576;
 constexpr std::size_t kMaxSocketPathSize = sizeof(sockaddr_un::sun_path) - 1;
+constexpr std::size_t kMinIdlePeerCount = 8;
+constexpr std::size_t kMaxIdlePeerCount = 1'000'000;
 constexpr double kMaxLifetimeSeconds = 365 * 24 * 3600;
 
 void read_addresses(const TomlValue& value, NodeConfig& node) {
@@ -75,9 +77,9 @@ std::vector<GroupSettings> read_groups(const TomlValue& value) {
 }
 
 void read_node(const TomlValue& value, const std::optional<Key>& private_key, Config& config) {
-  const TomlTable table(
-      value, {"name", "private_key_file", "address", "interface", "mtu", "state_directory", "shards", "control_socket",
-              "dashboard", "relay", "groups", "lan", "clock_error_ms", "rekey_interval_s", "congestion_control"});
+  const TomlTable table(value, {"name", "private_key_file", "address", "interface", "mtu", "state_directory", "shards",
+                                "control_socket", "dashboard", "relay", "groups", "lan", "clock_error_ms",
+                                "rekey_interval_s", "idle_peers", "congestion_control"});
   NodeConfig& node = config.node;
   EngineSettings& engine = config.engine;
   engine.name = read_name(table.require_value("name", "\"engine-7\" under [node]")).value_or("");
@@ -93,6 +95,10 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
   read_listeners(table, node);
 
   engine.relays_traffic = table.find_value("relay").get_boolean().value_or(engine.relays_traffic);
+  // A dashboard shows the health of every peer.
+  engine.idle_peer_count = table.find_value("idle_peers")
+                               .get_integer(kMinIdlePeerCount, kMaxIdlePeerCount)
+                               .value_or(node.dashboard ? kMaxIdlePeerCount : engine.idle_peer_count);
   engine.groups = read_groups(table.find_value("groups"));
   if (node.mtu < kMinIpv6Mtu &&
       std::ranges::any_of(engine.groups, [](const GroupSettings& group) { return group.address.is_ipv6; })) {

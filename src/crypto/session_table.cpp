@@ -84,6 +84,7 @@ struct Peer {
   PeerId id;
   Key public_key;
   std::uint64_t local_incarnation;
+  FeatureSet features;
   std::uint64_t max_generation = 0;
   std::vector<Initiation> initiations;  // Oldest first.
   PeerSessions sessions;
@@ -157,7 +158,7 @@ struct SessionTable::State {
   }
 
   HandshakePayload make_payload(const Peer& peer, std::uint64_t generation, TimePoint now) {
-    return {peer.local_incarnation, draw_unused_index(), now, generation, now - start_time, {}, features};
+    return {peer.local_incarnation, draw_unused_index(), now, generation, now - start_time, {}, peer.features};
   }
 
   ByteView create_initiation(Peer& peer, TimePoint now) {
@@ -251,7 +252,6 @@ struct SessionTable::State {
   PeerLookup find_peer;
   KeyPair static_key;
   HandshakeMac mac;
-  FeatureSet features = kSupportedFeatures;
   SourceThrottle throttle;
   KeyAgreementBudget known_source_budget{{8000, 8000}};
   KeyAgreementBudget unknown_source_budget{{1200, 6000}};
@@ -273,7 +273,7 @@ void SessionTable::set_private_key(const Key& private_key) {
   state_->mac = HandshakeMac(state_->static_key.get_public_key());
 }
 
-void SessionTable::set_features(FeatureSet features) { state_->features = features; }
+void SessionTable::set_features(PeerId peer, FeatureSet features) { state_->get_peer(peer).features = features; }
 
 void SessionTable::add_peer(PeerId peer, const Key& public_key) {
   const auto [entry, is_inserted] =

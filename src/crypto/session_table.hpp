@@ -57,13 +57,13 @@ class SessionTable {
 
   // Requires that the table has no peer.
   void set_private_key(const Key& private_key);
-  // Sets what later handshakes offer. The default is kSupportedFeatures.
-  void set_features(FeatureSet features);
 
   // Draws this node's incarnation toward `peer`. Neither `peer` nor `public_key` may be in the table. The other
   // functions require a `peer` that is in the table.
   void add_peer(PeerId peer, const Key& public_key);
   void remove_peer(PeerId peer);
+  // Sets what later handshakes with `peer` offer. The default is no feature.
+  void set_features(PeerId peer, FeatureSet features);
 
   // Starts or continues a handshake. The view is valid until the next non-const call. It is empty if the peer's public
   // key is a point of low order, with which no handshake is possible.

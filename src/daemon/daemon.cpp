@@ -317,10 +317,13 @@ void Daemon::update_tunnel(std::span<const IpPrefix> obsolete_addresses) {
 void Daemon::report_backlogs(TimePoint now) {
   backlog_report_time_ = now + kBacklogReportInterval;
   std::set<std::string> peers = files_->list_waiting_peers();
+  std::set<std::string> peers_with_data = files_->list_peers_with_kept_files();
   for (const BulkPeerStatus& peer : bulk_->get_status().peers) {
+    peers_with_data.insert(peer.name);
     if (peer.usage.stored.count > 0) peers.insert(peer.name);
   }
   for (const std::string& peer : peers) data_plane_.notify_channel_backlog(peer);
+  if (!peers_with_data.empty()) data_plane_.keep_connections(peers_with_data);
 }
 
 void Daemon::save_endpoints(TimePoint now) {

@@ -72,6 +72,15 @@ void DataPlane::notify_channel_backlog(const std::string& peer_name) {
   });
 }
 
+void DataPlane::keep_connections(const std::set<std::string>& peer_names) {
+  shared_.post_to_all([peer_names](Shard& shard) {
+    const TimePoint now = read_clock();
+    for (const std::string& name : peer_names) {
+      if (const auto peer = shard.get_engine().find_peer(name)) shard.get_engine().keep_connection(*peer, now);
+    }
+  });
+}
+
 void DataPlane::post_to_peer(const std::string& peer_name, const PeerTask& task) {
   get_primary().post_task([this, peer_name, task](Shard& primary) {
     const std::optional<PeerId> peer = primary.get_engine().find_peer(peer_name);

@@ -29,6 +29,7 @@ class DataPlane final : public NodeBackend {
   void restore_endpoints(const std::vector<LearnedEndpoint>& endpoints);
   void notify_channel_readable(PeerId peer);
   void notify_channel_backlog(const std::string& peer_name);
+  void keep_connections(const std::set<std::string>& peer_names);
   void request_fleet_sample(std::function<void(FleetSample)> callback);
   // Calls `callback` once every shard from `first_shard` on has run a task.
   void check_progress(const EventLoop::Callback& callback, std::size_t first_shard = 0);

@@ -78,6 +78,14 @@ void Engine::notify_channel_backlog(PeerId peer, TimePoint now) {
   if (Peer* target = node_->find_peer(peer)) target->handle_backlog();
 }
 
+void Engine::keep_connection(PeerId peer, TimePoint now) {
+  node_->advance_time(now);
+  Peer* target = node_->find_peer(peer);
+  if (target == nullptr || target->is_pinned()) return;
+  target->mark_used();
+  if (target->get_connection() == nullptr) target->schedule_pass();
+}
+
 bool Engine::send_ping(PeerId peer, TrafficClass traffic_class, std::optional<LinkId> link, std::uint64_t request_id,
                        TimePoint now) {
   node_->advance_time(now);

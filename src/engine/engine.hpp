@@ -125,9 +125,12 @@ class Engine {
   // Call once in each kBacklogReportInterval while messages or files wait for `peer`, also without a channel. The
   // search for a route to it then includes metered hops.
   void notify_channel_backlog(PeerId peer, TimePoint now);
+  // Call as often while the node holds any message or kept file for `peer`. Even a delivered one needs the channel, for
+  // its acknowledgement and to learn that the peer has lost it. Ignores the peers of other shards.
+  void keep_connection(PeerId peer, TimePoint now);
 
   // Sends an echo request in `traffic_class`, on one link if `link` is set. EngineOutput::handle_ping_reply reports
-  // the answer, if one comes. Returns false if there is no session or no such path.
+  // the answer, if one comes. Returns false if there is no such path, or no session with a pinned peer.
   bool send_ping(PeerId peer, TrafficClass traffic_class, std::optional<LinkId> link, std::uint64_t request_id,
                  TimePoint now);
 

@@ -88,6 +88,8 @@ struct EngineSettings {
       {Policy::kStripe},
   }};
   bool relays_traffic = true;  // Forward frames between other peers.
+  // A node with more peers connects to this many without traffic, and to the others on demand.
+  std::size_t idle_peer_count = 64;
   Duration rekey_interval = 600s;
   FeatureSet features = kSupportedFeatures;  // A test removes one to run a node of an earlier release.
   // For experiments only. False gives the naive policy of the load sweep: redundancy follows total loss, and no rate

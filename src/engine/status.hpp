@@ -134,6 +134,7 @@ struct PeerStatus {
   std::vector<PathStatus> paths;
   std::vector<StreamStatus> streams;
   std::array<ClassCounters, kClassCount> classes{};
+  bool is_idle = false;                       // It is connected on demand, and has no traffic and no session.
   std::optional<int> other_protocol_version;  // Of its recent handshakes, if that is not this node's.
   bool is_unanswered = false;                 // A path has failed, and the peer has not been heard since on another.
   std::array<DelayTotals, kRealTimeClassCount> received_delays{};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,7 +39,8 @@ struct OutboxStatus {
   std::string unaddressed_file;            // The path of one file among or below those entries, or empty.
   std::vector<PeerOutboxStatus> peers;     // Only those with files or problems.
   std::uint64_t kept_count = 0;
-  std::uint64_t kept_bytes = 0;  // Of the kept files that have no other link.
+  std::uint64_t kept_bytes = 0;      // Of the kept files that have no other link.
+  std::set<std::string> kept_peers;  // Those that have kept files.
 };
 
 }  // namespace kestrel

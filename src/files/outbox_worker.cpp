@@ -95,6 +95,7 @@ void OutboxWorker::publish_status() {
     const DiskUsage usage = kept_files_->get_usage();
     status.kept_count = usage.inode_count;
     status.kept_bytes = usage.size;
+    status.kept_peers = kept_files_->list_peers();
     if (status.unaddressed_file.empty()) status.unaddressed_file = kept_files_->find_unaddressed_segment();
   }
   for (const auto& [peer, outbox] : outboxes_) {

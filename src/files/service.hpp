@@ -38,6 +38,11 @@ class FileService {
     return peers;
   }
 
+  // Only a connection shows that such a peer has lost its files.
+  [[nodiscard]] std::set<std::string> list_peers_with_kept_files() const {
+    return outbox_worker_.get_status().kept_peers;
+  }
+
   // For ApiSettings::add_routes. The service must outlive the server, and its routes must precede those of the store.
   void add_routes(Router& router, const std::shared_ptr<TaskQueue>& task_queue);
   // For ApiSettings::list_problems.

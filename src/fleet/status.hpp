@@ -39,10 +39,11 @@ enum class Contact : std::uint8_t {
   kLost,
   kNeverHeard,
   kOlderProtocol,
-  kNewerProtocol
+  kNewerProtocol,
+  kIdle  // It is connected on demand, so its state is unknown.
 };
-inline constexpr std::array<std::string_view, 7> kContactNames = {
-    "connected", "unanswered", "one_way", "lost", "never_heard", "older_protocol", "newer_protocol"};
+inline constexpr std::array<std::string_view, 8> kContactNames = {
+    "connected", "unanswered", "one_way", "lost", "never_heard", "older_protocol", "newer_protocol", "idle"};
 
 struct NodeView {
   std::string name;
@@ -69,7 +70,7 @@ struct DaemonStatus {
   std::vector<Problem> problems;
 };
 
-// `contact` is not kConnected.
+// `contact` is neither kConnected nor kIdle.
 Problem describe_lost_contact(const std::string& peer_name, Contact contact);
 
 }  // namespace kestrel

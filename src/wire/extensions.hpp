@@ -8,12 +8,15 @@
 namespace kestrel {
 
 // A bit index in FeatureSet. A session has the features that both handshake messages name. Never reuse a number.
-enum class Feature : std::uint8_t {};
+enum class Feature : std::uint8_t {
+  kRelease = 0,  // The sender needs the connection only while it has traffic.
+};
 
 struct FeatureSet {
   [[nodiscard]] constexpr bool has_feature(Feature feature) const {
     return (mask >> static_cast<unsigned>(feature) & 1) != 0;
   }
+  constexpr void remove_feature(Feature feature) { mask &= ~(std::uint64_t{1} << static_cast<unsigned>(feature)); }
   bool operator==(const FeatureSet&) const = default;
 
   std::uint64_t mask = 0;
@@ -25,12 +28,14 @@ constexpr FeatureSet make_feature_set(std::initializer_list<Feature> features) {
   return set;
 }
 
-inline constexpr FeatureSet kSupportedFeatures = make_feature_set({});
+inline constexpr FeatureSet kSupportedFeatures = make_feature_set({Feature::kRelease});
 
 // One numbering serves handshakes, frames, relay messages and broadcast frames. Never reuse a number.
 enum class ExtensionType : std::uint16_t {
   kMaxVersion = 0,
   kFeatures = 1,
+  kRelease = 2,
+  kReleaseRefusal = 3,
 };
 
 // A type, a size and a value. The receiver skips a type that it does not know.

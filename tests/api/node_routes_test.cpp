@@ -33,6 +33,16 @@ TEST_F(NodeRoutesTest, StatusDescribesPeersPathsAndPromises) {
   EXPECT_EQ(status["alerts"], Json::array());
 }
 
+TEST_F(NodeRoutesTest, IdlePeerIsNoAlertAndDoesNotFailThePromise) {
+  node.modify_status([](EngineStatus& engine) {
+    engine = {.peers = {make_healthy_peer("drone-1"), {.name = "spare", .is_idle = true}}};
+  });
+  Json status = get_json("/v1/status");
+  EXPECT_EQ(status["peers"][1]["contact"], "idle");
+  EXPECT_EQ(status["promises"][0]["summary"], "holds for every peer that is not idle");
+  EXPECT_EQ(status["alerts"], Json::array());
+}
+
 TEST_F(NodeRoutesTest, AnAlertNamesAPeerThatHasMessagesAndIsNotConfigured) {
   ASSERT_EQ(send_request("POST", "/v1/outbox/drone-1/orders").status, 201);
   node.modify_status([](EngineStatus& engine) { engine = {.peers = {make_healthy_peer("drone-2")}}; });

@@ -58,6 +58,12 @@ TEST_F(ConfigTest, AppliesDefaults) {
   EXPECT_TRUE(config.outbox_directory.empty());
 }
 
+TEST_F(ConfigTest, NodeWithADashboardConnectsToEveryIdlePeer) {
+  EXPECT_EQ(load_after_node(kUdpLink).value().engine.idle_peer_count, 64U);
+  EXPECT_GE(load_after_node(fmt::format("dashboard = '127.0.0.1:7471'\n{}", kUdpLink)).value().engine.idle_peer_count,
+            100'000U);
+}
+
 TEST_F(ConfigTest, ReadsEveryKey) {
   const Config config = load_text(fmt::format(R"(
     [node]
@@ -73,6 +79,7 @@ TEST_F(ConfigTest, ReadsEveryKey) {
     groups = "239.2.3.1"
     clock_error_ms = 2
     rekey_interval_s = 30
+    idle_peers = 100
     congestion_control = false
     [[link]]
     name = "lte"
@@ -132,6 +139,7 @@ TEST_F(ConfigTest, ReadsEveryKey) {
                                      parse_endpoint("[::1]:7471")}));
   const EngineSettings& engine = config.engine;
   EXPECT_EQ(engine.name, "Löschzug 7");
+  EXPECT_EQ(engine.idle_peer_count, 100U);
   EXPECT_FALSE(engine.relays_traffic || engine.controls_congestion);
   EXPECT_EQ(engine.rekey_interval, 30s);
   EXPECT_EQ(engine.clock_error, 2ms);

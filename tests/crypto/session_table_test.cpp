@@ -233,8 +233,8 @@ TEST_F(SessionTableTest, AnswersALaterReleaseWhoseRangeIncludesItsVersion) {
 }
 
 TEST_F(SessionTableTest, SessionHasOnlyTheFeaturesOfBothEnds) {
-  client_.table->set_features(make_feature_set({Feature{7}, Feature{63}}));
-  server_.table->set_features(make_feature_set({Feature{8}, Feature{63}}));
+  client_.table->set_features(kPeer, make_feature_set({Feature{7}, Feature{63}}));
+  server_.table->set_features(kPeer, make_feature_set({Feature{8}, Feature{63}}));
   ASSERT_EQ(client_.handle_message(server_.handle_message(client_.get_initiation()).reply).kind, Kind::kEstablished);
   ASSERT_TRUE(server_.receive_frame(client_.seal_frame()));
   for (const Session* session : {client_.get_send_session(), server_.get_send_session()}) {

@@ -26,7 +26,6 @@ Node::Node(const EngineSettings& settings, EngineOutput& output, ChannelHandler*
            TimePoint now, ShardId shard)
     : context_(settings, output, channel_handler, *this, random, now, shard),
       relays_(context_, peers_, links_, std::bind_front(&Node::dispatch_frame, this)) {
-  context_.sessions.set_features(settings.features);
   context_.classifier.set_rules(settings.rules);
   if (output.has_inherited_autopilot_slowdown()) context_.classifier.inherit_autopilot_slowdown();
   apply_links(settings.links);
@@ -152,6 +151,7 @@ void Node::apply_peers(const std::vector<PeerSettings>& peers) {
     peer->update_settings(settings, std::move(paths), multipoint_links);
     if (auto entry = previous_paths.extract(settings.public_key)) peer->inherit_paths(std::move(entry.mapped()));
   }
+  connection_pool_.update_peers();
   relays_.update_peers();
   group_members_.update_members(links_);
   group_receiver_.update_groups();
@@ -209,8 +209,15 @@ void Node::forget_remote_index(PeerId peer, std::optional<std::uint32_t> index) 
 }
 
 void Node::handle_connection(Peer& peer) {
+  connection_pool_.handle_connection();
   group_members_.remove_member(peer.get_id());
   group_receiver_.handle_connection(peer);
+}
+
+void Node::handle_disconnection(Peer& peer, std::optional<std::uint32_t> previous_index) {
+  forget_remote_index(peer.get_id(), previous_index);
+  handle_connection(peer);
+  relays_.get_neighbors().update_peer(peer);
 }
 
 void Node::handle_session_change(Peer& peer, std::optional<std::uint32_t> previous_index) {
@@ -303,8 +310,11 @@ void Node::handle_service_packet(Service service, const Delivery& delivery) {
 
 void Node::handle_relay_record(PeerId peer, std::uint8_t return_path_id, const RelayRecord& record,
                                TimePoint receive_time) {
+  find_peer(peer)->mark_used();
   relays_.queue_record(*find_peer(peer), return_path_id, record, receive_time);
 }
+
+void Node::handle_extension(PeerId peer, const Extension& extension) { find_peer(peer)->handle_extension(extension); }
 
 void Node::handle_frame(const ReceivedFrame& frame) {
   frame.link.statistics.received_bytes += frame.bytes.size() + frame.link.get_overhead(frame.source);

@@ -43,6 +43,19 @@ class DeliveryHandler {
   // `return_path_id` leads back to where the record came from.
   virtual void handle_relay_record(PeerId peer, std::uint8_t return_path_id, const RelayRecord& record,
                                    TimePoint receive_time) = 0;
+  virtual void handle_extension(PeerId peer, const Extension& extension) = 0;
+};
+
+// Counts the optional connections that this node is not releasing. See ConnectionPool.
+struct PoolCounts {
+  // The node sends handshakes to idle peers.
+  [[nodiscard]] bool seeks_neighbors() const { return neighbor_count < target_count; }
+  // It also searches for relays to them.
+  [[nodiscard]] bool seeks_routes() const { return connection_count < target_count; }
+
+  std::size_t target_count = SIZE_MAX;
+  std::size_t connection_count = 0;
+  std::size_t neighbor_count = 0;  // Those with a live direct path.
 };
 
 struct NodeContext {
@@ -67,6 +80,7 @@ struct NodeContext {
   SessionTable sessions;
   TimerQueue timers;
   Classifier classifier{{}};
+  PoolCounts pool;
   std::uint64_t rule_version = 0;  // Counts the reloads that changed the rules.
 
   TimePoint now;

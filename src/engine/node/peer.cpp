@@ -37,10 +37,6 @@ constexpr Duration kMinPassInterval = 50us;
 // For this long after its use, a peer's state is still in the CPU's cache.
 constexpr Duration kCacheLifetime = 2ms;
 
-bool has_learned_endpoint(const PeerPath& path) {
-  return path.link.get_settings().type == LinkType::kUdp && path.endpoint && path.endpoint != path.configured_endpoint;
-}
-
 }  // namespace
 
 Peer::Peer(PeerId id, PeerSettings settings, NodeContext& node, PeerObserver& observer)
@@ -159,7 +155,7 @@ void Peer::append_learned_endpoints(std::vector<LearnedEndpoint>& endpoints) con
   }
   if (!connection_) return;
   for (const auto& path : connection_->get_state().paths) {
-    if (has_learned_endpoint(*path)) append_endpoint(path->link, *path->endpoint);
+    if (path->has_learned_endpoint()) append_endpoint(path->link, *path->endpoint);
   }
 }
 
@@ -195,6 +191,8 @@ void Peer::remove_link(const Link& link) {
 void Peer::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                            TimePoint ingress_time) {
   prefetch_state();
+  // The peer may already have closed the connection, and the packet can wait for a new one.
+  if (release_) close_connection();
   if (classification.radio_class && connection_ && connection_->get_outbound_flows().has_only_command_radios()) {
     Classification lower{.traffic_class = *classification.radio_class};
     if (is_real_time(lower.traffic_class)) static_cast<PacketTraits&>(lower) = classification;
@@ -214,11 +212,18 @@ void Peer::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classi
 
 void Peer::add_demand(TrafficClass traffic_class) {
   offer_times_[to_index(traffic_class)] = node_.now;
+  mark_used();
   schedule_pass();
+}
+
+void Peer::run_after_connection(std::function<void()> callback) {
+  if (connection_callbacks_.size() == kMaxHeldPacketCount) connection_callbacks_.erase(connection_callbacks_.begin());
+  connection_callbacks_.push_back(std::move(callback));
 }
 
 // A backlog can wait for hours, so only its start counts as traffic, with that pace of handshakes and queries.
 void Peer::handle_backlog() {
+  mark_used();
   if (is_reachable()) return;
   if (!has_stranded_backlog()) add_demand(TrafficClass::kBulk);
   stranded_backlog_time_ = node_.now;
@@ -271,6 +276,7 @@ bool Peer::offer_service_packet(const ServicePacket& packet) {
     const bool is_routine = packet.service == Service::kGroupPacket && packet.policy == Policy::kBest;
     offer_times_[to_index(is_routine ? TrafficClass::kPosition : packet.traffic_class)] = node_.now;
   }
+  mark_used();
   connection_->get_outbound_flows().offer_service_packet(packet);
   schedule_pass();
   return true;
@@ -341,6 +347,9 @@ void Peer::handle_handshake_result(const HandshakeResult& result, const Received
     return;
   }
   frame.link.send_unscheduled_frame(id_, frame.source, result.reply);
+  // Closing now would destroy the new session, and lose the packet for which the peer has started it.
+  release_.reset();
+  if (connection_) mark_used();
   // Repeated initiations suggest that the way back has failed, so some replies take every path.
   if (++reply_count_ % 6 != 0) return;
   for (const ConfiguredPath& path : configured_paths_) {
@@ -371,6 +380,9 @@ void Peer::adopt_session(Session& session) {
     // Whatever was queued for the old incarnation is stale, and may have been delivered to it.
     connection_.reset();
     has_obsolete_connection_ = false;
+    release_.reset();
+    has_release_request_ = false;
+    refusal_time_ = kDistantPast;
     peer_incarnation_ = session.get_peer_incarnation();
     initial_bulk_bytes_ = counters_[to_index(TrafficClass::kBulk)].offered_bytes;
     connection_ = std::make_unique<Connection>(node_, session, settings_.name, counters_);
@@ -382,11 +394,13 @@ void Peer::adopt_session(Session& session) {
     unconfirmed_packet_.reset();
   }
   connection_->set_session(session);
+  has_release_feature_ = session.has_feature(Feature::kRelease);
   observer_.handle_session_change(*this, std::exchange(remote_index_, session.get_remote_index()));
   schedule_pass();
 }
 
 void Peer::request_handshake() {
+  if (release_) release_->close_time = node_.now;
   if (node_.now - handshake_request_time_ > kHandshakeRequestLifetime) attempts_.clear();
   // An answer within one round trip leaves no time for the old incarnation to deliver the packet and then restart. The
   // packet is sent again only if a handshake does find a new incarnation.
@@ -404,7 +418,8 @@ void Peer::request_handshake() {
 }
 
 bool Peer::needs_handshake() const {
-  if (!connection_ || node_.now - handshake_request_time_ < kHandshakeRequestLifetime) return true;
+  if (!connection_) return needs_contact();
+  if (node_.now - handshake_request_time_ < kHandshakeRequestLifetime) return true;
   if (connection_->has_clock_step() || has_obsolete_connection_) return true;
   const ConnectionState& state = connection_->get_state();
   // The responder waits longer, so that the two do not rekey at once.
@@ -536,8 +551,14 @@ void Peer::prefetch_state() {
 
 void Peer::run_pass() {
   prefetch_state();
-  TimePoint wakeup_time = connection_ ? std::min(connection_->run_pass(), node_.now + 5s) : kNever;
+  if (!connection_callbacks_.empty() && is_reachable()) {
+    for (const std::function<void()>& callback : std::exchange(connection_callbacks_, {})) callback();
+  }
+  TimePoint wakeup_time = connection_ ? review_release() : kNever;
+  if (connection_) wakeup_time = std::min({wakeup_time, connection_->run_pass(), node_.now + 5s});
   if (needs_handshake()) wakeup_time = std::min(wakeup_time, send_initiations());
+  // Sent again later, the initiation would get a cached response, whose age would pass for a recent start of the peer.
+  if (!connection_ && !needs_contact()) node_.sessions.cancel_initiation(id_);
   timer_.schedule(std::max(wakeup_time, node_.now + kMinPassInterval));
   observer_.handle_pass(*this);
 }
@@ -561,6 +582,8 @@ PeerStatus Peer::get_status() const {
     connection_->fill_status(status);
     return status;
   }
+  status.is_idle = !needs_route() && !status.other_protocol_version;
+  if (status.is_idle) return status;
   status.command_warning = "commands cannot be delivered: the peer has not answered a handshake";
   for (const ConfiguredPath& path : configured_paths_) {
     PathStatus& path_status = status.paths.emplace_back(PathStatus{.link_name = path.link->get_settings().name});
