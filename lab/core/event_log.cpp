@@ -45,7 +45,7 @@ std::string describe_event(const Scenario& scenario, const EventSpec& event) {
   for (const auto& [condition, value] : event.changes) {
     text += fmt::format(" {}={}", kConditionNames[to_index(condition)], value);
   }
-  if (event.trace) text += " trace";
+  if (!event.traces.empty()) text += " trace";
   if (event.wipes_state) text += " wipe";
   text += ": " + format_nodes(scenario, event.nodes);
   return event.peers.empty() ? text : text + " with " + format_nodes(scenario, event.peers);

@@ -45,7 +45,7 @@ void add_total_metrics(const Scenario& scenario, Metrics& metrics) {
 }
 
 struct TracePlayback {
-  std::shared_ptr<const RateTrace> trace;
+  std::shared_ptr<const LinkTrace> trace;
   MediumIndex medium = 0;
   NodeIndex node = 0;
   std::uint64_t version = 0;  // Of the event that started the trace.
@@ -92,7 +92,7 @@ class Experiment::Implementation {
     } else {
       fleet.media[event.medium].apply_event(event, queue.get_time());
       media[event.medium]->handle_state_change(&event);
-      if (event.trace) start_traces(event);
+      for (const auto& trace : event.traces) start_trace(event, trace);
     }
     update_routes();
   }
@@ -115,10 +115,10 @@ class Experiment::Implementation {
   }
 
   // Each node starts at its own offset, which is the same for both directions.
-  void start_traces(const EventSpec& event) {
-    const std::vector<RateTrace::Step>& steps = event.trace->steps;
+  void start_trace(const EventSpec& event, const std::shared_ptr<const LinkTrace>& trace) {
+    const std::vector<LinkTrace::Step>& steps = trace->steps;
     Duration period{};
-    for (const RateTrace::Step& step : steps) period += step.length;
+    for (const LinkTrace::Step& step : steps) period += step.length;
     for (const NodeIndex node : event.nodes) {
       if (fleet.media[event.medium].get_member(node).is_wired) continue;
       Random random(topology.scenario.seed, SeedDomain::kTrace,
@@ -126,18 +126,23 @@ class Experiment::Implementation {
       Duration offset{random.draw_bits() % period.count()};
       std::size_t index = 0;
       while (offset >= steps[index].length) offset -= steps[index++].length;
-      play_trace({event.trace, event.medium, node, fleet.media[event.medium].get_version()}, index, offset);
+      play_trace({trace, event.medium, node, fleet.media[event.medium].get_version()}, index, offset);
     }
   }
 
-  // Applies the step at `index`, of which `offset` has already passed, unless a later event has set the rate.
+  // Applies the step at `index`, of which `offset` has already passed, unless a later event has set its conditions.
   void play_trace(const TracePlayback& playback, std::size_t index, Duration offset) {
-    const std::vector<RateTrace::Step>& steps = playback.trace->steps;
-    const double rate_kbit = steps[index].rate_kbit;
-    if (!fleet.media[playback.medium].apply_trace_rate(playback.node, playback.version, rate_kbit)) return;
-    media[playback.medium]->update_node_rate(playback.node);
+    const std::vector<LinkTrace::Step>& steps = playback.trace->steps;
+    const LinkTrace::Step& step = steps[index];
+    const auto apply_value = [&](Condition condition, double value) {
+      return fleet.media[playback.medium].apply_trace_value(playback.node, playback.version, condition, value);
+    };
+    const bool has_set_rate = playback.trace->has_rate && apply_value(Condition::kRateKbit, step.rate_kbit);
+    const bool has_set_delay = playback.trace->has_delay && apply_value(Condition::kDelayMs, step.delay_ms);
+    if (!has_set_rate && !has_set_delay) return;
+    if (has_set_rate) media[playback.medium]->update_node_rate(playback.node);
     const double previous_rate_kbit = steps[(index + steps.size() - 1) % steps.size()].rate_kbit;
-    if ((rate_kbit == 0) != (previous_rate_kbit == 0)) update_routes();
+    if (has_set_delay || (step.rate_kbit == 0) != (previous_rate_kbit == 0)) update_routes();
     queue.schedule_event(
         queue.get_time() + steps[index].length - offset,
         [this, playback, next_index = (index + 1) % steps.size()] { play_trace(playback, next_index, {}); });

@@ -44,7 +44,10 @@ void MediumState::apply_to_side(const EventSpec& event, Side& side, LabTime now)
     side.conditions[condition] = value;
     side.versions[to_index(condition)] = version_;
   }
-  if (event.trace) side.versions[to_index(Condition::kRateKbit)] = version_;
+  for (const auto& trace : event.traces) {
+    if (trace->has_rate) side.versions[to_index(Condition::kRateKbit)] = version_;
+    if (trace->has_delay) side.versions[to_index(Condition::kDelayMs)] = version_;
+  }
 }
 
 void MediumState::apply_event(const EventSpec& event, LabTime now) {
@@ -77,11 +80,11 @@ void MediumState::apply_event(const EventSpec& event, LabTime now) {
   }
 }
 
-bool MediumState::apply_trace_rate(NodeIndex node, std::uint64_t version, double rate_kbit) {
+bool MediumState::apply_trace_value(NodeIndex node, std::uint64_t version, Condition condition, double value) {
   bool is_applied = false;
   for (Side& side : members_[node].sides) {
-    if (side.versions[to_index(Condition::kRateKbit)] != version) continue;
-    side.conditions[Condition::kRateKbit] = rate_kbit;
+    if (side.versions[to_index(condition)] != version) continue;
+    side.conditions[condition] = value;
     is_applied = true;
   }
   return is_applied;

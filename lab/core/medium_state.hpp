@@ -43,9 +43,9 @@ class MediumState {
   MediumState(const MediumSpec& spec, std::size_t node_count);
 
   void apply_event(const EventSpec& event, LabTime now);
-  // Sets the rate on each side of `node` whose rate was last set by the event numbered `version`. Returns false if
-  // there is no such side.
-  bool apply_trace_rate(NodeIndex node, std::uint64_t version, double rate_kbit);
+  // Sets `condition` on each side of `node` on which the event numbered `version` set it last. Returns false if there
+  // is no such side.
+  bool apply_trace_value(NodeIndex node, std::uint64_t version, Condition condition, double value);
   void set_foreign_wait(NodeIndex node, Direction direction, double wait_ms) {
     members_[node].sides[to_index(direction)].foreign_wait_ms = wait_ms;
   }

@@ -10,7 +10,7 @@
 #include "congestion/tuning.hpp"
 #include "engine/settings.hpp"
 #include "lab/event_queue.hpp"
-#include "lab/rate_trace.hpp"
+#include "lab/link_trace.hpp"
 
 namespace kestrel::lab {
 
@@ -229,7 +229,8 @@ struct EventSpec {
   bool affects_tx = true;
   bool affects_rx = true;
   std::vector<std::pair<Condition, double>> changes;
-  std::shared_ptr<const RateTrace> trace;  // kSet: the rate follows it from now on.
+  // kSet: the rate and the delay follow these from now on.
+  std::vector<std::shared_ptr<const LinkTrace>> traces;
   bool wipes_state = false;
   Duration wall_clock_step{};
 };

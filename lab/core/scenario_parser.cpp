@@ -192,25 +192,50 @@ void read_serial_keys(TableReader& table, const Scenario& scenario, MediumSpec& 
   if (medium.configured_rate_kbit == 0) table.throw_error("rate_kbit", "a rate of 0 requires configured_rate_kbit");
 }
 
-// Returns null if the table has no trace.
-std::shared_ptr<const RateTrace> read_trace(TableReader& table, const Scenario& scenario, const MediumSpec& medium) {
-  if (medium.type != MediumType::kAccess || medium.is_shared_cell) return nullptr;
-  table.allow_key("trace");
-  const auto model = static_cast<TraceModel>(table.read_choice("trace_model", kTraceModelNames, 0));
-  if (table.has_key("trace_model")) {
-    if (table.has_key("trace")) table.throw_error("trace", "expected trace or trace_model, not both");
-    const double mean_rate_kbit = table.read_number("rate_kbit", kRateRange, medium.conditions[Condition::kRateKbit]);
-    const auto medium_index = static_cast<std::uint64_t>(&medium - scenario.media.data());
-    return std::make_shared<const RateTrace>(
-        generate_rate_trace(model, mean_rate_kbit, Random(scenario.seed, SeedDomain::kTraceModel, {medium_index})));
-  }
-  if (!table.has_key("trace")) return nullptr;
+LinkTrace read_trace_file(TableReader& table, const Scenario& scenario) {
   const std::string path = std::filesystem::path(scenario.directory) / table.read_text("trace");
   const Result<std::string> text = read_text_file(path);
   if (!text) table.throw_error("trace", text.error().message);
-  Result<RateTrace> trace = parse_rate_trace(*text);
+  Result<LinkTrace> trace = parse_link_trace(*text);
   if (!trace) table.throw_error("trace", fmt::format("{}: {}", path, trace.error().message));
-  return std::make_shared<const RateTrace>(std::move(*trace));
+  return std::move(*trace);
+}
+
+// At most one of the traces has a rate, and at most one a delay.
+std::vector<std::shared_ptr<const LinkTrace>> read_traces(TableReader& table, const Scenario& scenario,
+                                                          const MediumSpec& medium) {
+  std::vector<std::shared_ptr<const LinkTrace>> traces;
+  if (medium.type == MediumType::kSerial) return traces;
+  const bool has_node_rates = medium.type == MediumType::kAccess && !medium.is_shared_cell;
+  const auto medium_index = static_cast<std::uint64_t>(&medium - scenario.media.data());
+  table.allow_key("trace");
+  if (table.has_key("trace")) {
+    const LinkTrace& trace = *traces.emplace_back(std::make_shared<const LinkTrace>(read_trace_file(table, scenario)));
+    if (trace.has_rate && !has_node_rates) {
+      table.throw_error("trace", "a trace with rate_kbit requires an access medium without shared_cell");
+    }
+    if (trace.has_rate && table.has_key("trace_model")) {
+      table.throw_error("trace", "expected trace or trace_model, not both");
+    }
+    if (trace.has_delay && table.has_key("delay_model")) {
+      table.throw_error("trace", "expected a trace with delay_ms or delay_model, not both");
+    }
+  }
+  const auto rate_model =
+      static_cast<TraceModel>(has_node_rates ? table.read_choice("trace_model", kTraceModelNames, 0) : 0);
+  if (has_node_rates && table.has_key("trace_model")) {
+    const double mean_rate_kbit = table.read_number("rate_kbit", kRateRange, medium.conditions[Condition::kRateKbit]);
+    traces.push_back(std::make_shared<const LinkTrace>(generate_rate_trace(
+        rate_model, mean_rate_kbit, Random(scenario.seed, SeedDomain::kTraceModel, {medium_index}))));
+  }
+  const auto delay_model = static_cast<DelayModel>(table.read_choice("delay_model", kDelayModelNames, 0));
+  if (table.has_key("delay_model")) {
+    const double min_delay_ms =
+        table.read_number("delay_ms", kMillisecondsRange, medium.conditions[Condition::kDelayMs]);
+    traces.push_back(std::make_shared<const LinkTrace>(generate_delay_trace(
+        delay_model, min_delay_ms, Random(scenario.seed, SeedDomain::kTraceModel, {medium_index, 1}))));
+  }
+  return traces;
 }
 
 // Whether the medium has this condition as a key of its own, or of a `set` event.
@@ -270,8 +295,8 @@ void read_medium(TableReader& table, Scenario& scenario, MediumIndex medium_inde
   } else {
     read_packet_keys(table, scenario, medium);
   }
-  if (auto trace = read_trace(table, scenario, medium)) {
-    scenario.events.push_back({.medium = medium_index, .nodes = medium.members, .trace = std::move(trace)});
+  if (auto traces = read_traces(table, scenario, medium); !traces.empty()) {
+    scenario.events.push_back({.medium = medium_index, .nodes = medium.members, .traces = std::move(traces)});
   }
   table.check_all_keys_read();
 }
@@ -392,9 +417,13 @@ void read_link_event_keys(TableReader& table, const Scenario& scenario, EventSpe
     table.throw_error("nodes", "rebind requires nodes that the medium lists under `nat`");
   }
   if (action != Action::kSet) return;
-  event.trace = read_trace(table, scenario, medium);
-  if (table.has_key("trace") && table.has_key("rate_kbit")) {
-    table.throw_error("trace", "expected trace or rate_kbit, not both");
+  event.traces = read_traces(table, scenario, medium);
+  if (!event.traces.empty() && table.has_key("trace")) {
+    const LinkTrace& trace = *event.traces.front();
+    if (trace.has_rate && table.has_key("rate_kbit"))
+      table.throw_error("trace", "expected trace or rate_kbit, not both");
+    if (trace.has_delay && table.has_key("delay_ms"))
+      table.throw_error("trace", "expected trace or delay_ms, not both");
   }
   for (std::size_t index = 0; index < kConditionCount; ++index) {
     const ConditionKey& key = kConditionKeys[index];
@@ -434,7 +463,7 @@ EventSpec read_event(TableReader& table, const Scenario& scenario) {
     event.wall_clock_step = read_seconds(table, "step_s", std::nullopt, {-1e9, 1e9});
   }
   table.check_all_keys_read();
-  if (event.action == Action::kSet && event.changes.empty() && !event.trace) {
+  if (event.action == Action::kSet && event.changes.empty() && event.traces.empty()) {
     table.throw_error("action", "set requires a parameter to change, such as rate_kbit or loss");
   }
   return event;
