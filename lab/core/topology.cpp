@@ -246,6 +246,7 @@ EngineSettings make_engine_settings(const Topology& topology, NodeIndex node, co
     // As in the daemon, a link on a subnet tries to broadcast whether or not the medium carries it.
     if (medium.type == MediumType::kShared) {
       settings.links.back().broadcast_endpoint = {get_broadcast_address(link.medium), kLinkPort};
+      settings.links.back().subnets = {{make_address(10, kFirstMediumSubnet + link.medium, 0), 16}};
     }
   }
   for (const NodeIndex peer : plan.peers) {

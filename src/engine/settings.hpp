@@ -34,6 +34,10 @@ struct LinkSettings {
   bool is_multipoint = false;  // Serial only: several nodes hear each frame. Set alike on all of them.
   // UDP only: a datagram to this endpoint reaches every node in range.
   std::optional<Endpoint> broadcast_endpoint;
+  // UDP only: whether other nodes' frames wait in this link's queue. If unset, that is detected.
+  std::optional<bool> is_shared;
+  // UDP only: the networks whose hosts are on the same medium as this node.
+  std::vector<IpPrefix> subnets;
   std::string socket_name;  // UDP only: "INTERFACE:PORT", which identifies the link when a reload renames it.
 
   bool operator==(const LinkSettings&) const = default;

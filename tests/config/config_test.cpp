@@ -88,6 +88,7 @@ TEST_F(ConfigTest, ReadsEveryKey) {
     port = 9000
     gateway = "100.64.0.1"
     broadcast = "100.64.0.255"
+    shared = false
     rate_kbit = 2000.5
     metered = true
     [[link]]
@@ -148,9 +149,12 @@ TEST_F(ConfigTest, ReadsEveryKey) {
       config.links,
       ElementsAre(LinkConfig{"lte", LinkType::kUdp, "wwan0", 9000, parse_address("100.64.0.1")},
                   LinkConfig{.name = "radio", .type = LinkType::kSerial, .device = "/dev/ttyUSB0", .baud = 57600}));
-  EXPECT_THAT(engine.links, ElementsAre(LinkSettings{"lte", LinkType::kUdp, 2000.5, true, false,
-                                                     parse_endpoint("100.64.0.255:9000"), "wwan0:9000"},
-                                        LinkSettings{"radio", LinkType::kSerial, 32, false, true}));
+  EXPECT_THAT(
+      engine.links,
+      ElementsAre(
+          LinkSettings{
+              "lte", LinkType::kUdp, 2000.5, true, false, parse_endpoint("100.64.0.255:9000"), false, {}, "wwan0:9000"},
+          LinkSettings{"radio", LinkType::kSerial, 32, false, true}));
   EXPECT_EQ(engine.peers[0], (PeerSettings{"post-1",
                                            *decode_key(make_key(1)),
                                            {*parse_prefix("10.99.0.1/32"), *parse_prefix("192.168.50.0/24")},

@@ -137,12 +137,14 @@ RC_GTEST_PROP(RecordsTest, AckKeepsItsLeaseAndLowestClass, (bool has_lease)) {
                          .bitmap = bitmap,
                          .lease = has_lease ? std::optional(lease) : std::nullopt,
                          .requests_pause = *rc::gen::arbitrary<bool>(),
-                         .requests_delay_probe = *rc::gen::arbitrary<bool>()};
+                         .requests_delay_probe = *rc::gen::arbitrary<bool>(),
+                         .has_separate_queue = *rc::gen::arbitrary<bool>()};
   Bytes storage;
   const AckRecord parsed = transmit_record(record, storage);
   RC_ASSERT(parsed.lease.has_value() == has_lease);
   RC_ASSERT(parsed.requests_pause == record.requests_pause);
   RC_ASSERT(parsed.requests_delay_probe == record.requests_delay_probe);
+  RC_ASSERT(parsed.has_separate_queue == record.has_separate_queue);
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).capacity, lease.capacity));
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).elastic_rate, lease.elastic_rate));
 }

@@ -19,6 +19,8 @@ class AllocationReporter {
   // Call before the path's log has the frame.
   void count_frame(InboundPath& inbound, const FrameHeader& header, Tier tier, std::size_t wire_size,
                    TimePoint receive_time);
+  // Call after `ack` has given `path` a delay sample. Tells its controller whether the path is private.
+  void review_privacy(PeerPath& path, const AckRecord& ack);
   void handle_record(const DemandRecord& record);
   void handle_record(const UsageRecord& record);
 
