@@ -34,6 +34,7 @@ class ElasticWindow {
   void request_drain(TimePoint now);
 
   [[nodiscard]] TimePoint get_ready_time() const { return drain_time_ - (phase_ == Phase::kDraining ? 0us : budget_); }
+  [[nodiscard]] bool is_draining() const { return phase_ == Phase::kDraining; }
   [[nodiscard]] double get_rate() const { return rate_; }
   // Returns the excess delay that the newest drain left, or any lower one since.
   [[nodiscard]] Duration get_ambient_delay() const { return ambient_delay_; }

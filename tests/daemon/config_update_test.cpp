@@ -53,8 +53,9 @@ TEST_F(ResolveConfigTest, DefaultsToTheBroadcastAddressOfTheLinksSubnet) {
   const std::vector<LinkSettings> links = resolve_config(config, {}).engine.links;
   EXPECT_EQ(links[0].broadcast_endpoint, parse_endpoint("10.4.7.255:9"));
   EXPECT_EQ(links[1].broadcast_endpoint, config.engine.links[1].broadcast_endpoint);
-  for (const std::size_t index : {0, 1}) EXPECT_EQ(links[index].subnets, std::vector{*parse_prefix("10.4.4.0/22")});
-  for (const std::size_t index : {2, 3}) EXPECT_EQ(links[index], config.engine.links[index]);
+  for (const std::size_t index : {0, 1, 3}) EXPECT_EQ(links[index].subnets, std::vector{*parse_prefix("10.4.4.0/22")});
+  EXPECT_EQ(links[2], config.engine.links[2]);
+  EXPECT_EQ(links[3].broadcast_endpoint, std::nullopt);
 }
 
 TEST_F(ResolveConfigTest, ThePrefixOfAPointToPointInterfaceIsNoSharedSubnet) {

@@ -138,13 +138,13 @@ RC_GTEST_PROP(RecordsTest, AckKeepsItsLeaseAndLowestClass, (bool has_lease)) {
                          .lease = has_lease ? std::optional(lease) : std::nullopt,
                          .requests_pause = *rc::gen::arbitrary<bool>(),
                          .requests_delay_probe = *rc::gen::arbitrary<bool>(),
-                         .has_separate_queue = *rc::gen::arbitrary<bool>()};
+                         .has_shared_queue = *rc::gen::arbitrary<bool>()};
   Bytes storage;
   const AckRecord parsed = transmit_record(record, storage);
   RC_ASSERT(parsed.lease.has_value() == has_lease);
   RC_ASSERT(parsed.requests_pause == record.requests_pause);
   RC_ASSERT(parsed.requests_delay_probe == record.requests_delay_probe);
-  RC_ASSERT(parsed.has_separate_queue == record.has_separate_queue);
+  RC_ASSERT(parsed.has_shared_queue == record.has_shared_queue);
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).capacity, lease.capacity));
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).elastic_rate, lease.elastic_rate));
 }
@@ -186,6 +186,13 @@ RC_GTEST_PROP(RecordsTest, UsageRoundTrips, ()) {
   const UsageRecord record{kPathIdCount - 1, draw_rate()};
   Bytes storage;
   const UsageRecord parsed = transmit_record(record, storage);
+  RC_ASSERT(parsed.path_id == record.path_id && is_rounded_rate(parsed.rate, record.rate));
+}
+
+RC_GTEST_PROP(RecordsTest, LoadRoundTrips, ()) {
+  const LoadRecord record{kPathIdCount - 1, draw_rate()};
+  Bytes storage;
+  const LoadRecord parsed = transmit_record(record, storage);
   RC_ASSERT(parsed.path_id == record.path_id && is_rounded_rate(parsed.rate, record.rate));
 }
 
@@ -246,6 +253,7 @@ TEST(RecordsTest, RefusesFieldsOutOfRange) {
       encode_records(DemandRecord{.path_id = kPathIdCount}),
       encode_records(GrantRecord{.path_id = kPathIdCount}),
       encode_records(UsageRecord{.path_id = kPathIdCount}),
+      encode_records(LoadRecord{.path_id = kPathIdCount}),
   };
   for (std::size_t index = 0; index < frames.size(); ++index) EXPECT_FALSE(is_well_formed(frames[index])) << index;
 }
