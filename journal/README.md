@@ -29,6 +29,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [congestion-control.md](congestion-control.md) | How fast may each class send? |
 | [urgent-overload.md](urgent-overload.md) | How do commands survive an overload of voice or positions? |
 | [private-paths.md](private-paths.md) | When may a sender ignore a delay that it did not cause? |
+| [load-reports.md](load-reports.md) | Can nodes report their load instead of guessing it from the delay? |
 | [per-node-queues.md](per-node-queues.md) | How does priority work where senders share no queue? |
 | [video-shedding.md](video-shedding.md) | Which video is dropped when not all fits? |
 | [block-sizing.md](block-sizing.md) | How large is a block, and how much parity does it get? |

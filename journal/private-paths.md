@@ -93,3 +93,25 @@ Each rule's own gain, in decodable frames (10 seeds):
 
 The last two are both needed: where the slow links swing, the first gives 96% and the second 69%. *Starvation should never start a lease on separate queues* was
 a wrong guess: `air-shared-cell`, whose node queues overtake each other, fell from 96% to 32%.
+
+## What the existing scenarios found
+
+| Finding | Fix | Result |
+| --- | --- | --- |
+| The senders in one LTE cell overtake each other, so they counted as private. On one seed of `air-shared-cell` the uploads kept the cell full, no lease started, and 38% of the frames were decodable. | When most streams have starved for 1.5 s beside uploads, the receiver reports a shared queue for 5 s, and then not for 20 s. | 95.8% over 3 seeds, as before |
+| Separate lossy links that starve together for a moment got a lease. | On separate queues, starvation must last 1.5 s before it starts one. | Four drones at 25% loss: 72 → 99.5% of frames (6 seeds) |
+| Commands that also have a radio did not count as commands of the path, so LTE kept a queue in front of their copies. `pair-smoke-fades` missed 0.10% instead of 0.08%. | Any command on the path ends the standing queue. | |
+| Drains cost a healthy link with commands 6% of its bulk (`lte-only-loaded`). | Where they only measure, they start after 1 s of starvation. | |
+
+The tables above were measured before these four changes.
+
+The flag was first set on private paths, as a byte of its own or as the low bit of the bitmap's size. Either changed the size of some acknowledgements on links that the change does not
+concern, and so resampled their scenarios. Several of those fail on 10 to 50% of all seeds with or without it. The flag now marks the rare case, a shared queue that the sender cannot see.
+
+## Left
+
+- A spike of 30 ms under commands still costs video its group of pictures (86% of frames with one spike in 5 s). The commands are discarded until the deadline rule has confirmed the rise,
+  and it pauses video for about 400 ms to do so. Skipping the pause alone lost 19% of the commands. A drain could clear the video in one round trip, but `ElasticWindow` takes its rate from
+  what was delivered, which for video alone is the stream's own rate, so such a drain never ended.
+- On a recorded LTE link that is stalled for over 5% of the time, uploads get only about half of the capacity.
+- The usable rate trades frames for bytes. On the generated links, a rise in 20 s instead of 10 s gave 0.92 of the ideal frames instead of 0.90, and 0.57 of the useful rate instead of 0.59.

@@ -1,7 +1,6 @@
 #include "congestion/queue_sharing_detector.hpp"
 
 #include <algorithm>
-#include <utility>
 
 #include "base/averages.hpp"
 
@@ -26,15 +25,6 @@ void QueueSharingDetector::add_frame(const Frame& frame, Duration jitter) {
   if (first.exit_time <= latest_entry_time) return;
   compared_entry_time_ = other_frame_.entry_time;
   update_average(overtaking_share_, first.entry_time > latest_entry_time ? 1 : 0, kSampleWeight);
-}
-
-void QueueSharingDetector::mark_on_link_load(PeerId peer, TimePoint now) {
-  if (std::exchange(on_link_peer_, peer) != peer) other_on_link_time_ = on_link_time_;
-  on_link_time_ = now;
-}
-
-bool QueueSharingDetector::has_only_load(PeerId peer, TimePoint now) const {
-  return now - (peer == on_link_peer_ ? other_on_link_time_ : on_link_time_) > kPeerTimeout;
 }
 
 bool QueueSharingDetector::has_separate_queues(TimePoint now) const {

@@ -21,19 +21,15 @@ class QueueSharingDetector {
 
   void add_frame(const Frame& frame, Duration jitter);
   // A peer in the link's own subnet has video or elastic traffic in this direction.
-  void mark_on_link_load(PeerId peer, TimePoint now);
+  void mark_on_link_load(TimePoint now) { on_link_time_ = now; }
 
-  // True if no peer in the subnet but `peer` has recently had such load.
-  [[nodiscard]] bool has_only_load(PeerId peer, TimePoint now) const;
   [[nodiscard]] bool has_separate_queues(TimePoint now) const;
 
  private:
   Frame newest_frame_;
   Frame other_frame_;  // The newest frame of a different peer than that of `newest_frame_`.
   TimePoint compared_entry_time_ = kDistantPast;
-  PeerId on_link_peer_{};
   TimePoint on_link_time_ = kDistantPast;
-  TimePoint other_on_link_time_ = kDistantPast;  // Of a different peer than `on_link_peer_`.
   double overtaking_share_ = 0;
 };
 

@@ -46,20 +46,9 @@ TEST(QueueSharingDetector, ALonePeerHasItsOwnQueue) {
 
 TEST(QueueSharingDetector, LoadFromTheOwnSubnetSharesTheMediumWhileItLasts) {
   QueueSharingDetector detector = observe_peers(4, false);
-  detector.mark_on_link_load(PeerId{1}, kStartTime);
+  detector.mark_on_link_load(kStartTime);
   EXPECT_FALSE(detector.has_separate_queues(kStartTime + kDuration));
   EXPECT_TRUE(detector.has_separate_queues(kStartTime + 1min));
-}
-
-TEST(QueueSharingDetector, APeerHasTheOnlyLoadOnceTheOthersHaveEnded) {
-  QueueSharingDetector detector;
-  detector.mark_on_link_load(PeerId{1}, kStartTime);
-  EXPECT_TRUE(detector.has_only_load(PeerId{1}, kStartTime));
-  EXPECT_FALSE(detector.has_only_load(PeerId{2}, kStartTime));
-  detector.mark_on_link_load(PeerId{2}, kStartTime);
-  EXPECT_FALSE(detector.has_only_load(PeerId{2}, kStartTime + kDuration));
-  detector.mark_on_link_load(PeerId{2}, kStartTime + 1min);
-  EXPECT_TRUE(detector.has_only_load(PeerId{2}, kStartTime + 1min));
 }
 
 }  // namespace
