@@ -107,6 +107,8 @@ The tables above were measured before these four changes.
 
 The flag was first set on private paths, as a byte of its own or as the low bit of the bitmap's size. Either changed the size of some acknowledgements on links that the change does not
 concern, and so resampled their scenarios. Several of those fail on 10 to 50% of all seeds with or without it. The flag now marks the rare case, a shared queue that the sender cannot see.
+`serial-failover` misses its bound on about one seed in six before and after this work (6 of 36 each), and its second seed did so while every such acknowledgement had the flag. Four changes
+of constants left that seed failing. Sending the flag ten times a second saves its byte and happened to pass, which is no evidence of a gain.
 
 ## Left
 

@@ -420,10 +420,12 @@ void read_link_event_keys(TableReader& table, const Scenario& scenario, EventSpe
   event.traces = read_traces(table, scenario, medium);
   if (!event.traces.empty() && table.has_key("trace")) {
     const LinkTrace& trace = *event.traces.front();
-    if (trace.has_rate && table.has_key("rate_kbit"))
+    if (trace.has_rate && table.has_key("rate_kbit")) {
       table.throw_error("trace", "expected trace or rate_kbit, not both");
-    if (trace.has_delay && table.has_key("delay_ms"))
+    }
+    if (trace.has_delay && table.has_key("delay_ms")) {
       table.throw_error("trace", "expected trace or delay_ms, not both");
+    }
   }
   for (std::size_t index = 0; index < kConditionCount; ++index) {
     const ConditionKey& key = kConditionKeys[index];
