@@ -45,6 +45,9 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [path-mtu.md](path-mtu.md) | What happens at an MTU black hole or a blocked port? |
 | [overhead-budget.md](overhead-budget.md) | How do handshakes and probes stay small in a fleet of mutual peers? |
 | [tree.md](tree.md) | Can one tree carry the routes, groups and time of 1,000 moving nodes? |
+| [extensible-protocol.md](extensible-protocol.md) | How can a fleet be upgraded one node at a time? |
+| [peers-on-demand.md](peers-on-demand.md) | Which connections does a node of a large fleet hold? |
+| [certificates.md](certificates.md) | How should a vehicle join, and be revoked, from one node? Not yet built. |
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How does a group packet reach every member? |
 | [status-evidence.md](status-evidence.md) | What may the status conclude about idle peers, incoming video and delay? |

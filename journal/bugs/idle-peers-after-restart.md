@@ -16,6 +16,9 @@ would need 5 s for 1,000 waiting commands. Both key agreement budgets grow with 
 
 The last row has both changes. The larger budget alone gave the same 1.05 s in the tester's run.
 
+With a real gateway and 1,000 idle peer engines in one other process (35 ms and 10% loss each way, a busy host), commands at 1 Hz began 0.3 s after the daemon's launch. Half of the peers had one 1.7 s after
+the launch, and all after 2.9 s, in each of three restarts. Up to 1 s of that is the wait for the next command.
+
 **Rejected.** The post could send the 4-byte "unknown session" message instead, and save the key agreements. It names a session index, which changes at each rekey, so the file would
 be rewritten constantly and often be stale.
 
