@@ -110,6 +110,26 @@ concern, and so resampled their scenarios. Several of those fail on 10 to 50% of
 `serial-failover` misses its bound on about one seed in six before and after this work (6 of 36 each), and its second seed did so while every such acknowledgement had the flag. Four changes
 of constants left that seed failing. Sending the flag ten times a second saves its byte and happened to pass, which is no evidence of a gain.
 
+## Confirmation
+
+Ten recorded links, which no value was tuned on, simulated with three fresh seeds. Cells are the mean and the worst share of a bound computed from each trace; a freeze is in seconds beyond an ideal
+sender's. No run had a late, duplicated or lost packet.
+
+| Workload | ba2e32f | Now | Target |
+| --- | --- | --- | --- |
+| Upload | 0.41, 0.01 | 0.91, 0.53 | 0.80, 0.60 |
+| TCP | 0.38, 0.004 | 0.84, 0.49 | 0.80, 0.60 |
+| Fixed video: frames | 0.88, 0.23 | 0.97, 0.87 | 0.93, 0.80 |
+| Its freeze | 3.0, 26.1 | 0.5, 2.8 | 1, 2 |
+| Its commands | 0.994, 0.974 | 0.993, 0.967 | 0.99, 0.96 |
+| Two links: upload beside video | 0.33, 0.03 | 0.81, 0.33 | 0.70, 0.50 |
+| Its freeze | 1.5, 11.2 | 0.4, 1.8 | 1, 2 |
+| Adaptive video: frames | 0.68, 0.10 | 0.90, 0.70 | 0.90, 0.75 |
+| Its freeze | 7.1, 33.7 | 1.0, 3.9 | 1, 3 |
+| Its commands | 0.995, 0.971 | 0.993, 0.955 | 0.99, 0.96 |
+
+Commands are slightly lower where video now runs, and was frozen before. The older column has other seeds. Real daemons carried 13.8 of 15 Mbit/s beside the wander of 4 ms, in one run on a busy host.
+
 ## Left
 
 - A spike of 30 ms under commands still costs video its group of pictures (86% of frames with one spike in 5 s). The commands are discarded until the deadline rule has confirmed the rise,
