@@ -9,3 +9,6 @@
 **Fix.** An earlier epoch that has been announced in the session, and is not yet resolved, keeps its marks.
 
 **Test.** `BulkStreamRecordTest.WipedReceiverReportsEachEpochsMarksAtItsOwnPosition`.
+
+**A repair had the same fault,** at seed 400,011. The marks of an epoch's last, damaged message waited for the next arrival, although a later epoch already held the stream's next message. The repair now
+passes them to that message (`BulkRandomFaultTest.RepairPassesTheMarksOfADamagedMessageToALaterEpoch`).

@@ -46,6 +46,7 @@ void Inbox::update_catch_up_timeout(bool is_peer_reachable) {
 
 void Inbox::record_store_id(std::uint64_t store_id) {
   new_store_id_ = 0;
+  has_store_id_ = store_id != 0;
   if (store_id == 0 || store_id == record_.store_id) return;
   if (record_.store_id == 0) {
     record_.store_id = store_id;
@@ -65,6 +66,8 @@ void Inbox::finish_catch_up(const SyncReplyFrame& frame) {
   if (!is_same_store) record.store_id = std::exchange(new_store_id_, 0);
   record.uncertain_number =
       has_watermarks() && is_same_store ? std::min(record_.uncertain_number, frame.sent_number) : frame.sent_number;
+  // The number of a store without an id says nothing of the next store, whose id will not be seen as a change.
+  if (!has_store_id_) record.uncertain_number = has_watermarks() ? record_.uncertain_number : kMaxSequence;
   // What a wiped store had sent is uncertain only if this node may have lost its own disk too.
   if (has_watermarks() && !is_same_store && frame.sent_number == kLostPostingNumber) record.uncertain_number = 0;
   if (!has_watermarks() && context_.get_uptime() < record_.gap_timeout) {

@@ -107,6 +107,7 @@ class Inbox {
   PeerRecord record_;
   TimePoint catch_up_timeout_ = kNever;
   bool has_timed_out_ = false;
+  bool has_store_id_ = true;        // The peer's store has one. A read-only store that has never committed has none.
   std::uint64_t new_store_id_ = 0;  // The peer's, if it has changed. It is saved with that store's posting number.
   std::uint64_t partial_cost_ = 0;
   TimePoint partial_timeout_ = kNever;  // No partial message has an earlier one.

@@ -64,6 +64,7 @@ class StoreCopier {
     for (auto entry = epochs.begin(); entry != epochs.end();) {
       entry = copy_messages(entry->second.mailbox, entry->second.epoch) ? std::next(entry) : epochs.erase(entry);
     }
+    pass_marks_to_later_rows(epochs);
     for (auto& [key, stored] : epochs) {
       if (!header) {
         stored.epoch.outbound.start_downtime = stored.epoch.outbound.downtime_error = {};
@@ -228,6 +229,20 @@ class StoreCopier {
     }
     kept_count_ -= sequences.size();
     return false;
+  }
+
+  // The marks of an epoch's last messages belong to the stream's next message, which a later epoch may already hold.
+  void pass_marks_to_later_rows(std::map<std::uint64_t, StoredEpoch>& epochs) {
+    std::map<StreamAddress, std::vector<Epoch*>> earlier_epochs;
+    for (auto& [key, stored] : epochs) {
+      if (stored.mailbox != Mailbox::kInbox) continue;
+      std::vector<Epoch*>& earlier = earlier_epochs[{stored.peer, stored.epoch.stream}];
+      for (MessageRow& row : target_.load_messages(key, {0, kMaxSequence}, 1)) {
+        for (Epoch* epoch : std::exchange(earlier, {})) row.marks += std::exchange(epoch->inbound.marks, {});
+        target_.save_message(key, row);
+      }
+      earlier.push_back(&stored.epoch);
+    }
   }
 
   // Marks the first message of `epoch` from `sequence` on as following a gap.
