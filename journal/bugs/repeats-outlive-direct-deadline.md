@@ -24,7 +24,7 @@ Calling every path fast whose round trip is ambiguous would have needed no new f
 The loaded second hop of a member whose cellular link had just appeared was never confirmed, which stopped its speech for good.
 
 On 3,000 seeds no packet was late, but seven members still got nothing in a whole phase. In most, one hop had risen by about 45 ms, which made only the sum late, so neither hop verified it.
-A member whose repeated speech has been late for 1.5 s now asks for its own copies whatever the reason. That leaves one run, seed 2389, which was not traced.
+A member whose repeated speech has been late for 1.5 s now asks for its own copies whatever the reason. That leaves one run, seed 2389, which was not traced and is open as [HANG101](group-member-blackout-after-delay-change.md).
 
 **Wrong guesses.**
 
@@ -41,6 +41,24 @@ After the fix, `audit.run --drones 1 --vehicles 4 --duration 200 --fault-interva
 All but one fell in 8 s in which the talker had only LTE, behind another program's queue of 450 ms, and the member only the satellite. The two hops were then the only route, and took about 800 ms.
 
 [P2](../../docs/promises.md#p2-never-late) keeps packets flowing while half of the round trip is within `max_deadline_ms`, and admits a higher age on an asymmetric route. The audit's checker does not.
-The nodes cannot tell that route from one of 100 ms forward and 550 ms back before the same rise, on which the packets are 600 ms old and must be delivered. Nobody else has checked this argument.
+The nodes cannot tell that route from one of 100 ms forward and 550 ms back before the same rise, on which the packets are 600 ms old and must be delivered.
 
 By the code, status does not show this either: a peer's guaranteed age covers only its own paths, and not the two hops of its repeats.
+
+## Check of the argument
+
+An independent checker (a model) read the argument, the code and the audit's report, and ran nothing. **The argument does not close the 324 packets as a limit. They are open as
+[WRONG127](status-omits-repeated-group-packets.md).** A limit needs two histories that the nodes cannot tell apart and that require different answers, and a status and a counter that say what is not known.
+
+| Condition | Verdict |
+| --- | --- |
+| The nodes cannot tell the histories apart | Not for this audit. The second history moves about 230 ms from one direction to the other. That is invisible only to nodes that have seen no quicker path for about 10 minutes, because the bound on the clock offset widens by 400 ppm. The member lost its fast links 0.7 s before the first late packet, and the talker 4.7 s before. |
+| They require different answers | No. No link was fast, and half of the round trip was about 570 ms in both. P2 then requires that packets keep flowing, so both histories require delivery. |
+| The status says what is not known | No. The guaranteed age and the deadline in force ignore repeats. |
+| A counter says so | No. `possibly_late_packets` counts only writes that end after the packet's own expiry time, so P2 reads `enforced`. |
+
+So delivering on this route is what P2 asks for, and the audit's fixed limit of `max_deadline_ms` is stricter than P2 there. But P2 allows it because the deadline follows the measured delay and the status gives that
+deadline, which it does not do for a repeat.
+
+A narrower argument does hold by the code. `DeadlinePolicy::make_limit` delivers no packet whose age is provably over `max_deadline_ms`, so the excess is at most the unknown part of the forward delay.
+With LTE's 25 ms on each hop and the drift, that is up to about 90 ms. It covers the ages of 848 to 872 ms that the report lists. It does not cover 928 ms, or the one packet outside the 8 s, and the record was not kept.
