@@ -49,6 +49,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [extensible-protocol.md](extensible-protocol.md) | How can a fleet be upgraded one node at a time? |
 | [peers-on-demand.md](peers-on-demand.md) | Which connections does a node of a large fleet hold? |
 | [certificates.md](certificates.md) | How should a vehicle join, and be revoked, from one node? Not yet built. |
+| [long-routes.md](long-routes.md) | How are routes of up to eight hops found, and what do they cost? |
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How does a group packet reach every member? |
 | [status-evidence.md](status-evidence.md) | What may the status conclude about idle peers, incoming video and delay? |
