@@ -210,15 +210,13 @@ class Script {
     RelayMessage message{.kind = static_cast<RelayMessage::Kind>(read_index(3)),
                          .onward_hops = read_hops(),
                          .return_hops = read_hops(),
-                         .properties = {read_index(kMaxRelayMessageSize),
+                         .properties = {read_index(kMaxRelayedFrameSize),
                                         read_chance(3) ? 2.0 * reader_.read_byte() : 0, (flags & 1) != 0},
                          .renews_route = (flags & 2) != 0,
                          .remaining_time = (flags & 4) != 0 ? std::optional(8ms * reader_.read_byte()) : std::nullopt,
                          .frame = frame,
                          .target = tags_[read_index(3)],
-                         .query_id = flags,
-                         .max_relay_count = (flags & 8) != 0 ? kMaxRelayCount : 1,
-                         .is_urgent = (flags & 64) != 0,
+                         .allows_second_relay = (flags & 8) != 0,
                          .allows_serial = (flags & 16) != 0,
                          .allows_metered = (flags & 32) != 0};
     message.return_hops.resize(std::min(message.return_hops.size(), kMaxRelayCount - message.onward_hops.size()));

@@ -54,10 +54,6 @@ class Peer {
   [[nodiscard]] bool has_tried_direct_paths() const;
   // Returns when `traffic_class` last had a packet for this peer, other than a message of the engine itself.
   [[nodiscard]] TimePoint get_offer_time(TrafficClass traffic_class) const;
-  // Returns when the host last had a packet for this peer alone, or bulk data was offered.
-  [[nodiscard]] TimePoint get_unicast_time() const {
-    return std::max(unicast_time_, get_offer_time(TrafficClass::kBulk));
-  }
   // True while messages or files wait for this peer, and it has no path.
   [[nodiscard]] bool has_stranded_backlog() const;
   // Returns the first path on `link`, or null.
@@ -82,11 +78,6 @@ class Peer {
                        TimePoint ingress_time);
   // Starts the handshakes and the search for a route that a packet of `traffic_class` would start.
   void add_demand(TrafficClass traffic_class);
-  // The same for a peer that may have to take over another's unicast traffic.
-  void add_standby_demand(TrafficClass traffic_class) {
-    unicast_time_ = node_.now;
-    add_demand(traffic_class);
-  }
   void handle_backlog();
   // Returns false if there is no connection.
   bool offer_service_packet(const ServicePacket& packet);
@@ -194,7 +185,6 @@ class Peer {
   // A packet that followed a silence, until the peer is heard. If the peer has restarted, this packet finds that out.
   std::optional<HeldPacket> unconfirmed_packet_;
   std::array<TimePoint, kClassCount> offer_times_;
-  TimePoint unicast_time_ = kDistantPast;
   TimePoint stranded_backlog_time_ = kDistantPast;
   TimePoint handshake_request_time_ = kDistantPast;
   std::vector<Attempts> attempts_;

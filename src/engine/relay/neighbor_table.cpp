@@ -141,20 +141,11 @@ std::vector<PeerId> NeighborTable::list_neighbors(PeerId& cursor, std::size_t co
   return neighbors;
 }
 
-NeighborFilter NeighborTable::make_neighbor_filter(const RelayMessage& query) const {
-  std::vector<NodeTag> tags;
-  PeerId cursor{};
-  for (const PeerId peer : list_neighbors(cursor, NeighborFilter::kMaxNodeCount)) {
-    if (has_fast_hop(list_hops(peer, query))) tags.push_back(node_.directory.get_tag(peer));
-  }
-  // A lone neighbor is the receiver.
-  return tags.size() > 1 ? NeighborFilter(tags, query.query_id) : NeighborFilter();
-}
-
 void NeighborTable::add_properties(const Hop& hop, RouteProperties& properties) const {
   const Link& link = *find_link(hop);
   const HopState state = *find_hop(hop);
-  properties.max_message_size = std::min(properties.max_message_size, state.max_message_size);
+  properties.max_frame_size =
+      std::min(properties.max_frame_size, state.max_message_size - get_relay_header_size(kMaxRelayCount));
   properties.is_metered |= link.get_settings().is_metered;
   const double rate_kbit = link.get_settings().rate_kbit;
   if (link.is_serial() && (properties.serial_rate_kbit == 0 || rate_kbit < properties.serial_rate_kbit)) {

@@ -12,7 +12,7 @@ using Kind = RelayMessage::Kind;
 enum Flag : std::uint8_t {
   kMetered = 0x04,
   kRenewsRoute = 0x08,
-  kUrgent = 0x10,
+  kAllowsSecondRelay = 0x10,
   kAllowsSerial = 0x20,
   kAllowsMetered = 0x40,
   kTrainPing = 0x80,
@@ -20,46 +20,14 @@ enum Flag : std::uint8_t {
 
 constexpr std::uint8_t kKindMask = 0x03;
 constexpr std::uint8_t kHasExtensionsFlag = 0x80;  // In the byte with the hop counts.
-constexpr std::size_t kMessageSizeUnit = 8;
-constexpr int kCountBits = 3;
-static_assert(kMaxRelayCount == (1 << kCountBits) - 1);
-constexpr std::size_t kMaxQuerySize = 1 + (1 + kMaxRelayCount) * sizeof(NodeTag) + NeighborFilter::kMaxNodeCount;
+constexpr std::size_t kFrameSizeUnit = 8;
 constexpr double kRateUnitKbit = 2;
 constexpr Duration kRemainingTimeUnit = 8ms;
 constexpr std::int64_t kNoDeadline = UINT8_MAX;
 
-void write_tag(ByteWriter& writer, NodeTag tag) {
-  writer.write_integer(static_cast<std::uint32_t>(tag), sizeof(NodeTag));
-}
-
-NodeTag read_tag(ByteReader& reader) { return static_cast<NodeTag>(reader.read_integer(sizeof(NodeTag))); }
-
-void write_query(ByteWriter& writer, const RelayMessage& query) {
-  write_tag(writer, query.target);
-  if (query.avoided_relays.empty() && query.sender_neighbors.get_bytes().empty()) return;
-  writer.write_byte(query.avoided_relays.size());
-  for (const NodeTag relay : query.avoided_relays) write_tag(writer, relay);
-  writer.write_bytes(query.sender_neighbors.get_bytes());
-}
-
-void read_query(ByteReader& reader, RelayMessage& query) {
-  query.target = read_tag(reader);
-  if (reader.get_remaining_size() == 0) return;
-  query.avoided_relays.resize(reader.read_varint(kMaxRelayCount));
-  for (NodeTag& relay : query.avoided_relays) relay = read_tag(reader);
-  if (reader.get_remaining_size() > NeighborFilter::kMaxNodeCount) reader.invalidate();
-  query.sender_neighbors = NeighborFilter(reader.read_remaining_bytes());
-}
-
-void write_properties(ByteWriter& writer, const RouteProperties& properties) {
-  writer.write_byte(properties.max_message_size / kMessageSizeUnit);
-  const double rate_code = std::clamp<double>(properties.serial_rate_kbit / kRateUnitKbit, 1, UINT8_MAX);
-  writer.write_byte(properties.serial_rate_kbit > 0 ? static_cast<std::uint8_t>(rate_code) : 0);
-}
-
 void write_hops(ByteWriter& writer, const HopList& hops) {
   for (const Hop& hop : hops) {
-    write_tag(writer, hop.node);
+    writer.write_integer(static_cast<std::uint32_t>(hop.node), sizeof(NodeTag));
     writer.write_byte(hop.path_id);
   }
 }
@@ -67,7 +35,7 @@ void write_hops(ByteWriter& writer, const HopList& hops) {
 HopList read_hops(ByteReader& reader, std::size_t count) {
   HopList hops(count);
   for (Hop& hop : hops) {
-    hop.node = read_tag(reader);
+    hop.node = static_cast<NodeTag>(reader.read_integer(sizeof(NodeTag)));
     hop.path_id = reader.read_byte();
     if (hop.path_id >= kPathIdCount) reader.invalidate();
   }
@@ -76,30 +44,27 @@ HopList read_hops(ByteReader& reader, std::size_t count) {
 
 bool has_valid_route(const RelayMessage& message) {
   const std::size_t count = message.onward_hops.size() + message.return_hops.size();
-  if (message.kind == Kind::kQuery) return count < message.max_relay_count;
+  if (message.kind == Kind::kQuery) return message.onward_hops.empty() && count < kMaxRelayCount;
   return count >= 1 && count <= kMaxRelayCount;
 }
 
 }  // namespace
 
 Bytes encode_relay_message(const RelayMessage& message) {
-  Bytes bytes(get_relay_header_size(kMaxRelayCount) + message.extensions.get_sized_list_size() +
-              (message.kind == Kind::kQuery ? kMaxQuerySize : 1) + message.frame.size());
+  Bytes bytes(get_relay_header_size(kMaxRelayCount) + sizeof(NodeTag) + message.extensions.get_sized_list_size() +
+              message.frame.size());
   ByteWriter writer(bytes);
   const RouteProperties& properties = message.properties;
   writer.write_byte(static_cast<std::uint8_t>(message.kind) | (properties.is_metered ? kMetered : 0) |
-                    (message.renews_route ? kRenewsRoute : 0) | (message.is_urgent ? kUrgent : 0) |
+                    (message.renews_route ? kRenewsRoute : 0) | (message.allows_second_relay ? kAllowsSecondRelay : 0) |
                     (message.allows_serial ? kAllowsSerial : 0) | (message.allows_metered ? kAllowsMetered : 0) |
                     (message.is_train_ping ? kTrainPing : 0));
-  const std::size_t extensions_flag = message.extensions.is_empty() ? 0 : kHasExtensionsFlag;
-  if (message.kind == Kind::kQuery) {
-    writer.write_byte(extensions_flag | message.max_relay_count << kCountBits | message.return_hops.size());
-    writer.write_integer(message.query_id, 2);
-  } else {
-    writer.write_byte(extensions_flag | message.onward_hops.size() << kCountBits | message.return_hops.size());
-    write_properties(writer, properties);
-    write_hops(writer, message.onward_hops);
-  }
+  writer.write_byte((message.extensions.is_empty() ? 0 : kHasExtensionsFlag) | message.onward_hops.size() << 2 |
+                    message.return_hops.size());
+  writer.write_byte(properties.max_frame_size / kFrameSizeUnit);
+  const double rate_code = std::clamp<double>(properties.serial_rate_kbit / kRateUnitKbit, 1, UINT8_MAX);
+  writer.write_byte(properties.serial_rate_kbit > 0 ? static_cast<std::uint8_t>(rate_code) : 0);
+  write_hops(writer, message.onward_hops);
   write_hops(writer, message.return_hops);
   if (!message.extensions.is_empty()) message.extensions.write_sized_list(writer);
   switch (message.kind) {
@@ -111,7 +76,7 @@ Bytes encode_relay_message(const RelayMessage& message) {
       writer.write_bytes(message.frame);
       break;
     case Kind::kQuery:
-      write_query(writer, message);
+      writer.write_integer(static_cast<std::uint32_t>(message.target), sizeof(NodeTag));
       break;
     case Kind::kOffer:
       writer.write_integer(std::min<std::int64_t>(message.cost / 1ms, UINT16_MAX), 2);
@@ -128,23 +93,17 @@ std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
   const std::uint8_t flags = reader.read_byte();
   const std::uint8_t counts = reader.read_byte();
   RelayMessage message{.kind = static_cast<Kind>(flags & kKindMask),
-                       .properties = {.is_metered = (flags & kMetered) != 0},
+                       .properties = {.max_frame_size = reader.read_byte() * kFrameSizeUnit,
+                                      .serial_rate_kbit = reader.read_byte() * kRateUnitKbit,
+                                      .is_metered = (flags & kMetered) != 0},
                        .renews_route = (flags & kRenewsRoute) != 0,
                        .is_train_ping = (flags & kTrainPing) != 0,
-                       .is_urgent = (flags & kUrgent) != 0,
+                       .allows_second_relay = (flags & kAllowsSecondRelay) != 0,
                        .allows_serial = (flags & kAllowsSerial) != 0,
                        .allows_metered = (flags & kAllowsMetered) != 0};
-  if ((counts & ~kHasExtensionsFlag) >> 2 * kCountBits != 0) return std::nullopt;
-  const std::size_t upper_count = counts >> kCountBits & kMaxRelayCount;
-  if (message.kind == Kind::kQuery) {
-    message.max_relay_count = upper_count;
-    message.query_id = reader.read_integer(2);
-  } else {
-    message.properties.max_message_size = reader.read_byte() * kMessageSizeUnit;
-    message.properties.serial_rate_kbit = reader.read_byte() * kRateUnitKbit;
-    message.onward_hops = read_hops(reader, upper_count);
-  }
-  message.return_hops = read_hops(reader, counts & kMaxRelayCount);
+  if ((counts & ~kHasExtensionsFlag) >> 4 != 0) return std::nullopt;
+  message.onward_hops = read_hops(reader, counts >> 2 & 3);
+  message.return_hops = read_hops(reader, counts & 3);
   if ((counts & kHasExtensionsFlag) != 0) message.extensions = ExtensionList::read_sized_list(reader);
   switch (message.kind) {
     case Kind::kFrame:
@@ -154,7 +113,7 @@ std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
       message.frame = reader.read_remaining_bytes();
       break;
     case Kind::kQuery:
-      read_query(reader, message);
+      message.target = static_cast<NodeTag>(reader.read_integer(sizeof(NodeTag)));
       break;
     case Kind::kOffer:
       message.cost = 1ms * static_cast<std::int64_t>(reader.read_integer(2));

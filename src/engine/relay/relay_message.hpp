@@ -8,13 +8,19 @@
 #include "base/bytes.hpp"
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
-#include "engine/relay/neighbor_filter.hpp"
 #include "wire/extensions.hpp"
 
 namespace kestrel {
 
-inline constexpr std::size_t kMaxRelayCount = 7;
-inline constexpr std::size_t kMaxRelayMessageSize = 2040;
+inline constexpr std::size_t kMaxRelayCount = 2;
+inline constexpr std::size_t kMaxRelayedFrameSize = 2040;
+
+// The first four bytes of a node's public key.
+enum class NodeTag : std::uint32_t {};
+
+inline NodeTag make_node_tag(const Key& public_key) {
+  return static_cast<NodeTag>(ByteReader(public_key).read_integer(sizeof(NodeTag)));
+}
 
 // One step of a route: the next node, and the id under which the previous node knows the path to it.
 struct Hop {
@@ -25,11 +31,10 @@ struct Hop {
 };
 
 using HopList = absl::InlinedVector<Hop, kMaxRelayCount + 1>;
-using RelayList = absl::InlinedVector<NodeTag, kMaxRelayCount>;
 
 // Of the route back to a message's origin. Each node on the way adds its own hop.
 struct RouteProperties {
-  std::size_t max_message_size = kMaxRelayMessageSize;
+  std::size_t max_frame_size = kMaxRelayedFrameSize;
   double serial_rate_kbit = 0;  // Of the slowest serial hop, or 0 if there is none.
   bool is_metered = false;
 };
@@ -54,11 +59,7 @@ struct RelayMessage {
 
   // kQuery only.
   NodeTag target{};
-  std::uint16_t query_id = 0;  // The copies of one round of a search share it.
-  std::size_t max_relay_count = 1;
-  RelayList avoided_relays;
-  NeighborFilter sender_neighbors;
-  bool is_urgent = false;  // The origin has traffic or a backlog for the target.
+  bool allows_second_relay = false;
   bool allows_serial = false;
   bool allows_metered = false;
 

@@ -7,21 +7,11 @@ using Kind = RelayMessage::Kind;
 
 constexpr Duration kCheckInterval = 20ms;
 constexpr std::size_t kForwardedQueryFanOut = 4;
-constexpr std::size_t kRememberedQueryCount = 64;
 
 bool has_repeated_node(const RelayMessage& message) {
   HopList hops = message.return_hops;
   hops.insert(hops.end(), message.onward_hops.begin(), message.onward_hops.end());
   return std::ranges::any_of(hops, [&](const Hop& hop) { return std::ranges::count(hops, hop.node, &Hop::node) > 1; });
-}
-
-// A queue fails routes, and searches would lengthen it. So a congested link forwards only the queries of commands that
-// have no route, and only to a second relay.
-bool try_acquire_query_turn(Link& link, const RelayMessage& query, TrafficClass traffic_class) {
-  OverheadBudget& budget = link.get_overhead_budget();
-  if (!budget.is_congested()) return query.is_urgent || budget.try_acquire_turn(OverheadPurpose::kRelayedIdle);
-  return traffic_class == TrafficClass::kCommand && query.avoided_relays.empty() && query.return_hops.size() == 1 &&
-         budget.try_acquire_turn(OverheadPurpose::kCommand);
 }
 
 }  // namespace
@@ -109,6 +99,7 @@ bool RelayService::admit_frame(const Hop& hop, RadioAdmission::NodePair pair, st
 
 void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) {
   if (neighbors_.find_link(query.return_hops.front()) == nullptr) return;
+  const PeerId sender = *node_.directory.find_peer(query.return_hops.front().node);
   const std::optional<PeerId> target = node_.directory.find_peer(query.target);
   const HopList hops = target ? neighbors_.list_hops(*target, query) : HopList{};
   // Only a search for waiting traffic allows metered hops. It asks again, and this node may then have a hop.
@@ -126,43 +117,19 @@ void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) 
     neighbors_.add_properties(hop, offer.properties);
     forward_message(std::move(offer), TrafficClass::kPosition);
   }
-  // Further hops may be quicker than this node's own slow one.
-  if (neighbors_.has_fast_hop(hops) || query.return_hops.size() == query.max_relay_count) return;
-  forward_query(std::move(query), traffic_class,
-                hops.empty() ? std::nullopt : std::optional(neighbors_.find_hop(hops.front())->cost));
-}
-
-// Passes the first copy of a query to a few of the neighbors that its sender does not reach. They take turns, so that
-// successive rounds reach them all.
-void RelayService::forward_query(RelayMessage query, TrafficClass traffic_class, std::optional<Duration> own_cost) {
-  const std::tuple key(query.return_hops.back().node, query.target, query.query_id);
-  if (!forwarded_query_budget_.allows_query(query.is_urgent, node_.now) ||
-      std::ranges::count(forwarded_queries_, key) > 0) {
+  // Two further hops may be quicker than this node's own slow one.
+  const bool has_fast_hop = !hops.empty() && neighbors_.find_hop(hops.front())->cost < kSlowPathDelay;
+  if (has_fast_hop || !std::exchange(query.allows_second_relay, false) || query.return_hops.size() == kMaxRelayCount) {
     return;
   }
-  if (forwarded_queries_.size() == kRememberedQueryCount) forwarded_queries_.pop_front();
-  forwarded_queries_.push_back(key);
-  std::vector<Hop> candidates;
-  PeerId scan_cursor = cursor_;
-  for (const PeerId relay : neighbors_.list_neighbors(scan_cursor, NeighborFilter::kMaxNodeCount)) {
-    if (candidates.size() == kForwardedQueryFanOut) break;
-    cursor_ = relay;
-    const NodeTag tag = node_.directory.get_tag(relay);
-    if (tag == query.target || query.sender_neighbors.has_node(tag, query.query_id) ||
-        std::ranges::count(query.return_hops, tag, &Hop::node) + std::ranges::count(query.avoided_relays, tag) > 0) {
-      continue;
+  for (const PeerId relay : neighbors_.list_neighbors(cursor_, kForwardedQueryFanOut)) {
+    const HopList relay_hops = neighbors_.list_hops(relay, query);
+    if (relay == sender || relay == target || relay_hops.empty()) continue;
+    const bool may_improve = hops.empty() || neighbors_.find_hop(relay_hops.front())->cost + kSlowPathDelay / 2 <
+                                                 neighbors_.find_hop(hops.front())->cost;
+    if (may_improve && forwarded_query_budget_.try_add_bytes(1, node_.now)) {
+      neighbors_.send_message(relay_hops.front(), query, {traffic_class});
     }
-    const HopList hops = neighbors_.list_hops(relay, query);
-    if (!hops.empty() && (!own_cost || neighbors_.find_hop(hops.front())->cost + kSlowPathDelay / 2 < *own_cost)) {
-      candidates.push_back(hops.front());
-    }
-  }
-  if (candidates.empty()) return;
-  query.sender_neighbors = neighbors_.make_neighbor_filter(query);
-  for (const Hop& hop : candidates) {
-    if (!try_acquire_query_turn(*neighbors_.find_link(hop), query, traffic_class)) continue;
-    forwarded_query_budget_.add_query(query.is_urgent, node_.now);
-    neighbors_.send_message(hop, query, {traffic_class});
   }
 }
 

@@ -3,8 +3,6 @@
 // A message carries its whole route, so a relay keeps no state for the traffic that it forwards.
 #pragma once
 
-#include <deque>
-
 #include "engine/relay/radio_admission.hpp"
 #include "engine/relay/route_set.hpp"
 
@@ -34,8 +32,8 @@ class RelayService {
     TimePoint receive_time;
   };
   struct PeerState {
-    PeerState(NodeContext& node, const NeighborTable& neighbors, QueryBudget& query_budget,
-              DecayingSum& dormant_reviews, Peer& peer)
+    PeerState(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, DecayingSum& dormant_reviews,
+              Peer& peer)
         : routes(node, neighbors, query_budget, dormant_reviews, peer) {}
 
     RouteSet routes;
@@ -45,10 +43,9 @@ class RelayService {
 
   void process_record(const PendingRecord& record);
   void admit_query(RelayMessage query, TrafficClass traffic_class);
-  // These three run on the primary shard, which admits pairs to the radios.
+  // These two run on the primary shard, which admits pairs to the radios.
   bool admit_frame(const Hop& hop, RadioAdmission::NodePair pair, std::optional<TrafficClass> data_class);
   void answer_query(RelayMessage query, TrafficClass traffic_class);
-  void forward_query(RelayMessage query, TrafficClass traffic_class, std::optional<Duration> own_cost);
   void forward_message(RelayMessage message, TrafficClass traffic_class);
   void deliver_message(const RelayMessage& message, TrafficClass traffic_class, TimePoint receive_time);
   void contact_target(PeerId target);
@@ -57,10 +54,9 @@ class RelayService {
   const PeerList& peers_;
   std::function<void(const ReceivedFrame&, PeerId)> handle_frame_;
   NeighborTable neighbors_;
-  QueryBudget query_budget_{300};
+  Pacer query_budget_{300, 1s};
   DecayingSum dormant_reviews_{4s};
-  QueryBudget forwarded_query_budget_{50};
-  std::deque<std::tuple<NodeTag, NodeTag, std::uint16_t>> forwarded_queries_;  // Origin, target and id.
+  Pacer forwarded_query_budget_{50, 1s};
   RadioAdmission radios_;
   PeerId cursor_{};
   std::vector<std::unique_ptr<PeerState>> states_;  // Indexed like peers_.

@@ -6,8 +6,6 @@ namespace {
 constexpr std::size_t kMaxRouteCount = 6;  // Both ends may choose routes.
 constexpr std::size_t kActiveRouteCount = 3;
 constexpr std::size_t kMaxRoutesPerRelay = 2;
-// Longer routes for every idle pair of a fleet, or for every pair of a group's members, would fill a mesh.
-constexpr std::size_t kMaxIdleRelayCount = 2;
 constexpr double kMaxAdequateLoss = 0.55;
 constexpr double kMaxSufficientLoss = 0.35;
 constexpr Duration kNoPathCost = 1h;
@@ -26,10 +24,13 @@ constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kRenewalInterval = 1s;
 constexpr Duration kMaxActiveQueryInterval = 2s;
 constexpr Duration kMaxIdleQueryInterval = 15s;
-constexpr std::uint64_t kRoundsPerDoubling = 4;
+constexpr int kRoundsPerDoubling = 4;
 constexpr std::size_t kFirstQueryFanOut = 48;
 constexpr std::size_t kUrgentQueryFanOut = 16;
 constexpr std::size_t kQueryFanOut = 4;
+// Other searches leave most of the query budget to those for peers that have traffic and no route.
+constexpr Duration kBudgetReserve = 700ms;
+constexpr double kRoutineQueryCost = 5;
 
 // A new route has this long to show that it works.
 constexpr Duration kTrialDuration = 1500ms;
@@ -40,16 +41,10 @@ constexpr Duration kDeadRouteLifetime = 30s;
 // Between two checks of dormant routes, for all of a node's peers together.
 constexpr Duration kDormantCheckInterval = 10s;
 
-bool has_relay(const HopList& hops, NodeTag node) { return std::ranges::count(hops, node, &Hop::node) > 0; }
-
-bool shares_relay(const HopList& first, const HopList& second) {
-  return std::any_of(first.begin(), first.end() - 1, [&](const Hop& hop) { return has_relay(second, hop.node); });
-}
-
 }  // namespace
 
-RouteSet::RouteSet(NodeContext& node, const NeighborTable& neighbors, QueryBudget& query_budget,
-                   DecayingSum& dormant_reviews, Peer& peer)
+RouteSet::RouteSet(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, DecayingSum& dormant_reviews,
+                   Peer& peer)
     : node_(node),
       neighbors_(neighbors),
       query_budget_(query_budget),
@@ -69,7 +64,7 @@ bool RouteSet::has_traffic(Duration max_age) const {
   return false;
 }
 
-// Streams that a short gap would harm keep further routes, so that no relay is on all of them.
+// Streams that a short gap would harm keep a second route, through another relay.
 bool RouteSet::needs_standby() const {
   return std::ranges::any_of(std::array{TrafficClass::kCommand, TrafficClass::kVoice, TrafficClass::kVideo},
                              [&](TrafficClass traffic_class) { return has_offer(traffic_class, kStandbyLifetime); });
@@ -173,25 +168,6 @@ bool RouteSet::is_slow(const Route& route) const {
   return false;
 }
 
-bool RouteSet::is_fast(const Route& route) const {
-  return is_usable(route) && !route.link->is_serial() && !is_slow(route);
-}
-
-// Returns the relays that are on every fast route. The failure of any of them would interrupt the traffic.
-RelayList RouteSet::list_common_relays() const {
-  std::optional<RelayList> relays;
-  for (const Route& route : routes_) {
-    if (!is_fast(route)) continue;
-    const HopList& hops = route.link->get_hops();
-    RelayList common_relays;
-    for (const Hop& hop : std::span(hops).first(hops.size() - 1)) {
-      if (!relays || std::ranges::count(*relays, hop.node) > 0) common_relays.push_back(hop.node);
-    }
-    relays = std::move(common_relays);
-  }
-  return relays.value_or(RelayList{});
-}
-
 Duration RouteSet::get_cost(const Route& route) const {
   if (is_alive(route) && !peer_.find_path(*route.link)->model.delay.needs_samples()) {
     return get_hop_cost(*peer_.find_path(*route.link));
@@ -250,27 +226,29 @@ void RouteSet::review_routes() {
   if (!routes_.empty()) timer_.schedule(node_.now + (is_active ? kReviewInterval : kRenewalInterval));
   if (search_time > node_.now) return timer_.schedule(std::min(search_time, kNever));
 
-  const bool has_fast_route = std::ranges::any_of(routes_, [&](const Route& route) { return is_fast(route); });
-  const bool is_urgent = is_active && !has_fast_route;
+  std::set<NodeTag> relays;
+  for (const Route& route : routes_) {
+    if (is_usable(route) && !route.link->is_serial() && !is_slow(route)) {
+      relays.insert(route.link->get_hops().front().node);
+    }
+  }
+  const bool is_urgent = is_active && relays.empty();
   if (is_urgent && !was_urgent_) round_count_ = 0;
   was_urgent_ = is_urgent;
   if (!needs_standby() && !peer_.has_tried_direct_paths()) {
     return timer_.schedule(node_.now + (is_active ? kReviewInterval : kRoutineSearchDelay));
   }
-  if (has_fast_route && (!needs_standby() || list_common_relays().empty())) {
-    round_count_ = 0;
-    return;
-  }
+  if (relays.size() >= (needs_standby() ? 2 : 1)) return;
 
   const auto get_query_time = [&] {
     const Duration interval =
-        (is_active ? 1 : 10) * kReviewInterval * (1 << std::min<std::uint64_t>(8, round_count_ / kRoundsPerDoubling));
+        (is_active ? 1 : 10) * kReviewInterval * (1 << std::min(8, round_count_ / kRoundsPerDoubling));
     return query_time_ + std::min(interval, is_urgent ? kMaxActiveQueryInterval : kMaxIdleQueryInterval);
   };
   if (get_query_time() <= node_.now) {
     query_time_ = node_.now;
-    send_queries(has_fast_route);
-    round_count_ = round_count_ + 1;
+    send_queries(!relays.empty());
+    round_count_ = std::min(round_count_ + 1, 1000);
   }
   timer_.schedule(get_query_time() + scale_duration(kReviewInterval, node_.jitter.draw_uniform() / 2));
 }
@@ -313,27 +291,6 @@ void RouteSet::check_dormant_routes() {
   }
 }
 
-// A search begins with one relay, unless the peer has been further away. A standby is at most one relay longer than
-// the routes that it protects. It avoids all their common relays, and later in every other round just one, because some
-// may have no alternative.
-void RouteSet::set_search_scope(RelayMessage& query, bool has_fast_route) {
-  std::size_t relay_count = 1;
-  for (const Route& route : routes_) {
-    if (!has_fast_route || is_fast(route)) relay_count = std::max(relay_count, route.link->get_hops().size() - 1);
-  }
-  if (relay_count == 1 && (has_fast_route || round_count_ == 0)) return;
-  const bool has_unicast = node_.now - peer_.get_unicast_time() < kTrafficLifetime || peer_.has_stranded_backlog();
-  const std::size_t max_relay_count = has_unicast ? kMaxRelayCount : kMaxIdleRelayCount;
-  query.max_relay_count = has_fast_route ? std::min(relay_count + 1, max_relay_count) : max_relay_count;
-  query.query_id = static_cast<std::uint16_t>(node_.now.time_since_epoch() / 1ms);
-  query.sender_neighbors = neighbors_.make_neighbor_filter(query);
-  avoided_relays_ = list_common_relays();
-  if (has_fast_route && round_count_ >= kRoundsPerDoubling && round_count_ % 2 == 1) {
-    avoided_relays_ = {avoided_relays_[query.query_id % avoided_relays_.size()]};
-  }
-  query.avoided_relays = avoided_relays_;
-}
-
 void RouteSet::send_queries(bool has_fast_route) {
   const bool is_active = has_traffic(kTrafficLifetime);
   const bool is_urgent = is_active && !has_fast_route;
@@ -341,32 +298,26 @@ void RouteSet::send_queries(bool has_fast_route) {
   const bool has_commands = has_offer(TrafficClass::kCommand, kTrafficLifetime);
   const bool is_last_resort = !has_route && !peer_.is_reachable();
   const bool has_backlog = !has_route && peer_.has_stranded_backlog();
-  RelayMessage query{
+  const RelayMessage query{
       .kind = RelayMessage::Kind::kQuery,
       .target = make_node_tag(peer_.get_settings().public_key),
-      .is_urgent = is_active || has_backlog,
+      .allows_second_relay = !has_fast_route && round_count_ > 0,
       .allows_serial = is_last_resort &&
                        (has_commands || (has_offer(TrafficClass::kPosition, kTrafficLifetime) && round_count_ > 8)),
       .allows_metered = is_urgent || has_backlog};
-  if (!query_budget_.allows_query(is_urgent, node_.now)) return;
-  set_search_scope(query, has_fast_route);
   // Each further round costs commands that were flowing 100 ms.
   const bool is_interrupted = is_last_resort && has_commands && round_count_ == 0 && peer_.get_connection() != nullptr;
   const std::size_t fan_out =
       is_interrupted ? kFirstQueryFanOut : (is_urgent || has_backlog ? kUrgentQueryFanOut : kQueryFanOut);
   std::vector<PeerId> relays = neighbors_.list_neighbors(cursor_, fan_out);
-  // The link's budget may end the round after any query, so the first one must vary.
-  if (!relays.empty()) std::ranges::rotate(relays, relays.begin() + round_count_ % relays.size());
   if (const auto recent = recent_relay_ ? node_.directory.find_peer(*recent_relay_) : std::nullopt;
       recent && std::ranges::count(relays, *recent) == 0) {
     relays.insert(relays.begin(), *recent);
   }
   for (const PeerId relay : relays) {
-    if (relay == peer_.get_id() || std::ranges::count(query.avoided_relays, node_.directory.get_tag(relay)) > 0) {
-      continue;
-    }
+    if (relay == peer_.get_id()) continue;
     for (const Hop& hop : neighbors_.list_hops(relay, query)) {
-      if (!query_budget_.allows_query(is_urgent, node_.now)) return;
+      if (query_budget_.get_ready_time() > node_.now - (is_urgent ? 0us : kBudgetReserve)) return;
       Link& link = *neighbors_.find_link(hop);
       if (is_delayed_by_congestion(link)) continue;
       OverheadBudget& budget = link.get_overhead_budget();
@@ -376,7 +327,7 @@ void RouteSet::send_queries(bool has_fast_route) {
                                                               : OverheadPurpose::kRelayedIdle)) {
         continue;
       }
-      query_budget_.add_query(is_urgent, node_.now);
+      query_budget_.add_bytes(is_urgent ? 1 : kRoutineQueryCost, node_.now);
       neighbors_.send_message(hop, query, {has_commands ? TrafficClass::kCommand : TrafficClass::kPosition});
     }
   }
@@ -386,23 +337,13 @@ bool RouteSet::is_improvement(const HopList& hops, Duration cost) const {
   if (cost + kCostMargin > get_direct_cost()) return false;
   std::size_t better_count = 0;
   std::size_t same_relay_count = 0;
-  bool is_detour = false;  // It shares some relays with a route that is as good, and differs in others.
   for (const Route& route : routes_) {
     if (!is_usable(route) || get_cost(route) > cost + kCostMargin) continue;
     if (get_cost(route) > 0us && get_cost(route) + kMaxStandbyExtraCost < cost) return false;
     ++better_count;
-    if (!shares_relay(hops, route.link->get_hops())) continue;
-    ++same_relay_count;
-    is_detour |= !std::ranges::equal(hops, route.link->get_hops(), {}, &Hop::node, &Hop::node);
+    same_relay_count += route.link->get_hops().front().node == hops.front().node ? 1 : 0;
   }
   if (!needs_standby()) return better_count == 0;
-  // Each route costs copies and probes on all its hops, so a detour must be what the last search asked for.
-  if (is_detour) {
-    const RelayList common_relays = list_common_relays();
-    return !avoided_relays_.empty() && std::ranges::all_of(avoided_relays_, [&](NodeTag relay) {
-      return !has_relay(hops, relay) && std::ranges::count(common_relays, relay) > 0;
-    });
-  }
   return same_relay_count < kMaxRoutesPerRelay && (better_count < kActiveRouteCount || same_relay_count == 0) &&
          better_count <= kActiveRouteCount;
 }

@@ -1,7 +1,6 @@
 // The relayed routes to one peer: when to search for them, which to accept, and when to release them.
 #pragma once
 
-#include "engine/relay/query_budget.hpp"
 #include "engine/relay/relay_link.hpp"
 
 namespace kestrel {
@@ -10,7 +9,7 @@ class RouteSet {
  public:
   // `query_budget` counts the queries of the whole node. `dormant_reviews` sums the seconds for which its peers have
   // been reachable only by dormant routes, so its rate is their number.
-  RouteSet(NodeContext& node, const NeighborTable& neighbors, QueryBudget& query_budget, DecayingSum& dormant_reviews,
+  RouteSet(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, DecayingSum& dormant_reviews,
            Peer& peer);
 
   // Call after the peer's passes. It costs a few comparisons while the direct paths are adequate.
@@ -45,8 +44,6 @@ class RouteSet {
   [[nodiscard]] bool is_usable(const Route& route) const;
   [[nodiscard]] bool is_slow(const Route& route) const;
   [[nodiscard]] Duration get_cost(const Route& route) const;
-  [[nodiscard]] bool is_fast(const Route& route) const;
-  [[nodiscard]] RelayList list_common_relays() const;
   [[nodiscard]] bool is_improvement(const HopList& hops, Duration cost) const;
 
   Route* find_route(const HopList& hops, const RouteProperties& properties);
@@ -55,12 +52,11 @@ class RouteSet {
   void review_routes();
   void release_routes();
   void check_dormant_routes();
-  void set_search_scope(RelayMessage& query, bool has_fast_route);
   void send_queries(bool has_fast_route);
 
   NodeContext& node_;
   const NeighborTable& neighbors_;
-  QueryBudget& query_budget_;
+  Pacer& query_budget_;
   DecayingSum& dormant_reviews_;
   Peer& peer_;
   std::vector<Route> routes_;
@@ -70,10 +66,9 @@ class RouteSet {
   TimePoint review_time_ = kDistantPast;
   TimePoint dormant_review_time_ = kDistantPast;
   TimePoint query_time_ = kDistantPast;
-  std::uint64_t round_count_ = 0;
+  int round_count_ = 0;
   bool was_urgent_ = false;
   PeerId cursor_;
-  RelayList avoided_relays_;  // By the last search beyond one relay.
   std::optional<NodeTag> recent_relay_;
 };
 

@@ -2,7 +2,6 @@
 
 #include "congestion/tuning.hpp"
 #include "engine/connection/route_load.hpp"
-#include "engine/relay/relay_link.hpp"
 
 namespace kestrel {
 namespace {
@@ -23,8 +22,6 @@ constexpr MissTarget kOtherFailoverTarget{0.03, 0.5};
 constexpr Duration kMinCostlyPrice = 30ms;
 // In bytes per second. On a slower path, the copies of one stream would take a large share.
 constexpr double kMinFreeCapacity = 150'000;
-// A copy takes airtime on every hop of a route.
-constexpr std::size_t kMaxFreeRelayCount = 2;
 // Loss can rise without notice.
 constexpr double kMinFreeLoss = 0.08;
 constexpr double kMinCostlyLoss = 0.008;
@@ -95,12 +92,6 @@ Duration get_min_repeat_interval(const PeerPath& path, double payload_size, Dura
   return std::max(kMinRepeatInterval, from_seconds((payload_size + kDatagramOverhead) / (kMaxRepeatShare * rate)));
 }
 
-std::span<const Hop> list_relays(const PeerPath& path) {
-  if (!path.link.is_relayed()) return {};
-  const HopList& hops = static_cast<const RelayLink&>(path.link).get_hops();
-  return std::span(hops).first(hops.size() - 1);
-}
-
 Entry make_entry(const ConnectionState& state, const ClassPaths& paths, TrafficClass traffic_class,
                  const PathOption& option, double payload_size) {
   const PeerPath& path = *option.path;
@@ -114,9 +105,8 @@ Entry make_entry(const ConnectionState& state, const ClassPaths& paths, TrafficC
               .min_interval = get_min_repeat_interval(path, payload_size, slack),
               .is_fast_radio = is_fast_radio(paths, traffic_class, option)};
   if (entry.price < kMinCostlyPrice) entry.price = 0us;
-  const bool is_long = list_relays(path).size() > kMaxFreeRelayCount;
-  const bool is_thin = path.model.get_capacity() > 0 && path.model.get_capacity() < kMinFreeCapacity;
-  if (!path.link.get_traits().has_fixed_rate && (is_long || is_thin)) {
+  if (!path.link.get_traits().has_fixed_rate && path.model.get_capacity() > 0 &&
+      path.model.get_capacity() < kMinFreeCapacity) {
     entry.price = std::max(entry.price, kMinCostlyPrice);
   }
   const double loss = std::clamp(path.model.loss.get_loss(), entry.price > 0us ? kMinCostlyLoss : kMinFreeLoss, 0.9);
@@ -220,19 +210,10 @@ RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& p
   for (Entry& entry : plan.entries) {
     if (!is_command && entry.price > 0us && entry.send_count == 0) entry.hold_time = entry.window / 2;
   }
-  const MissTarget failover_target =
-      is_command ? MissTarget{kCommandFailoverTarget.free, tuning.paid_failover_miss} : kOtherFailoverTarget;
   for (const Entry& failed : plan.entries) {
-    add_transmissions(plan, failover_target,
-                      [&](const Entry& entry) { return &entry != &failed && !is_stalled(entry); });
-    // Not every long route gets a copy, and those that do may share a relay.
-    const std::span<const Hop> relays = list_relays(*failed.option.path);
-    if (relays.size() <= kMaxFreeRelayCount) continue;
-    for (const Hop& relay : relays) {
-      add_transmissions(plan, failover_target, [&](const Entry& entry) {
-        return !is_stalled(entry) && std::ranges::count(list_relays(*entry.option.path), relay.node, &Hop::node) == 0;
-      });
-    }
+    add_transmissions(
+        plan, is_command ? MissTarget{kCommandFailoverTarget.free, tuning.paid_failover_miss} : kOtherFailoverTarget,
+        [&](const Entry& entry) { return &entry != &failed && !is_stalled(entry); });
   }
   // A radio is the link that remains when all others fail together, and while they work it carries nothing else.
   for (const Entry& radio : plan.entries) {
