@@ -10,8 +10,10 @@ An independent tester (a model) tried the status as an operator would, and found
 | Mesh and LTE are cut in the idle fleet of `fleet-smoke` | All 52 paths of both links alive after 60 s, and P1 holding | All dead after 12.7 and 14.0 s, and alive 4.2 s after the restore |
 | Mesh and LTE are cut in `pair-smoke` | Video `flowing` again after 2.5 s, with no complete frame | `stopped` from 1.3 s on |
 | The same, voice | The page plotted 15 ms | 321 ms |
+| An idle peer with a metered satellite is killed | "Restore a fast link" from 3.3 s, lost at 24.0 s | "Stopped answering" at 2.9 s, lost at 4.9 s |
+| One of 52 idle spokes is killed | "Restore a fast link" at 15.3 s, lost at 18.8 s | "Stopped answering" at 5.0 s, lost at 7.2 s |
 
-All had one cause: the status reported a stand-in for the fact. It took a path's own probes for the link, bytes for frames, the quickest permitted path for
+All four had one cause: the status reported a stand-in for the fact. It took a path's own probes for the link, bytes for frames, the quickest permitted path for
 the delay, and a 25 s old answer for a running peer.
 
 ## A silent link
@@ -28,6 +30,22 @@ rotation, so all paths reach that count together, after minutes.
 
 `SilenceDetector` needs 16 unanswered probes, of which one peer may contribute two. Without that limit, the retries to three peers that stop together would
 declare the link silent for a fourth. A link with fewer than eight peers has enough turns for each path to fail by itself.
+
+## A stopped peer
+
+The alert about links was true of the evidence: the only path that still counted as alive was slow. That path had not been probed since the peer stopped.
+
+- A failure after which the peer has not been heard makes it `unanswered`, and the status then does not blame the links.
+- `ContactChecker` probes the remaining paths once at that moment. A working mesh never triggers it, so a metered link has no more idle traffic.
+- A hub without a radio for each spoke has no path that fails quickly. It probes the unmetered paths when a spoke misses three of its usual keepalives.
+
+Frames a second in the simulator, before and after: `scale-idle-hub` 101.4 and 101.3, the metered link of `link-metered-idle` 0.29 and 0.29, `serial-multipoint-idle` 2.33 and 2.33.
+Twenty idle mutual peers at 30% loss, five seeds: 356.4 and 357.6 on a link of 512 kbit/s, and 60.3 and 60.5 if it is metered.
+
+The added probes change the random draws of runs with a link failure. `multicast-delay-step` missed its bound on 1 of 100 seeds both with and without them,
+with mean blackouts of 902 ms, but on another seed.
+
+Among many mutual idle peers nothing shows that one has stopped until its next keepalive, 27 s among 53. The status gives the age of the last answer.
 
 ## Complete frames
 
