@@ -30,7 +30,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [urgent-overload.md](urgent-overload.md) | How do commands survive an overload of voice or positions? |
 | [private-paths.md](private-paths.md) | When may a sender ignore a delay that it did not cause? |
 | [load-reports.md](load-reports.md) | Can nodes report their load instead of guessing it from the delay? |
-| [airtime-budget.md](airtime-budget.md) | How do many talkers share a narrowband mesh without a collapse? |
+| [airtime-budget.md](airtime-budget.md) | How do many talkers share a narrowband mesh without a collapse? Not yet in the daemon. |
 | [per-node-queues.md](per-node-queues.md) | How does priority work where senders share no queue? |
 | [video-shedding.md](video-shedding.md) | Which video is dropped when not all fits? |
 | [block-sizing.md](block-sizing.md) | How large is a block, and how much parity does it get? |
@@ -49,7 +49,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [extensible-protocol.md](extensible-protocol.md) | How can a fleet be upgraded one node at a time? |
 | [peers-on-demand.md](peers-on-demand.md) | Which connections does a node of a large fleet hold? |
 | [certificates.md](certificates.md) | How should a vehicle join, and be revoked, from one node? Not yet built. |
-| [long-routes.md](long-routes.md) | How are routes of up to eight hops found, and what do they cost? |
+| [long-routes.md](long-routes.md) | How are routes of up to eight hops found, and what do they cost? Not yet in the daemon. |
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How does a group packet reach every member? |
 | [status-evidence.md](status-evidence.md) | What may the status conclude about idle peers, incoming video and delay? |

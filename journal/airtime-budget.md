@@ -1,5 +1,9 @@
 # One scheduler and one airtime budget for each link
 
+**The scheduler is in the daemon, and the budget is not yet.** The budget, its scenario and the family `thin-mesh` are the commit "Limit each link by one airtime budget",
+which the next commit removes. With it, seed 2 of `fleet-no-lte` decodes 41.4% of its frames against a floor of 41.5%. That loss is probably real, so the floor was kept. The budget has
+not run on real daemons or under the sanitizers.
+
 All figures are simulated. "Commands" is the share on time.
 
 ## The problem

@@ -1,5 +1,8 @@
 # Routes of up to eight hops
 
+**Not in the daemon yet.** The code is the commit "Find routes of up to eight hops", which the next commit removes. It makes [more commands late](bugs/campaign-late-commands.md) on a mesh that
+groups fill, so it should be measured again with the [airtime budget](airtime-budget.md). About half of the engine tests and simulations ran on it.
+
 ## Problem
 
 A route had at most two relays, so a crew five hops from its post got nothing. [The tree](tree.md) will find such routes, but it needs a beacon and roles that do not exist yet.

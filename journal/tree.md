@@ -91,4 +91,4 @@ of airtime, which is too much beside voice and video, so far positions must also
 Build the tree, with three changes: a root on each mesh beside the posts, the counter as a backup for group packets, and time from the nearest root.
 
 It is not in the daemon yet, because it needs two things that do not exist: a broadcast beacon that a node can authenticate without a session with its sender, and a way to know that a node is a post.
-Over today's pairwise sessions each beacon would be 30 to 50 frames. Until then, [queries find the long routes](long-routes.md), and the tree can reuse their forwarding and standbys.
+Over today's pairwise sessions each beacon would be 30 to 50 frames. Until then, queries find the routes. The tree can reuse the forwarding and standbys of [the long routes](long-routes.md).
