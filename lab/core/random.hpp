@@ -19,8 +19,7 @@ enum class SeedDomain : std::uint8_t {
   kEngine,
   kTrace,
   kTraceModel,
-  kIncident,
-  kMotion
+  kIncident
 };
 
 // SplitMix64. Not secure.

@@ -28,10 +28,8 @@ class Host {
        const Topology& topology, NodeIndex node, NodePaths paths, const std::filesystem::path& daemon_program,
        UnplugMode unplug_mode);
 
-  // Requires an action from kKill to kStepWallClock.
+  // Requires an event for which is_host_action holds.
   void apply_event(const EventSpec& event);
-  // Sends SIGHUP, once the daemon handles signals.
-  void reload_daemon();
   // Sends SIGTERM.
   void terminate_daemon();
   // To be called after SIGCHLD.
@@ -60,7 +58,6 @@ class Host {
   // A start waits until the previous process has released its devices.
   bool is_start_due_ = false;
   bool is_wipe_due_ = false;
-  bool is_reload_due_ = false;
   bool is_polling_ = false;
   std::uint32_t start_count_ = 0;
 };

@@ -23,8 +23,7 @@ StatusSampler::StatusSampler(const Topology& topology, EventQueue& queue, const 
 
 PeerStatus StatusSampler::read_peer_status(NodeIndex node, NodeIndex peer) const {
   const Engine& engine = *hosts_[node].get_engine();
-  const std::optional<PeerId> id = engine.find_peer(topology_.scenario.nodes[peer].name);
-  return id ? *engine.get_peer_status(*id, hosts_[node].read_clock()) : PeerStatus{};
+  return *engine.get_peer_status(*engine.find_peer(topology_.scenario.nodes[peer].name), hosts_[node].read_clock());
 }
 
 // No guarantee is below the class's deadline. The status is read, through const methods only, while the engine

@@ -17,7 +17,6 @@
 namespace kestrel {
 
 class BulkService;
-class EventLog;
 class Router;
 class TaskQueue;
 struct Problem;
@@ -54,10 +53,9 @@ class FleetBackend {
  public:
   virtual ~FleetBackend() = default;
 
-  // All are called on the server's thread and must not block. The first never returns null.
+  // Both are called on the server's thread and must not block. The first never returns null.
   virtual std::shared_ptr<const FleetStatus> get_fleet_status() = 0;
   virtual DaemonStatus get_daemon_status() { return {}; }
-  virtual EventLog& get_event_log() = 0;
 };
 
 struct ApiSettings {

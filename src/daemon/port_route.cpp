@@ -6,6 +6,7 @@
 
 #include "daemon/gateway_route.hpp"
 #include "engine/settings.hpp"
+#include "platform/interface_monitor.hpp"
 
 namespace kestrel {
 namespace {
@@ -43,7 +44,7 @@ PortRoute::~PortRoute() {
   route_socket_.change_route(Change::kRemove, route_);
 }
 
-Result<> PortRoute::install_route(int interface_index, std::span<const InterfaceAddress> addresses) {
+Result<> PortRoute::install_route(int interface_index) {
   route_.interface_index = interface_index;
   const std::string primary_name = get_primary_interface_name(interface_name_);
   const bool is_ipv6 = route_.gateway->is_ipv6;
@@ -58,7 +59,7 @@ Result<> PortRoute::install_route(int interface_index, std::span<const Interface
   for (const RoutingRule& rule : rules_) {
     if (Result<> result = route_socket_.change_rule(Change::kAdd, rule); !result) return result;
   }
-  return add_gateway_route(route_socket_, route_, is_outside_subnets(*route_.gateway, interface_name_, addresses));
+  return route_socket_.change_route(Change::kAdd, route_);
 }
 
 }  // namespace kestrel

@@ -8,8 +8,7 @@ namespace kestrel {
 struct FleetSample {
   EngineStatus engine;  // With its peers.
   HostDropCounts host_drops{};
-  std::uint64_t late_write_count = 0;  // As in FleetStatus.
-  Duration command_deadline = 80ms;    // The configured one.
+  Duration command_deadline = 80ms;  // The configured one.
   TimePoint time;
 };
 
@@ -28,7 +27,6 @@ class FleetMonitor {
   ProblemTracker tracker_;
   std::map<std::string, PeerMonitors> peers_;
   std::array<CounterActivity, kHostDropNames.size()> host_drops_;
-  CounterActivity late_writes_;
 };
 
 }  // namespace kestrel

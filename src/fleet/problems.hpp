@@ -5,7 +5,6 @@
 
 namespace kestrel {
 
-// `status` is derived from `engine`.
-void report_problems(const EngineStatus& engine, const FleetStatus& status, ProblemTracker& tracker);
+void report_problems(const FleetStatus& status, ProblemTracker& tracker);
 
 }  // namespace kestrel

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""A message that arrives after its lifetime, because the sender's wall clock missed the time without power, must have
-Kestrel-Age-Unverified.
+"""A message must not be delivered after its lifetime because the sender's wall clock missed the time without power.
 
 Both nodes are off for two lifetimes. The sender boots with the time of its shutdown, and its clock is never set.
---control boots it with the correct time, and it must then expire.
+--control boots it with the correct time.
 """
 
 import time
@@ -27,11 +26,8 @@ def check_lifetime():
         fleet.set_link("mesh", sender, receiver, is_cut=False)
         assert all(node.start_daemon(is_new_boot=True) for node in (sender, receiver))
         sender.wait_for_peer(receiver)
-        return [
-            f"with lifetime_s = {LIFETIME_S}, the message arrived after over {DOWNTIME_S} s with the headers {headers}"
-            for _, _, headers in receiver.drain_inbox(sender, "orders", timeout_s=3)
-            if IS_CONTROL or "Kestrel-Age-Unverified" not in headers
-        ]
+        is_read = bool(receiver.drain_inbox(sender, "orders", timeout_s=3))
+        return [f"with lifetime_s = {LIFETIME_S}, the message arrived after over {DOWNTIME_S} s"] * is_read
 
 
 run_test(check_lifetime)

@@ -8,7 +8,6 @@
 #include "base/bytes.hpp"
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
-#include "wire/extensions.hpp"
 
 namespace kestrel {
 
@@ -64,11 +63,9 @@ struct RelayMessage {
   bool allows_metered = false;
 
   Duration cost{};  // kOffer only: of the route back to the origin.
-
-  ExtensionList extensions;  // A relay forwards those that it does not know.
 };
 
-// Returns the size of a kFrame message without its frame and extensions.
+// Returns the size of a kFrame message without its frame.
 constexpr std::size_t get_relay_header_size(std::size_t relay_count) { return 5 + relay_count * (sizeof(NodeTag) + 1); }
 
 Bytes encode_relay_message(const RelayMessage& message);

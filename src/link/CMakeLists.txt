@@ -1,1 +1,0 @@
-add_kestrel_module(link kestrel_base kestrel_wire kestrel_congestion)
