@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(kestrel VERSION 0.2.0 LANGUAGES CXX)
+project(kestrel VERSION 0.3.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -19,7 +19,7 @@ find_package(Threads REQUIRED)
 include(cmake/modules.cmake)
 
 # Each directory depends only on directories before it.
-foreach(directory base wire crypto fec traffic deadline congestion path bulk engine fleet config platform api files daemon cli)
+foreach(directory base wire crypto fec traffic deadline congestion link path bulk engine fleet config platform api files daemon cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(lab)

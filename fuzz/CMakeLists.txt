@@ -20,13 +20,13 @@ target_include_directories(file_channel_fuzzer PRIVATE ${PROJECT_BINARY_DIR}/lay
 target_link_libraries(file_protocol_fuzzer PRIVATE PkgConfig::zstd)
 target_link_libraries(bulk_channel_fuzzer PRIVATE kestrel_storage)
 target_link_libraries(bulk_store_fuzzer PRIVATE kestrel_storage)
-target_compile_definitions(bulk_store_fuzzer PRIVATE KESTREL_FORMAT_1_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/bulk/format_1")
-target_include_directories(rate_trace_fuzzer PRIVATE ${PROJECT_BINARY_DIR}/layers/lab)
+target_compile_definitions(bulk_store_fuzzer PRIVATE KESTREL_BULK_TEST_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/bulk")
+target_include_directories(link_trace_fuzzer PRIVATE ${PROJECT_BINARY_DIR}/layers/lab)
 target_link_libraries(host_packet_fuzzer PRIVATE kestrel_platform)
 
 if(KESTREL_FUZZ)
   target_sources(file_protocol_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/files/protocol.cpp)
-  target_sources(rate_trace_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/lab/core/rate_trace.cpp)
+  target_sources(link_trace_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/lab/core/link_trace.cpp)
   target_sources(file_channel_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/files/channel_multiplexer.cpp
                  ${PROJECT_SOURCE_DIR}/src/files/file_channel.cpp)
   target_sources(faulty_peer_fuzzer PRIVATE ${tests}/delivery_checker.cpp ${tests}/engine_network.cpp

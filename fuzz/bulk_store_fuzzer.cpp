@@ -1,7 +1,7 @@
 // A damaged store of format 1 or 2, which is migrated, repaired, listed and read.
 #include <set>
 
-#include "../tests/bulk/format_1_store.hpp"
+#include "../tests/bulk/released_store.hpp"
 #include "bulk/core.hpp"
 #include "bulk/records.hpp"
 #include "fuzz_target.hpp"
@@ -33,7 +33,7 @@ struct IntactStores {
   IntactStores() {
     for (const char* prefix : {"sender-", "receiver-"}) {
       MemoryVolume volume;
-      volume.restore_snapshot(snapshots.emplace_back(load_format_1_store(prefix)));
+      volume.restore_snapshot(snapshots.emplace_back(load_released_store(1, prefix)));
       use_store(volume, /*is_consuming=*/false);
       snapshots.push_back(volume.take_snapshot());
       payloads.merge(use_store(volume, /*is_consuming=*/true));

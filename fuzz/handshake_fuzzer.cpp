@@ -24,7 +24,12 @@ void run_input(ByteView input) {
   const std::uint32_t index = decode_handshake_payload(responder.read_payload().value()).value().index;
   KESTREL_CHECK(is_refused(send_message({kResponseType, index, input})));
 
-  const bool is_valid = decode_handshake_payload(input).has_value();
+  const std::optional<HandshakePayload> payload = decode_handshake_payload(input);
+  const bool is_valid = payload && payload->versions.get_nearest_version() == kProtocolVersion;
+  if (payload) {
+    const Bytes encoded = encode_handshake_payload(*payload);
+    KESTREL_CHECK(encode_handshake_payload(decode_handshake_payload(encoded).value()) == encoded);
+  }
   NoiseInitiator initiator(to_bytes("kestrel"), peer_key, KeyPair(make_private_key(3)), public_key);
   KESTREL_CHECK(is_refused(send_message({kInitiationType, 0, initiator.write_initiation(input).value()})) || is_valid);
   const Bytes response = responder.write_response(KeyPair(make_private_key(4)), input).value().message;

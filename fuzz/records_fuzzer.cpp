@@ -1,4 +1,5 @@
-// Frame headers, records and symbols. What parses must encode to bytes that parse, and encode the same again.
+// Frame headers, records, extensions and symbols. What parses must encode to bytes that parse, and encode the same
+// again.
 #include "fuzz_target.hpp"
 #include "wire/compact_slots.hpp"
 #include "wire/piece_assembler.hpp"
@@ -31,6 +32,10 @@ void run_input(ByteView input) {
     KESTREL_CHECK(std::ranges::equal(bytes, input.first(bytes.size())));
   }
   parse_symbol(input, TimePoint{});
+  ByteReader reader(input);
+  const ExtensionList extensions = ExtensionList::read_sized_list(reader);
+  KESTREL_CHECK(!reader.is_valid() || extensions.get_sized_list_size() <= input.size());
+  static_cast<void>(extensions.find_value(ExtensionType::kFeatures));
 
   std::vector<Record> records;
   if (!parse_records(input, records)) return;

@@ -28,6 +28,9 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | --- | --- |
 | [congestion-control.md](congestion-control.md) | How fast may each class send? |
 | [urgent-overload.md](urgent-overload.md) | How do commands survive an overload of voice or positions? |
+| [private-paths.md](private-paths.md) | When may a sender ignore a delay that it did not cause? |
+| [load-reports.md](load-reports.md) | Can nodes report their load instead of guessing it from the delay? |
+| [airtime-budget.md](airtime-budget.md) | How do many talkers share a narrowband mesh without a collapse? Not yet in the daemon. |
 | [per-node-queues.md](per-node-queues.md) | How does priority work where senders share no queue? |
 | [video-shedding.md](video-shedding.md) | Which video is dropped when not all fits? |
 | [block-sizing.md](block-sizing.md) | How large is a block, and how much parity does it get? |
@@ -42,8 +45,15 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [sessions.md](sessions.md) | How are ciphers called, and serial frames delimited? |
 | [path-mtu.md](path-mtu.md) | What happens at an MTU black hole or a blocked port? |
 | [overhead-budget.md](overhead-budget.md) | How do handshakes and probes stay small in a fleet of mutual peers? |
+| [tree.md](tree.md) | Can one tree carry the routes, groups and time of 1,000 moving nodes? |
+| [extensible-protocol.md](extensible-protocol.md) | How can a fleet be upgraded one node at a time? |
+| [peers-on-demand.md](peers-on-demand.md) | Which connections does a node of a large fleet hold? |
+| [certificates.md](certificates.md) | How should a vehicle join, and be revoked, from one node? Not yet built. |
+| [long-routes.md](long-routes.md) | How are routes of up to eight hops found, and what do they cost? Not yet in the daemon. |
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How does a group packet reach every member? |
+| [status-evidence.md](status-evidence.md) | What may the status conclude about idle peers, incoming video and delay? |
+| [event-log.md](event-log.md) | Where do events come from, and how are they kept without waiting for the disk? |
 | [fleet-state.md](fleet-state.md) | How do a roster, priorities and summaries reach their nodes at little cost? |
 | [classification.md](classification.md) | Which class does a packet get? |
 | [flow-classes.md](flow-classes.md) | Why does a whole flow have one class? |
@@ -55,8 +65,10 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [bulk-protocol.md](bulk-protocol.md) | How does a message arrive exactly once? |
 | [bulk-store.md](bulk-store.md) | How is it stored quickly and durably? |
 | [bulk-identity.md](bulk-identity.md) | Why does no retry or old disk make a second copy? |
+| [unverified-answers.md](unverified-answers.md) | What does the store answer when it cannot know? |
 | [bulk-repair.md](bulk-repair.md) | What does a read error or a damaged store cost? |
 | [full-disk.md](full-disk.md) | What happens while the disk stays full? |
+| [keep-sent.md](keep-sent.md) | How does a sent file survive the loss of the receiver's disk? |
 | [file-transfer.md](file-transfer.md) | How does a file outlive its messages? |
 | [file-speed.md](file-speed.md) | How does `kestrel send` keep up with rsync? |
 | [file-identity.md](file-identity.md) | When are two files the same, and what does a file cost the inbox? |
@@ -67,6 +79,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | --- | --- |
 | [data-path.md](data-path.md) | How do packets pass the kernel cheaply? |
 | [speed.md](speed.md) | What limits throughput and scale? |
+| [time-breakdown.md](time-breakdown.md) | Where does the main job's time go, and how far is it from the limits? |
 | [shards.md](shards.md) | How does a gateway use several cores? |
 | [http-server.md](http-server.md) | Which server holds thousands of idle connections? |
 | [slow-clients.md](slow-clients.md) | How is memory bounded if no client may wait for another? |
@@ -80,6 +93,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [lab.md](lab.md) | How do the simulator and the namespace lab share one core? |
 | [link-models.md](link-models.md) | How are real radios modeled, and what can video reach on them? |
 | [distributions.md](distributions.md) | How are two builds compared, and what does CI assert? |
+| [campaign-lab.md](campaign-lab.md) | How does the lab judge 1,000 moving nodes, and how far is the engine from that target? |
 | [namespace-lab.md](namespace-lab.md) | How does the emulator stay punctual and clean up? |
 | [fuzzing.md](fuzzing.md) | What did random and hostile inputs find? |
 

@@ -85,3 +85,15 @@ The engine of 9ef4fe4 on the same scenario files, in the simulator, in `kestrel-
 | 53 nodes on node queues, without LTE | Decodable | 0.26-0.27 | 0.21-0.26 | 0.22-0.24 |
 
 `run` agrees within the spread. The simulator is up to six points more favorable to video where a link is overloaded; its daemons take no time.
+
+## Traces of delay
+
+The rate models have a constant delay, and rate control [failed on recordings](private-paths.md) that do not. The two delay models are a level, noise and random spikes. Their
+parameters were read from the quantiles of recordings, in ms:
+
+| Recording | 5th to 95th percentile | Maximum | Median change between rows | Model |
+| --- | --- | --- | --- | --- |
+| 5G on a road, rows of about 60 ms | 8.5 to 15 | 24.5 | 1.5 | `cellular`, which has more spikes |
+| Starlink, two runs with rows of 10 ms | 49 to 74; 47 to 86 | 107; 177 | 1.5; 2.2 | `starlink` |
+
+The recordings stay outside the repository, and served only to confirm what was tuned on the models.

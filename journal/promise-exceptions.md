@@ -1,7 +1,7 @@
 # What became of the exceptions in the manual of 0.1.0
 
 A reviewer (a model) listed 29 places where that manual promised less than the requirements, as W1 to W29. Most had been written after a failing run. Each is now removed with
-its bug, forced by physics, or a [known issue](../README.md#known-issues).
+its bug, forced by physics, or a [known issue](../docs/known-issues.md).
 
 | ID | The exception | Outcome |
 | --- | --- | --- |
@@ -17,14 +17,14 @@ its bug, forced by physics, or a [known issue](../README.md#known-issues).
 | W10 | A new or slower path delivers no commands for 4 to 32 s. | [Removed](bugs/hang1-to-hang4-deadline-cliff.md). |
 | W11 | After 320 ms of silence a link counts as failed, and commands may be older than 80 ms. | Forced: a long fade cannot be told from a failure, after which the satellite must carry them. |
 | W12 | "Never late" assumes bounded drift, an asymmetry of 2:1, and little queue in the lowest round trip. | The asymmetry is [removed](deadline-rule.md). Drift is forced: without a bound on it, no clock measures an age. The queue is WRONG10. |
-| W13 | "Never late" assumes that the host does not stall in the write. | [Forced](bugs/w13-w16-age-limits.md), and listed as WRONG58. |
+| W13 | "Never late" assumes that the host does not stall in the write. | [Forced](bugs/w13-w16-age-limits.md), and counted in the status. |
 | W14 | Long asymmetric paths can deliver late. | [Removed](deadline-rule.md) up to a round trip of 450 ms. Beyond it, one fast direction cannot be detected without a second link or synchronized clocks. |
 | W15 | With a slow way back, commands resume 6 s after a restart, and other classes never. | All classes resume. The remaining wait is HANG85. |
 | W16 | The age starts at the daemon's read. | [Removed](bugs/w13-w16-age-limits.md): it starts in the kernel. |
-| W17 | A message can expire instead of arriving, also early after a clock jump. | The lifetime is a requirement. Early expiry is [removed](bugs/w17-clock-jump.md) where a peer's clock can measure the time; the rest is LOSS31. |
-| W18 | A sender's lost disk loses messages, and the gap is not always marked. | The loss of the only copy is forced. The gap is [marked](bugs/w18-unmarked-gap.md), except for WRONG57. |
-| W19 | A receiver's lost disk can repeat acknowledged messages. | The timeouts are [removed](bugs/wrong5-receiver-rollback.md), at the cost of WRONG47. An acknowledgement that only the lost disk held is forced, and that repeat is marked. |
-| W20 | A restored sender can deliver a message twice. | Removed while either disk keeps the record. After the loss of both, the repeat [is marked](bugs/store-repost-after-two-disk-losses-unmarked.md), except for WRONG84. |
+| W17 | A message can expire instead of arriving, also early after a clock jump. | The lifetime is a requirement. Early expiry is [removed](bugs/w17-clock-jump.md) where a peer's clock can measure the time; the rest is [marked](unverified-answers.md). |
+| W18 | A sender's lost disk loses messages, and the gap is not always marked. | The loss of the only copy is forced. The gap is [marked](bugs/w18-unmarked-gap.md), at least as unverified. |
+| W19 | A receiver's lost disk can repeat acknowledged messages. | The timeouts are [removed](bugs/wrong5-receiver-rollback.md), at the cost of a closed inbox after a power loss. An acknowledgement that only the lost disk held is forced, and that repeat is marked. |
+| W20 | A restored sender can deliver a message twice. | Removed while either disk keeps the record. After the loss of both, the repeat [is marked](bugs/store-repost-after-two-disk-losses-unmarked.md), or the start of the stream is. |
 | W21 | The store needs a device that completes syncs. | Forced: no program can keep what a device only claims to have written. |
 | W22 | A post may be stored despite a 503, and keys are forgotten after a day. | Forgetting is [removed](bugs/w22-key-retention.md). A failed sync leaves the outcome unknown, and a repeat with the key is safe. |
 | W23 | A full disk refuses reads and acknowledgements. | [Removed](bugs/w23-disk-stays-full.md), except for HANG48. |

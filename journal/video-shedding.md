@@ -128,3 +128,28 @@ Behind foreign TCP, an elastic floor of 3% of the link raised bulk from 103 to 1
 
 After a restart of 48 mutual peers, real daemons sent four fleet announcements for each pair, which the simulator does not model. A reply now introduces its sender, so two suffice.
 Charging nine turns for a connection instead of six changed nothing in the simulator. Searching for a relay only once the peer is silent raised commands there from 0.994 to 0.9999.
+
+## Keyframes that cannot arrive
+
+A 4 Mbit/s camera on a link of 1 to 3.5 Mbit/s sent the start of every keyframe, and no frame was decodable. A block was given up only once it needed three times the
+current rate, and a refused group still sent its keyframe on an idle path. Now a keyframe that has hardly begun is dropped if it needs over 1.25 times the paths' recent peak rate.
+
+| `video-slow-links`, 3 seeds | Source, kbit/s | All bytes, kbit/s |
+| --- | --- | --- |
+| Before | 477 | 1,000 |
+| The rule on every measured path | 20 | 586 |
+| The rule only on paths that were full within 10 s (chosen) | 57 | 622 |
+
+The first version also refused the first keyframes of `timing-marginal-link`, whose new path was faster than its estimate. The remaining bytes are mostly trains of padding, which look for a higher rate.
+
+## Policers and Wi-Fi
+
+| Change | Scenario | Frames | Bulk, Mbit/s | Kept |
+| --- | --- | --- | --- | --- |
+| No fade repair on a policed path. Consecutive drops passed for a fade, and up to 309 parity shards for a keyframe of 62 kept the bucket empty. | `air-policer`, 30 seeds | 86.0 → 96.0% | +0.1 | Yes |
+| A looser test of saturation below a round trip of 20 ms, with guards against separate carriers | `wifi-fleet`, 12 seeds | +1.9 ± 3.3 points | +0.2 | No |
+| The same for peers in the link's subnet, which needs no guards, together with [private paths](private-paths.md) | `wifi-fleet`, 8 seeds | 74.9 → 82.0% | 4.7 → 5.2 | Yes |
+| On top of that, grants carry each medium's utilization, and a stream leaves the fuller medium | The same | 82.0 → 90.9% | 5.2 → 2.5 | No |
+| A policer needs an excess loss of 5 points. At 2% of radio loss a false one took the stream's parity. | `timing-marginal-link`, 60 seeds | 94.8 → 95.0%, and 93 → over 98% on the seed that showed it | | Yes |
+
+The utilization is the largest gain, but it halves the uploads, whose mean would then lie at the scenario's floor of 2.3 Mbit/s. It needs an allocator that counts airtime, so that bulk gets what video leaves.

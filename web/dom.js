@@ -1,6 +1,7 @@
 // Builds elements from text. No string is ever parsed as markup.
 
-const SVG_TAGS = new Set(["svg", "path", "line"]);
+const MAX_LISTED_NAMES = 8;
+const SVG_TAGS = new Set(["svg", "path", "line", "rect"]);
 
 export function createElement(tag, attributes, ...children) {
   const element = SVG_TAGS.has(tag)
@@ -39,6 +40,17 @@ function updateElement(oldElement, element) {
   updateChildren(oldElement, [...element.childNodes]);
 }
 
+// An update reuses elements by position, so the focused link may then lead elsewhere. This moves the focus back to
+// a link with its target, or else to its section.
+export function preserveFocus(updatePage) {
+  const target = document.activeElement.getAttribute("href");
+  const section = document.activeElement.closest("section");
+  updatePage();
+  if (target === null || !section || document.activeElement.getAttribute("href") === target) return;
+  const findLink = (root) => [...root.querySelectorAll("a")].find((link) => link.getAttribute("href") === target);
+  (findLink(section) ?? findLink(document) ?? section).focus({ preventScroll: true });
+}
+
 // On a narrow screen the style sheet shows each cell under its data-label.
 export function createTable(titles, rows) {
   const createRow = (cells) =>
@@ -63,9 +75,20 @@ export function createTable(titles, rows) {
   );
 }
 
-export function createPeerLink(name) {
-  return createElement("a", { href: `#${new URLSearchParams({ peer: name })}`, title: name }, name);
+export const getPeerTarget = (name) => `#${new URLSearchParams({ peer: name })}`;
+
+export const createPeerLink = (name) => createElement("a", { href: getPeerTarget(name) }, name);
+
+// The peers and links that an alert or an event is about, before its message.
+export function createSubjects({ peers, links }) {
+  const names = [...peers.slice(0, MAX_LISTED_NAMES).map(createPeerLink), ...links].slice(0, MAX_LISTED_NAMES);
+  if (names.length === 0) return [];
+  const otherCount = peers.length + links.length - names.length;
+  const list = names.map((name, index) => [index > 0 && ", ", name]);
+  return [createElement("b", {}, list, otherCount > 0 && ` and ${otherCount} more`), ": "];
 }
+
+export const createNote = (...children) => createElement("p", { class: "note" }, children);
 
 export function createLabel(state, text) {
   return createElement("span", { class: `label ${state}` }, text);

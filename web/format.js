@@ -26,3 +26,11 @@ export function formatPercent(ratio) {
   if (percent > 0 && percent < 0.001) return "<0.001%";
   return `${Number(percent.toPrecision(2))}%`;
 }
+
+// In the browser's time zone, with the date unless it is that of `nowMs`.
+export function formatTime(timeMs, nowMs) {
+  const date = new Date(timeMs);
+  const time = date.toLocaleTimeString("en-GB");
+  if (date.toDateString() === new Date(nowMs).toDateString()) return time;
+  return `${date.toLocaleDateString("en-GB", { day: "numeric", month: "short" })} ${time}`;
+}

@@ -1,56 +1,76 @@
 // The health of each peer on each link.
 
-import { createElement, createPeerLink } from "./dom.js";
+import { createElement, createNote, createPeerLink } from "./dom.js";
 import { formatMilliseconds } from "./format.js";
 
 const LOSSY_RATIO = 0.1;
-const NAME_WIDTH_PX = 84;
+const MAX_CURRENT_AGE_MS = 5000; // An older measurement is marked.
+const CHARACTER_WIDTH_PX = 7;
+const MIN_NAME_WIDTH_PX = 72;
+const MAX_NAME_WIDTH_PX = 240; // A longer name wraps.
+const TABLE_GAP_PX = 12;
 const CELL_WIDTH_PX = 52;
 const STATE_ORDER = ["alive", "suspect", "dead"];
+const SEVERITY_ORDER = ["failing", "warning", "holding"];
 const collator = new Intl.Collator("en", { numeric: true });
 
-export function getPeerState(peer) {
+// `alert` is the most severe one that names the peer, if any does.
+export function getPeerState(peer, alert) {
+  if (peer.contact === "idle") return [alert?.severity ?? "holding", "idle"];
   if (!peer.connected) {
     if (peer.contact === "one_way") return ["failing", "one-way contact"];
     if (peer.other_protocol_version !== null) return ["failing", "other protocol version"];
     return ["failing", peer.silence_ms === null ? "never heard" : `silent for ${formatMilliseconds(peer.silence_ms)}`];
   }
+  if (peer.contact === "unanswered") return ["failing", "no answer"];
   if (peer.command_warning) return ["failing", "P1 cannot hold"];
   if (peer.incoming_video === "stopped") return ["warning", "video stopped"];
-  return peer.streams.some((stream) => stream.shed_reason) ? ["warning", "shedding video"] : ["holding", "ok"];
+  if (peer.incoming_video === "degraded") return ["warning", "video freezes"];
+  if (peer.streams.some((stream) => stream.shed_reason)) return ["warning", "shedding video"];
+  return alert ? [alert.severity, alert.topic === "link" ? "dead path" : "alert"] : ["holding", "ok"];
 }
 
 function createCell(paths) {
   const [path] = paths.sort((left, right) => STATE_ORDER.indexOf(left.state) - STATE_ORDER.indexOf(right.state));
   if (!path) return createElement("td", { class: "cell" });
-  const title = `${path.link}: ${path.state}`;
+  const age = path.answer_age_ms === null ? "never answered" : `answered ${formatMilliseconds(path.answer_age_ms)} ago`;
+  const title = `${path.link}: ${path.state}, ${age}`;
   if (path.state !== "alive") {
     return createElement("td", { class: `cell ${path.state}`, title }, path.state === "dead" ? "✕" : "?");
   }
   const loss = 1 - (1 - path.radio_loss) * (1 - path.congestion_loss);
   return createElement(
     "td",
-    { class: `cell ${loss >= LOSSY_RATIO ? "lossy" : "good"}`, title },
+    { class: `cell ${loss >= LOSSY_RATIO ? "lossy" : "good"}${path.answer_age_ms > MAX_CURRENT_AGE_MS ? " old" : ""}`, title },
     createElement("b", {}, path.min_round_trip_ms === null ? "–" : `${Math.round(path.min_round_trip_ms)}`),
     createElement("small", {}, `${Math.round(loss * 100)}%`),
   );
 }
 
-// Returns as many tables as fit side by side in `width` pixels.
+// Returns the width of the names' column in a grid of `width` pixels.
+export function getNameWidth(peers, width) {
+  const length = peers.reduce((longest, { name }) => Math.max(longest, name.length), 0);
+  return Math.max(MIN_NAME_WIDTH_PX, Math.min(CHARACTER_WIDTH_PX * length + 8, MAX_NAME_WIDTH_PX, 0.45 * width));
+}
+
+// Returns as many tables as fit side by side in `width` pixels. The peers with problems come first.
 export function createGrid(status, { width, nameFilter, showsProblemsOnly }) {
   // A hub has a serial link for each peer, so all serial links share one column, as do all relayed paths.
   const columnsByLink = new Map(status.links.map((link) => [link.name, link.type === "udp" ? link.name : link.type]));
   const getColumn = (path) => columnsByLink.get(path.link) ?? "relay";
   const columns = [...new Set(status.peers.flatMap((peer) => peer.paths.map(getColumn)))];
 
+  const alertsByPeer = new Map(status.alerts.flatMap((alert) => alert.peers.map((name) => [name, alert])).reverse());
+  const getState = (peer) => getPeerState(peer, alertsByPeer.get(peer.name));
+  const getRank = (peer) => SEVERITY_ORDER.indexOf(getState(peer)[0]);
   const peers = status.peers
-    .filter((peer) => peer.name.toLowerCase().includes(nameFilter.toLowerCase()))
-    .filter((peer) => !showsProblemsOnly || getPeerState(peer)[0] !== "holding")
-    .sort((left, right) => collator.compare(left.name, right.name));
-  if (peers.length === 0) return createElement("p", { class: "note" }, "No peer to show.");
+    .filter((peer) => peer.name.toLowerCase().includes(nameFilter.trim().toLowerCase()))
+    .filter((peer) => !showsProblemsOnly || getState(peer)[0] !== "holding")
+    .sort((left, right) => getRank(left) - getRank(right) || collator.compare(left.name, right.name));
+  if (peers.length === 0) return createNote("No peer to show.");
 
   const createRow = (peer) => {
-    const [state, description] = getPeerState(peer);
+    const [state, description] = getState(peer);
     return createElement(
       "tr",
       { class: state },
@@ -64,7 +84,8 @@ export function createGrid(status, { width, nameFilter, showsProblemsOnly }) {
       {},
       ["", ...columns].map((column) => createElement("th", { title: column }, column)),
     );
-  const tableCount = Math.max(1, Math.floor(width / (NAME_WIDTH_PX + CELL_WIDTH_PX * columns.length)));
+  const tableWidth = getNameWidth(status.peers, width) + TABLE_GAP_PX + CELL_WIDTH_PX * columns.length;
+  const tableCount = Math.max(1, Math.floor(width / tableWidth));
   const rowCount = Math.ceil(peers.length / tableCount);
   return Array.from({ length: Math.ceil(peers.length / rowCount) }, (_, index) =>
     createElement(

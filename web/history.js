@@ -4,20 +4,21 @@ export const WINDOW_MS = 120_000;
 
 const sumValues = (counters) => Object.values(counters).reduce((sum, count) => sum + count, 0);
 
-// The one-way delay of the best live path that the class does not avoid.
-function estimateDelay(peer, className) {
-  const delays = peer.paths
-    .filter((path) => path.state === "alive" && path.min_round_trip_ms !== null && !(className in path.avoided_by))
-    .map((path) => path.min_round_trip_ms / 2 + path.queue_delay_ms);
-  return delays.length > 0 ? Math.min(...delays) : null;
+// The mean delay of the packets that arrived from a peer between two status documents, or null without any.
+function measureDelay(peer, previousPeer, className) {
+  const getTotals = ({ received_delays }) => received_delays[className] ?? { packets: 0, sum_ms: 0 };
+  const [totals, previousTotals] = [getTotals(peer), getTotals(previousPeer)];
+  const packetCount = totals.packets - previousTotals.packets;
+  return packetCount > 0 ? (totals.sum_ms - previousTotals.sum_ms) / packetCount : null;
 }
 
-function measureClasses(classes, previousClasses, peers, elapsedMs) {
+// `peerPairs` has each peer with its previous state.
+function measureClasses(classes, previousClasses, peerPairs, elapsedMs) {
   const measureClass = ([name, counters]) => {
     const getIncrease = (getCount) => Math.max(0, getCount(counters) - getCount(previousClasses[name]));
     const dropCount = getIncrease((entry) => sumValues(entry.dropped_packets));
     const packetCount = dropCount + getIncrease((entry) => entry.acknowledged_packets + entry.delivered_packets);
-    const delays = peers.map((peer) => estimateDelay(peer, name)).filter((delay) => delay !== null);
+    const delays = peerPairs.map((pair) => measureDelay(...pair, name)).filter((delay) => delay !== null);
     const measurements = {
       delay: delays.length > 0 ? Math.max(...delays) : null,
       loss: packetCount > 0 ? dropCount / packetCount : null,
@@ -46,13 +47,13 @@ export class History {
     if (elapsedMs < 0) this.#samples = []; // The daemon restarted.
     if (elapsedMs <= 0) return;
     const previousPeers = new Map(previous.peers.map((peer) => [peer.name, peer]));
-    const measurePeer = (peer) =>
-      measureClasses(peer.classes, (previousPeers.get(peer.name) ?? peer).classes, [peer], elapsedMs);
+    const peerPairs = status.peers.map((peer) => [peer, previousPeers.get(peer.name) ?? peer]);
+    const measurePeer = (pair) => measureClasses(pair[0].classes, pair[1].classes, [pair], elapsedMs);
     this.#samples = this.#samples.filter((sample) => sample.time >= status.uptime_ms - WINDOW_MS);
     this.#samples.push({
       time: status.uptime_ms,
-      node: measureClasses(getNodeClasses(status), getNodeClasses(previous), status.peers, elapsedMs),
-      peers: new Map(status.peers.map((peer) => [peer.name, measurePeer(peer)])),
+      node: measureClasses(getNodeClasses(status), getNodeClasses(previous), peerPairs, elapsedMs),
+      peers: new Map(peerPairs.map((pair) => [pair[0].name, measurePeer(pair)])),
     });
   }
 

@@ -1,18 +1,27 @@
 // The panels that show one status document as it is.
 
-import { createElement, createLabel, createPeerLink, createTable } from "./dom.js";
-import { formatBytes, formatCount, formatMilliseconds, formatPercent, formatRate } from "./format.js";
+import { createElement, createLabel, createNote, createPeerLink, createSubjects, createTable } from "./dom.js";
+import { formatBytes, formatCount, formatMilliseconds, formatPercent, formatRate, formatTime } from "./format.js";
 import { getPeerState } from "./grid.js";
 
-const MAX_LISTED_NAMES = 8;
 const MAX_LISTED_ALERTS = 8;
 const MAX_LISTED_ROWS = 12;
 const MAX_LISTED_BULK_PEERS = 4;
-const AVERAGED_SAMPLE_COUNT = 3; // Keyframes make single samples uneven.
+const PATH_TITLES = [
+  "Link",
+  "State",
+  "Answered",
+  "Endpoint",
+  "Round trip",
+  "Queue",
+  "Radio loss",
+  "Congestion loss",
+  "Sending",
+  "Avoided by",
+];
 const PATH_LABELS = { alive: "holding", suspect: "warning", dead: "failing" };
 const PROTECTION_LABELS = { parity: "holding", failover: "enforced", none: "warning" };
 
-const createNote = (text) => createElement("p", { class: "note" }, text);
 const createRemainderNote = (items, maxCount) =>
   items.length > maxCount && createNote(`and ${items.length - maxCount} more`);
 
@@ -32,28 +41,26 @@ export function createPromises(promises) {
   );
 }
 
-export function createAlerts(alerts) {
-  const createAlert = (alert) => {
-    const names = [...alert.peers.map(createPeerLink), ...alert.links];
-    return createElement(
-      "div",
-      { class: `alert ${alert.severity}` },
-      createElement(
-        "p",
-        {},
-        createElement(
-          "b",
-          {},
-          names.slice(0, MAX_LISTED_NAMES).map((name, index) => [index > 0 && ", ", name]),
-          names.length > MAX_LISTED_NAMES && ` and ${names.length - MAX_LISTED_NAMES} more`,
-        ),
-        names.length > 0 && ": ",
-        alert.message,
-      ),
-      createNote(alert.remedy),
-    );
-  };
-  return [alerts.slice(0, MAX_LISTED_ALERTS).map(createAlert), createRemainderNote(alerts, MAX_LISTED_ALERTS)];
+// `nowMs` is the daemon's wall clock at the time of the status.
+function createAlert(alert, nowMs, subjects = []) {
+  const { duration_ms: durationMs } = alert;
+  return createElement(
+    "div",
+    { class: `alert ${alert.severity}` },
+    createElement("p", {}, subjects, alert.message),
+    createNote(
+      durationMs !== null &&
+        createElement("time", {}, `Since ${formatTime(nowMs - durationMs, nowMs)} (${formatMilliseconds(durationMs)}) · `),
+      alert.remedy,
+    ),
+  );
+}
+
+export function createAlerts({ alerts, time_ms: nowMs }) {
+  return [
+    alerts.slice(0, MAX_LISTED_ALERTS).map((alert) => createAlert(alert, nowMs, createSubjects(alert))),
+    createRemainderNote(alerts, MAX_LISTED_ALERTS),
+  ];
 }
 
 function formatAvoidance(path) {
@@ -64,11 +71,8 @@ function formatAvoidance(path) {
   return [...classesByReason].map(([reason, names]) => `${names.join(", ")}: ${reason}`).join("; ") || "–";
 }
 
-export function createPeerPanel(peer) {
-  const createRow = (path) => [
-    path.link,
-    createLabel(PATH_LABELS[path.state], path.state === "dead" && path.receiving ? "receive-only" : path.state),
-    path.endpoint ?? "–",
+export function createPeerPanel(peer, status) {
+  const listFigures = (path) => [
     formatMilliseconds(path.min_round_trip_ms),
     formatMilliseconds(path.queue_delay_ms),
     formatPercent(path.radio_loss),
@@ -76,6 +80,22 @@ export function createPeerPanel(peer) {
     `${formatRate(path.send_rate_kbit)} of ${formatRate(path.allowed_rate_kbit)}`,
     formatAvoidance(path),
   ];
+  const createRow = (path) => [
+    path.link,
+    createLabel(PATH_LABELS[path.state], path.state === "dead" && path.receiving ? "receive-only" : path.state),
+    path.answer_age_ms === null ? "never" : `${formatMilliseconds(path.answer_age_ms)} ago`,
+    path.endpoint ?? "–",
+    // The figures of a dead path are from before its failure.
+    ...(path.state === "dead" ? [] : listFigures(path)),
+  ];
+  const alerts = status.alerts.filter((alert) => alert.peers.includes(peer.name));
+  // An alert about several peers has the figures and the time of the worst.
+  const createPeerAlert = (alert) => {
+    if (alert.peers.length === 1) return createAlert(alert, status.time_ms);
+    const isCommandFailure = alert.topic === "commands" && alert.severity === "failing";
+    const message = isCommandFailure ? `P1 cannot hold: ${peer.command_warning}` : alert.message;
+    return createAlert({ ...alert, message, duration_ms: null });
+  };
   const deadlines = Object.entries(peer.deadlines_ms).map(
     ([name, deadline]) => `${name} ${formatMilliseconds(deadline)}`,
   );
@@ -83,16 +103,16 @@ export function createPeerPanel(peer) {
     createElement(
       "div",
       { class: "title-row" },
-      createElement("h2", {}, peer.name, " ", createLabel(...getPeerState(peer))),
+      createElement("h2", {}, peer.name, " ", createLabel(...getPeerState(peer, alerts[0]))),
       createElement("a", { href: "#" }, "Close"),
     ),
-    peer.command_warning && createElement("p", { class: "alert failing" }, peer.command_warning),
+    alerts.map(createPeerAlert),
     createNote(
       `Deadlines: ${deadlines.join(", ")}. Predicted command misses: ${formatPercent(peer.predicted_command_miss_ratio)}. ` +
         `Usable video rate: ${formatRate(peer.usable_video_rate_kbit)}. Clock uncertainty: ${formatMilliseconds(peer.clock_uncertainty_ms)}.`,
     ),
     createTable(
-      ["Link", "State", "Endpoint", "Round trip", "Queue", "Radio loss", "Congestion loss", "Sending", "Avoided by"],
+      PATH_TITLES,
       peer.paths.map(createRow),
     ),
   ];
@@ -139,31 +159,24 @@ export function createStreamPanel(peers) {
   ];
 }
 
-// A stream that fades or stops at its sender shows here as a falling rate.
-export function createIncomingVideoPanel(peers, history) {
-  const createTile = (peer) => {
-    const rates = history
-      .listPoints(peer.name, "video", "received")
-      .slice(-AVERAGED_SAMPLE_COUNT)
-      .map(([, rate]) => rate);
-    const rate = rates.reduce((sum, value) => sum + value, 0) / rates.length;
-    return createElement(
-      "li",
-      { class: rate === 0 ? "warning" : "" },
-      createPeerLink(peer.name),
-      createElement("b", {}, rates.length > 0 ? formatRate(rate) : "–"),
-    );
+export function createIncomingVideoPanel(peers) {
+  const describeFrames = (stream) => {
+    if (stream.state === "stopped") return `stopped ${formatMilliseconds(stream.frame_age_ms)} ago`;
+    const frames = stream.frame_rate === null ? "" : `${stream.frame_rate} frames/s, `;
+    return `${stream.state === "degraded" ? "freezes: " : ""}${frames}${formatRate(stream.rate_kbit)}`;
   };
-  const senders = peers.filter((peer) => peer.classes.video.delivered_packets > 0);
-  if (senders.length === 0) return [];
-  return [
+  const createTile = (peer, stream) =>
     createElement(
-      "h2",
-      {},
-      "Incoming video ",
-      createElement("small", {}, "each sender's own status says what it sheds and why"),
-    ),
-    createElement("ul", { class: "tiles" }, senders.map(createTile)),
+      "li",
+      { class: stream.state === "flowing" ? "" : "warning", title: `to ${stream.destination}` },
+      createPeerLink(peer.name),
+      createElement("b", {}, describeFrames(stream)),
+    );
+  const tiles = peers.flatMap((peer) => peer.incoming_streams.map((stream) => createTile(peer, stream)));
+  if (tiles.length === 0) return [];
+  return [
+    createElement("h2", {}, "Incoming video ", createElement("small", {}, "by complete frames")),
+    createElement("ul", { class: "tiles" }, tiles),
   ];
 }
 

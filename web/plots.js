@@ -8,7 +8,13 @@ const MIN_SPAN_MS = 30_000;
 const MAX_GAP_MS = 10_000; // A longer interval between samples breaks the line.
 
 const PLOTS = [
-  { measurement: "delay", title: "One-way delay", formatValue: formatMilliseconds, minScale: 20 },
+  {
+    measurement: "delay",
+    title: "Delay of received packets",
+    formatValue: formatMilliseconds,
+    minScale: 20,
+    omittedClasses: ["default", "bulk"], // Their packets carry no time.
+  },
   { measurement: "loss", title: "Packets dropped", formatValue: formatPercent, minScale: 0.01 },
   { measurement: "sent", title: "Offered to peers", formatValue: formatRate, minScale: 10 },
   { measurement: "received", title: "Received from peers", formatValue: formatRate, minScale: 10 },
@@ -33,7 +39,9 @@ function formatPath(points, spanMs, scale) {
 }
 
 function createPlot(plot, history, classNames, peerName) {
-  const series = classNames.map((name) => ({ name, points: history.listPoints(peerName, name, plot.measurement) }));
+  const series = classNames
+    .filter((name) => !plot.omittedClasses?.includes(name))
+    .map((name) => ({ name, points: history.listPoints(peerName, name, plot.measurement) }));
   const scale = roundScale(
     Math.max(plot.minScale, ...series.flatMap(({ points }) => points.map(([, value]) => value))),
   );
@@ -48,7 +56,7 @@ function createPlot(plot, history, classNames, peerName) {
       createElement("b", {}, value === null ? "–" : plot.formatValue(value)),
     );
   };
-  const note = plot.measurement === "delay" ? `estimated${peerName === null ? ", slowest peer" : ""}` : "";
+  const note = plot.measurement === "delay" && peerName === null ? "slowest peer" : "";
   return createElement(
     "figure",
     { "data-measurement": plot.measurement },

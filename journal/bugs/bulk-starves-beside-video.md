@@ -54,3 +54,11 @@ Before the limits under **Left** were added, 17 of those 200 draws were under a 
 | `relay-restart-uploads` | 349, and 40 on the worst seed | 590, and 580 |
 | `link-jitter-rise-streams` | 594, and 0 on the worst seed | 793, and 753 |
 | `video-parity-beside-bulk` | 10 | 426 |
+
+## Recorded links, and routes with commands
+
+A delay that wanders starved uploads in the same way. [Private paths](../private-paths.md) fix that on direct links and stop most false leases, and [load reports](../load-reports.md)
+fix `relayed-bulk-starves-beside-commands`: its slowest upload has 835 kbit/s instead of 15.
+
+**Still open.** Several uploads beside commands can starve on a mesh, after a rise of its jitter or a restart behind a relay. That was 2 of 24 fresh draws of `spare-capacity`, against 4 before.
+The case `mesh-bulk-starves-beside-commands` is one of them.

@@ -7,3 +7,7 @@
 **Fix.** The wait ends when default and bulk traffic to the same peer uses more than the stream needs.
 
 **Test.** The scenario `video-beside-own-bulk`, which provokes the wait with short stalls. Its longest freeze in 12 seeds fell from 4.9 to 1.0 s.
+
+**The case could not start.** `overload-bulk-stops-video-after-restart` imported its links from a script that was never in the repository, and the
+failed import's exit status of 1 read as "the bug shows". It now defines the reference mesh, LTE and satellite itself. The original settings are lost, so it is not
+known that the race shows on these. `test_table.py` now executes the imports of every case.

@@ -1,4 +1,4 @@
-# A message that was deleted out of order read `acknowledged: false`
+# A message that was deleted out of order read `acknowledged: false` (WRONG108)
 
 **Found by.** An independent tester (a model).
 
@@ -6,6 +6,14 @@
 
 **Cause.** An Ack frame has one watermark for the acknowledgements of an epoch.
 
-**Change.** The manual now says so. Reporting each deletion needs ranges in the Ack frame and in the epoch, and was not attempted. A reader that deletes what it has read never meets this, and nothing is lost or repeated.
+**Fix.** A Deleted frame reports the acknowledged ranges above the watermark. The receiver stores nothing new: such a range is one that is neither held nor skipped, and a count
+shows without a scan whether there is any. The sender deletes those messages and keeps the ranges with the epoch. It repeats them in a Released frame, because `acknowledged`
+also promises that a receiver with an old disk does not return the message.
 
-**Test.** The case of this name shows it.
+**Two further faults on the same path.** The marks of a message that was deleted unread, such as its expired count, were lost with it. They now pass to the next message. And a second copy
+of a retried message was discarded only at the head of its stream, which delayed the report in the same way. It is now discarded as soon as its id is acknowledged.
+
+**Options.** A flag on the sender's row needs no ranges, but the row would still count as unread, and every change of state would have to handle it. The ranges are a new part of the
+epoch's record, so the store's format is version 4: version 3 would take them for damage and repair the store.
+
+**Test.** `BulkOutOfOrderTest`; the case of this name.

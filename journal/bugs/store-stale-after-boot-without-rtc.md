@@ -35,3 +35,14 @@ readings, and require opposite results.
 
 **A bound that is not used.** The time for which a rebooted peer's daemon has run is a lower bound of the time since the last contact. It does not help when both start together, as in the case, and a spare that has run for days
 under the peer's name would expire fresh messages. It was not attempted.
+
+**The two histories (WRONG79).** In A both nodes are off for an hour, and both wall clocks resume at their stops. In B both reboot at once. A forbids the delivery, and B requires it. For a post between two reboots out of range,
+A has the hour after the post and B before it, and the peer measures the same sum.
+
+**Checked** by a second engineer (a model): `BulkUnverifiedTest.AgeIsUnverifiedIfBothNodesHaveRebooted` and the test after it run both pairs, with equal readings at the sender. The second pair proves less than was claimed:
+if the sum itself is within the lifetime, the age is proven. The sender therefore keeps the bound, and not only whether it measured the time.
+
+**Closed as a limit.** A message that arrives later than that bound allows has `Kestrel-Age-Unverified` ([the marks](../unverified-answers.md)), which the case demands.
+
+**Verdict** of an independent checker (a model): WRONG79 is a limit. A downtime that no peer's monotonic clock spans has no upper bound in `PeerClock`, whatever the wall clock does later, so the mark covers all three parts of
+the old row. With real daemons it was absent after restarts, and after a reboot of the sender alone, which the peer measured.

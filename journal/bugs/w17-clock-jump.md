@@ -30,4 +30,14 @@ In both, the sender's clock has advanced by an hour and 5 s and the receiver's b
 forbids it in B as stale data. A program that sees the same input answers both alike. Taking the smaller measurement would pass the case, and would deliver
 yesterday's orders in B, which is the more common history. An early expiry is reported and can be retried, so that is what remains. The same holds for a peer that was never met.
 
-**What that argument leaves open.** A third node that has not rebooted could measure the downtime, if it answers before the message's peer does. That was not attempted: one peer's clock would then expire, or revive, the messages to another.
+**Checked** by a second engineer (a model) against the code. The sender's inputs after the reboot are its header, its wall clock, and the peer's boot hash and clocks. A and B agree in all of them, and
+`BulkUnverifiedTest.ExpiryByAWallClockAloneStaysMarkedUntilTheRetry` runs both on the sender. A sender without a real-time clock that is set after the reboot has the same pair: the step is an old lag in one history, and
+the downtime in the other.
+
+A third node that has not rebooted could report the downtime, and the argument for the pair does not cover that. Its report is no proof either: a true hour and a false report of an hour look the same, and one faulty
+or stolen node could then expire, or revive, the messages to every other. It is not used.
+
+**Closed as a limit.** The expired message has `lifetime_unverified`, and a retry sends it. [The marks](../unverified-answers.md) are described together.
+
+**Verdict** of an independent checker (a model): LOSS31 is a limit. The histories cover a peer that has rebooted, one that was never met, and a clock that is set after the reboot. Against a third node's clock the argument holds
+only because a node may be faulty. Each path to `expired` stores the mark from the epoch's bounds, and the case and its control pass with real daemons.

@@ -13,8 +13,7 @@ knows of a loss if its commit counter is ahead of its store. A receiver detects 
 ends after 24 hours.
 
 **Test.** `BulkStreamRecordTest.GapIsMarkedOnlyAfterALossHoweverManyStreamsThereAre`,
-`BulkRebootTest.StreamThatThePeerNeverSawFollowsAGapAfterAWipeOrARestore`; the case `store-wipe-unmarked-new-stream`. The case
-`store-restore-unmarked-after-reboot` still fails.
+`BulkRebootTest.StreamThatThePeerNeverSawFollowsAGapAfterAWipeOrARestore`; the case `store-wipe-unmarked-new-stream`.
 
 **After review** (a model). A read-only start hid the rollback (`store-read-only-start-hides-rollback`).
 
@@ -28,3 +27,12 @@ message, and the image is written back. Both disks are then equal byte for byte,
 the second is therefore a false gap after each power loss in the first. Likewise, a disk that is wiped across a reboot before any contact equals a new node's.
 
 That argument did not cover a database that is deleted from a directory that remains. [The file `committed`](wrong97-pre-upgrade-backup.md) now shows it.
+
+**Checked** by a second engineer (a model). `BulkUnverifiedTest.GapIsUnverifiedOnceAfterAPowerLossOrARestoredImage` builds both histories, and they differ in no byte that the sender reads. The same holds for an image after a
+clean stop against a clean reboot, and for a whole directory from before the upgrade against the first start after it. The argument shows that `Kestrel-Gap` cannot be set. It does not show that the reader must be told nothing.
+
+**Closed as a limit.** The first message of each stream after a reboot of the sender has `Kestrel-Gap-Unverified`, and that of a stream without any record has `Kestrel-Stream-Start`
+([the marks](../unverified-answers.md)). The case `store-restore-unmarked-after-reboot` demands the first.
+
+**Verdict** of an independent checker (a model): WRONG57 is a limit. An image and a directory from before the upgrade get `Kestrel-Gap-Unverified`, and a wipe or an image without the stream gets `Kestrel-Stream-Start`.
+With real daemons, a reboot marked exactly the first later post. Six kills and stops, and an upgrade from ba2e32f within one boot, marked none. The mark cannot appear until the stream has another message.

@@ -17,3 +17,14 @@ The flag then stays if the peer cannot rule out an arrival either: after its own
 disk. A record check (a model) counted 19 answers of the last kind. Clearing the flag would deny the arrival of a message that was read.
 
 **Test.** `BulkLossEvidenceTest.RestartKeepsTheKnowledgeOfWhichMessagesWereSent`, `MessageThatAReadOnlyStoreSentMayHaveArrived`, `BulkCommitCounterTest`; the case `store-unsent-message-stays-uncertain`.
+
+**The two histories (WRONG85).** In A the message is never sent, and both nodes reboot. In B the sender boots once with a read-only disk and sends it, the reader acknowledges it, the receiver gets back an earlier image,
+and both reboot. A calls for a clear flag, and B forbids it.
+
+**Checked** by a second engineer (a model). The disks are equal in both. In the case, the receiver's boot began before the post, which would exclude B, but the sender cannot prove that: it has no reading of that boot,
+and no bound on its own time without power. A wiped sender has the same pair, because its new store id can be a backup's.
+
+**Closed as a limit.** The flag is itself the mark, and the manual now defines it as an arrival that cannot be ruled out. The case demands it after the reboot, and its absence after a restart.
+
+**Verdict** of an independent checker (a model): WRONG85 is a limit. B does not depend on the choice that a read-only store sends: an image of the sender from before the transmission gives the same disk. The flag
+states only that an arrival cannot be ruled out, and the control shows that it clears after a restart.

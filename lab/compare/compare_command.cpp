@@ -64,7 +64,9 @@ std::vector<std::string> expand_names(const std::vector<std::string>& names) {
       expanded.push_back(name);
       continue;
     }
-    for (const IncidentFamily& family : list_incident_families()) expanded.emplace_back(family.name);
+    for (const IncidentFamily& family : list_incident_families()) {
+      if (!family.is_large) expanded.emplace_back(family.name);
+    }
   }
   return expanded;
 }

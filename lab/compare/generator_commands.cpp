@@ -39,7 +39,7 @@ void add_generator_commands(CLI::App& application) {
     const auto model =
         static_cast<TraceModel>(std::ranges::find(kTraceModelNames, options->name) - kTraceModelNames.begin());
     const Random random(options->seed, SeedDomain::kTraceModel, {});
-    fmt::print("{}", format_rate_trace(generate_rate_trace(model, options->rate_kbit, random)));
+    fmt::print("{}", format_link_trace(generate_rate_trace(model, options->rate_kbit, random)));
   });
 }
 

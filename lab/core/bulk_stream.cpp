@@ -23,7 +23,8 @@ BulkStream::BulkStream(const Topology& topology, const Stream& stream, EventQueu
       queue_(queue),
       testbed_(testbed),
       recorder_(recorder) {
-  for (const char* kind : {"confirmed", "refused", "expired", "lost", "duplicate", "reordered", "corrupt"}) {
+  for (const char* kind :
+       {"confirmed", "refused", "expired", "stranded", "lost", "duplicate", "reordered", "corrupt"}) {
     counts_[fmt::format("{}_count", kind)] = 0;
   }
   if (flow_.rate_kbit == 0) return;
@@ -117,13 +118,20 @@ bool BulkStream::poll_expired_messages() {
   return count > 0;
 }
 
+void BulkStream::handle_destruction(NodeIndex node) {
+  is_source_destroyed_ |= node == stream_.source;
+  is_destination_destroyed_ |= node == stream_.destinations[0];
+}
+
 bool BulkStream::is_drained() const {
+  if (is_source_destroyed_ || is_destination_destroyed_) return true;
   return !is_sending_ && missing_messages_.lower_bound(first_checked_index_) == missing_messages_.end();
 }
 
 const Metrics& BulkStream::finish_counts() {
   for (const auto& [index, submit_time] : std::exchange(missing_messages_, {})) {
-    if (index >= first_checked_index_) count_violation("lost", index);
+    if (index < first_checked_index_ || is_source_destroyed_) continue;
+    count_violation(is_destination_destroyed_ ? "stranded" : "lost", index);
   }
   return counts_;
 }

@@ -19,11 +19,13 @@ class BulkStream {
   bool handle_message(ByteView body, std::uint64_t expired_count);
   // One end lost its store, so the messages submitted so far may be lost or repeated.
   void handle_wipe() { first_checked_index_ = next_index_; }
+  // `node`, which may be one end, is gone for good.
+  void handle_destruction(NodeIndex node);
   // Asks the sender about missing messages that are past their lifetime. Returns true if any has expired.
   bool poll_expired_messages();
 
   [[nodiscard]] bool is_drained() const;
-  // Counts the missing messages as lost, and returns the counts by metric name.
+  // Counts the missing messages as lost or stranded, and returns the counts by metric name.
   const Metrics& finish_counts();
 
  private:
@@ -44,6 +46,8 @@ class BulkStream {
   Duration interval_{};
   LabTime due_time_{};
   bool is_sending_ = false;
+  bool is_source_destroyed_ = false;
+  bool is_destination_destroyed_ = false;
   std::uint64_t next_index_ = 0;
   std::uint64_t next_received_index_ = 0;
   std::uint64_t first_checked_index_ = 0;

@@ -13,8 +13,9 @@ constexpr Duration kFlightTime = 100ms;
 constexpr Duration kMaxEffectTime = 10s;
 
 bool is_repair(Action action) {
-  constexpr std::array kRepairs = {Action::kUp,      Action::kRelease,      Action::kPlug,  Action::kDrainPort,
-                                   Action::kUnblock, Action::kUnblockPorts, Action::kStart, Action::kResume};
+  constexpr std::array kRepairs = {Action::kUp,        Action::kRelease, Action::kPlug,
+                                   Action::kDrainPort, Action::kUnblock, Action::kUnblockPorts,
+                                   Action::kStart,     Action::kResume,  Action::kJoin};
   return std::ranges::count(kRepairs, action) > 0;
 }
 
@@ -44,7 +45,7 @@ std::string describe_event(const Scenario& scenario, const EventSpec& event) {
   for (const auto& [condition, value] : event.changes) {
     text += fmt::format(" {}={}", kConditionNames[to_index(condition)], value);
   }
-  if (event.trace) text += " trace";
+  if (!event.traces.empty()) text += " trace";
   if (event.wipes_state) text += " wipe";
   text += ": " + format_nodes(scenario, event.nodes);
   return event.peers.empty() ? text : text + " with " + format_nodes(scenario, event.peers);

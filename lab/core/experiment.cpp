@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/medium.hpp"
+#include "lab/membership.hpp"
 #include "lab/real_time_traffic.hpp"
 #include "lab/reliable_traffic.hpp"
 
@@ -17,13 +18,16 @@ constexpr Duration kLinkSampleInterval = 250ms;
 std::optional<DaemonState> get_next_state(DaemonState state, Action action) {
   switch (action) {
     case Action::kKill:
-      return state != DaemonState::kKilled ? std::optional(DaemonState::kKilled) : std::nullopt;
+      return state == DaemonState::kRunning || state == DaemonState::kPaused ? std::optional(DaemonState::kKilled)
+                                                                             : std::nullopt;
     case Action::kStart:
       return state == DaemonState::kKilled ? std::optional(DaemonState::kRunning) : std::nullopt;
     case Action::kPause:
       return state == DaemonState::kRunning ? std::optional(DaemonState::kPaused) : std::nullopt;
     case Action::kResume:
       return state == DaemonState::kPaused ? std::optional(DaemonState::kRunning) : std::nullopt;
+    case Action::kJoin:
+      return state == DaemonState::kAbsent ? std::optional(DaemonState::kRunning) : std::nullopt;
     default:
       return state;
   }
@@ -41,7 +45,7 @@ void add_total_metrics(const Scenario& scenario, Metrics& metrics) {
 }
 
 struct TracePlayback {
-  std::shared_ptr<const RateTrace> trace;
+  std::shared_ptr<const LinkTrace> trace;
   MediumIndex medium = 0;
   NodeIndex node = 0;
   std::uint64_t version = 0;  // Of the event that started the trace.
@@ -57,6 +61,7 @@ class Experiment::Implementation {
         testbed(hosts),
         recorder(plan.scenario.duration),
         fleet(plan),
+        membership(plan, hosts),
         real_time_traffic(plan, fleet, event_queue, hosts, recorder),
         reliable_traffic(plan, event_queue, hosts, recorder) {
     for (MediumIndex index = 0; index < fleet.media.size(); ++index) {
@@ -76,21 +81,44 @@ class Experiment::Implementation {
 
   void apply_event(const EventSpec& event) {
     recorder.get_event_log().add_event(queue.get_time(), event.action, describe_event(topology.scenario, event));
-    if (is_host_action(event.action)) {
+    if (event.action == Action::kRevoke) {
+      membership.revoke_nodes(event.nodes, queue.get_time());
+      for (const NodeIndex node : event.nodes) fleet.revoked_nodes.set(node);
+    } else if (event.action == Action::kDestroy) {
+      for (const NodeIndex node : event.nodes) destroy_node(node);
+    } else if (is_host_action(event.action)) {
+      if (event.action == Action::kJoin) membership.add_nodes(event.nodes, queue.get_time());
       for (const NodeIndex node : event.nodes) apply_host_event(node, event);
     } else {
       fleet.media[event.medium].apply_event(event, queue.get_time());
       media[event.medium]->handle_state_change(&event);
-      if (event.trace) start_traces(event);
+      for (const auto& trace : event.traces) start_trace(event, trace);
     }
+    update_routes();
+  }
+
+  void update_routes() {
+    fleet.invalidate_routes();
     real_time_traffic.update_routes();
   }
 
+  void schedule_motion(LabTime time) {
+    if (time >= topology.scenario.duration) return;
+    queue.schedule_event(time, [this, time] {
+      fleet.move_nodes(kMotionInterval);
+      for (MediumIndex index = 0; index < media.size(); ++index) {
+        if (topology.scenario.media[index].range_m > 0) media[index]->handle_state_change(nullptr);
+      }
+      update_routes();
+      schedule_motion(time + kMotionInterval);
+    });
+  }
+
   // Each node starts at its own offset, which is the same for both directions.
-  void start_traces(const EventSpec& event) {
-    const std::vector<RateTrace::Step>& steps = event.trace->steps;
+  void start_trace(const EventSpec& event, const std::shared_ptr<const LinkTrace>& trace) {
+    const std::vector<LinkTrace::Step>& steps = trace->steps;
     Duration period{};
-    for (const RateTrace::Step& step : steps) period += step.length;
+    for (const LinkTrace::Step& step : steps) period += step.length;
     for (const NodeIndex node : event.nodes) {
       if (fleet.media[event.medium].get_member(node).is_wired) continue;
       Random random(topology.scenario.seed, SeedDomain::kTrace,
@@ -98,18 +126,23 @@ class Experiment::Implementation {
       Duration offset{random.draw_bits() % period.count()};
       std::size_t index = 0;
       while (offset >= steps[index].length) offset -= steps[index++].length;
-      play_trace({event.trace, event.medium, node, fleet.media[event.medium].get_version()}, index, offset);
+      play_trace({trace, event.medium, node, fleet.media[event.medium].get_version()}, index, offset);
     }
   }
 
-  // Applies the step at `index`, of which `offset` has already passed, unless a later event has set the rate.
+  // Applies the step at `index`, of which `offset` has already passed, unless a later event has set its conditions.
   void play_trace(const TracePlayback& playback, std::size_t index, Duration offset) {
-    const std::vector<RateTrace::Step>& steps = playback.trace->steps;
-    const double rate_kbit = steps[index].rate_kbit;
-    if (!fleet.media[playback.medium].apply_trace_rate(playback.node, playback.version, rate_kbit)) return;
-    media[playback.medium]->update_node_rate(playback.node);
+    const std::vector<LinkTrace::Step>& steps = playback.trace->steps;
+    const LinkTrace::Step& step = steps[index];
+    const auto apply_value = [&](Condition condition, double value) {
+      return fleet.media[playback.medium].apply_trace_value(playback.node, playback.version, condition, value);
+    };
+    const bool has_set_rate = playback.trace->has_rate && apply_value(Condition::kRateKbit, step.rate_kbit);
+    const bool has_set_delay = playback.trace->has_delay && apply_value(Condition::kDelayMs, step.delay_ms);
+    if (!has_set_rate && !has_set_delay) return;
+    if (has_set_rate) media[playback.medium]->update_node_rate(playback.node);
     const double previous_rate_kbit = steps[(index + steps.size() - 1) % steps.size()].rate_kbit;
-    if ((rate_kbit == 0) != (previous_rate_kbit == 0)) real_time_traffic.update_routes();
+    if (has_set_delay || (step.rate_kbit == 0) != (previous_rate_kbit == 0)) update_routes();
     queue.schedule_event(
         queue.get_time() + steps[index].length - offset,
         [this, playback, next_index = (index + 1) % steps.size()] { play_trace(playback, next_index, {}); });
@@ -120,14 +153,20 @@ class Experiment::Implementation {
     if (!state) return;
     fleet.daemons[node] = *state;
     if (event.wipes_state) reliable_traffic.handle_wipe(node);
-    testbed.apply_host_event(node, event);
+    testbed.apply_host_event(node, event.action == Action::kJoin ? EventSpec{.action = Action::kStart} : event);
+  }
+
+  void destroy_node(NodeIndex node) {
+    apply_host_event(node, {.action = Action::kKill});
+    fleet.daemons[node] = DaemonState::kDestroyed;
+    reliable_traffic.handle_destruction(node);
   }
 
   void sample_link_states() {
     const LabTime now = queue.get_time();
     if (now >= topology.scenario.duration) return;
     for (const MediumState& medium : fleet.media) {
-      recorder.get_series(kLinkStateChart, medium.get_spec().name + ".up", Aggregation::kMean)
+      recorder.get_series(kLinkStateChart, medium.get_spec().name + ".up", Aggregation::kLevel)
           .add_sample(now, medium.compute_working_ratio());
     }
     queue.schedule_event(now + kLinkSampleInterval, [this] { sample_link_states(); });
@@ -141,7 +180,7 @@ class Experiment::Implementation {
         fleet.media[medium].set_foreign_wait(node, direction, media[medium]->get_foreign_wait_ms(node, direction));
       }
     }
-    real_time_traffic.update_routes();
+    update_routes();
     queue.schedule_event(queue.get_time() + kForeignQueueSampleInterval,
                          [this, medium] { sample_foreign_queues(medium); });
   }
@@ -155,7 +194,7 @@ class Experiment::Implementation {
       apply_host_event(node, {.action = Action::kResume});
       apply_host_event(node, {.action = Action::kStart});
     }
-    real_time_traffic.update_routes();
+    update_routes();
     Duration max_deadline{};
     for (const FlowSpec& flow : topology.scenario.flows) {
       max_deadline = std::max(max_deadline, topology.scenario.classes[to_index(flow.traffic_class)].max_deadline);
@@ -174,6 +213,7 @@ class Experiment::Implementation {
   Recorder recorder;
   FleetState fleet;
   std::vector<std::unique_ptr<Medium>> media;
+  Membership membership;
   RealTimeTraffic real_time_traffic;
   ReliableTraffic reliable_traffic;
   bool is_finished = false;
@@ -187,6 +227,7 @@ Experiment::~Experiment() = default;
 void Experiment::start_scenario() {
   Implementation& self = *implementation_;
   for (const EventSpec& event : self.topology.scenario.events) self.schedule_scenario_event(event, event.time);
+  if (self.fleet.motion.has_moving_nodes()) self.schedule_motion(kMotionInterval - self.topology.scenario.settle);
   self.queue.schedule_event(kLinkSampleInterval / 2, [&self] { self.sample_link_states(); });
   self.queue.schedule_event(self.topology.scenario.duration, [&self] { self.end_traffic_period(); });
   for (MediumIndex medium = 0; medium < self.media.size(); ++medium) {
@@ -212,7 +253,10 @@ void Experiment::handle_udp_send(const Stream& stream, ByteView payload, FramePo
 
 std::optional<Duration> Experiment::handle_udp_payload(const Stream& stream, NodeIndex node, const Endpoint& source,
                                                        ByteView payload, LabTime arrival_time) {
-  return implementation_->real_time_traffic.handle_payload(stream, node, source, payload, arrival_time);
+  const std::optional<Duration> age =
+      implementation_->real_time_traffic.handle_payload(stream, node, source, payload, arrival_time);
+  if (age) implementation_->membership.record_delivery(stream.source, node, arrival_time - *age, arrival_time);
+  return age;
 }
 
 void Experiment::handle_usable_video_rate(const Stream& stream, double rate_kbit) {
@@ -247,7 +291,8 @@ double Experiment::get_true_loss(MediumIndex medium, NodeIndex source, NodeIndex
 
 Report Experiment::build_report() const {
   Report report;
-  implementation_->real_time_traffic.add_metrics(report.metrics);
+  implementation_->real_time_traffic.add_results(report);
+  implementation_->membership.add_metrics(report.metrics);
   implementation_->reliable_traffic.add_metrics(report.metrics);
   for (const auto& medium : implementation_->media) medium->add_metrics(report.metrics);
   add_total_metrics(implementation_->topology.scenario, report.metrics);

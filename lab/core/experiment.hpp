@@ -1,8 +1,8 @@
 // One run of a scenario: its links, events, traffic and checkers. The testbed supplies the hosts.
 //
-// A driver starts every daemon, creates a queue at -Scenario::settle, calls start_scenario, advances the queue until
-// is_finished, and calls build_report. All calls come from one thread. With real hosts, call EventQueue::run_until
-// with the current time before each batch of inputs.
+// A driver starts every daemon but those of Scenario::joining_nodes, creates a queue at -Scenario::settle, calls
+// start_scenario, advances the queue until is_finished, and calls build_report. All calls come from one thread. With
+// real hosts, call EventQueue::run_until with the current time before each batch of inputs.
 #pragma once
 
 #include <memory>

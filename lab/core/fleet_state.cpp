@@ -13,7 +13,9 @@ constexpr double kWireBytesPerPayloadByte = 1.08;
 constexpr std::uint64_t kRelayedRouteBit = std::uint64_t{1} << kMaxNodeMediumCount;
 
 bool needs_relays(const Scenario& scenario) {
-  const auto limits_reach = [](const MediumSpec& medium) { return !medium.hears.empty() || !medium.nat_nodes.empty(); };
+  const auto limits_reach = [](const MediumSpec& medium) {
+    return !medium.hears.empty() || !medium.nat_nodes.empty() || medium.range_m > 0;
+  };
   return !scenario.extra_peers.empty() || std::ranges::any_of(scenario.media, limits_reach) ||
          std::ranges::count(scenario.events, Action::kBlock, &EventSpec::action) > 0;
 }
@@ -21,8 +23,30 @@ bool needs_relays(const Scenario& scenario) {
 }  // namespace
 
 FleetState::FleetState(const Topology& topology)
-    : daemons(topology.nodes.size()), topology_(topology), counts_relays_(needs_relays(topology.scenario)) {
+    : daemons(topology.nodes.size()),
+      revoked_nodes(topology.nodes.size()),
+      motion(topology.scenario),
+      topology_(topology),
+      counts_relays_(needs_relays(topology.scenario)) {
   for (const MediumSpec& medium : topology.scenario.media) media.emplace_back(medium, topology.nodes.size());
+  for (const NodeIndex node : topology.scenario.joining_nodes) daemons[node] = DaemonState::kAbsent;
+  move_nodes(0s);
+  invalidate_routes();
+}
+
+void FleetState::invalidate_routes() {
+  graphs_ = {};
+  active_nodes_ = ~revoked_nodes;
+  for (NodeIndex node = 0; node < daemons.size(); ++node) {
+    if (daemons[node] != DaemonState::kRunning) active_nodes_.reset(node);
+  }
+}
+
+void FleetState::move_nodes(Duration elapsed_time) {
+  if (elapsed_time > 0s) motion.advance_nodes(elapsed_time);
+  for (MediumState& medium : media) {
+    if (medium.get_spec().range_m > 0) medium.set_neighbors(motion.find_neighbors(medium.get_spec()));
+  }
 }
 
 double FleetState::get_fast_delay_ms(TrafficClass traffic_class) const {
@@ -62,38 +86,62 @@ FleetState::Hop FleetState::describe_hop(NodeIndex source, NodeIndex destination
   return hop;
 }
 
-// Considers every route through one or two relays.
-void FleetState::add_relayed_routes(NodeIndex source, NodeIndex destination, TrafficClass traffic_class,
-                                    RouteState& state) const {
-  const auto list_relays = [&](NodeIndex end, bool is_source) {
-    std::vector<std::pair<NodeIndex, double>> relays;
-    for (const NodeIndex relay : topology_.nodes[end].peers) {
-      if (relay == source || relay == destination || daemons[relay] != DaemonState::kRunning) continue;
-      if (!topology_.scenario.nodes[relay].relays_traffic) continue;
-      const Hop hop = is_source ? describe_hop(end, relay, traffic_class) : describe_hop(relay, end, traffic_class);
-      if (hop.is_up) relays.emplace_back(relay, hop.delay_ms);
-    }
-    return relays;
-  };
-  const auto last_relays = list_relays(destination, false);
-  for (const auto& [first, first_delay_ms] : list_relays(source, true)) {
-    for (const auto& [last, last_delay_ms] : last_relays) {
-      if (first != last && !std::ranges::binary_search(topology_.nodes[first].peers, last)) continue;
-      const Hop middle = first == last ? Hop{.is_up = true} : describe_hop(first, last, traffic_class);
-      state.has_route |= middle.is_up;
-      if (first_delay_ms + middle.delay_ms + last_delay_ms > get_fast_delay_ms(traffic_class)) continue;
-      state.fast_routes |= kRelayedRouteBit;
-      state.return_routes |= kRelayedRouteBit;
-      return;
-    }
+RouteGraph::EdgeList FleetState::list_edges(NodeIndex node, TrafficClass traffic_class) const {
+  const NodeList& peers = topology_.nodes[node].peers;
+  NodeList candidates;
+  for (const MediumIndex medium : topology_.scenario.nodes[node].media) {
+    const NodeList& members = media[medium].list_candidates(node);
+    const NodeList& longer_list = members.size() < peers.size() ? peers : members;
+    std::ranges::copy_if(members.size() < peers.size() ? members : peers, std::back_inserter(candidates),
+                         [&](NodeIndex other) { return std::ranges::binary_search(longer_list, other); });
   }
+  std::ranges::sort(candidates);
+  candidates.erase(std::unique(candidates.begin(), candidates.end()), candidates.end());
+  RouteGraph::EdgeList edges;
+  for (const NodeIndex other : candidates) {
+    if (const Hop hop = describe_hop(node, other, traffic_class); hop.is_up) edges.push_back({other, hop.delay_ms});
+  }
+  return edges;
+}
+
+RouteGraph& FleetState::get_graph(TrafficClass traffic_class) const {
+  std::optional<RouteGraph>& graph = graphs_[traffic_class == TrafficClass::kCommand ? 0 : 1];
+  if (graph) return *graph;
+  NodeSet relays(daemons.size());
+  for (NodeIndex node = 0; node < daemons.size(); ++node) {
+    relays[node] = counts_relays_ && active_nodes_[node] && topology_.scenario.nodes[node].relays_traffic;
+  }
+  return graph.emplace([this, traffic_class](NodeIndex node) { return list_edges(node, traffic_class); },
+                       std::move(relays));
+}
+
+// Returns the delay of the quickest route.
+double FleetState::add_relayed_routes(NodeIndex source, NodeIndex destination, TrafficClass traffic_class,
+                                      const Hop& direct_hop, RouteState& state) const {
+  RouteGraph& graph = get_graph(traffic_class);
+  if (!direct_hop.is_up) state.has_route |= graph.get_reachable_nodes(source)[destination];
+  // A quick direct hop gets here only if it is excused, and must then not count as a route either.
+  const double delay_ms = direct_hop.delay_ms <= get_fast_delay_ms(traffic_class)
+                              ? graph.compute_relayed_delay_ms(source, destination)
+                              : graph.get_delay_ms(source, destination);
+  if (delay_ms <= get_fast_delay_ms(traffic_class)) {
+    state.fast_routes |= kRelayedRouteBit;
+    state.return_routes |= kRelayedRouteBit;
+  }
+  return delay_ms;
+}
+
+NodeSet FleetState::find_reachable_nodes(NodeIndex source) const {
+  if (!active_nodes_[source]) return NodeSet(daemons.size());
+  return get_graph(TrafficClass::kPosition).get_reachable_nodes(source) & active_nodes_;
 }
 
 RouteState FleetState::find_routes(NodeIndex source, const NodeList& destinations, TrafficClass traffic_class,
                                    std::optional<VideoLoad> video) const {
-  const auto is_running = [&](NodeIndex node) { return daemons[node] == DaemonState::kRunning; };
+  const auto is_running = [&](NodeIndex node) { return active_nodes_[node]; };
   const bool is_any_running = std::ranges::any_of(destinations, is_running);
   RouteState state{.are_daemons_running = is_running(source) && is_any_running};
+  double min_delay_ms = INFINITY;
   for (const NodeIndex destination : destinations) {
     // A packet that waits in a paused host keeps the deadline that its links give it.
     if (is_any_running && !is_running(destination)) continue;
@@ -109,8 +157,12 @@ RouteState FleetState::find_routes(NodeIndex source, const NodeList& destination
     state.has_route |= hop.is_up;
     state.age_error = std::max(state.age_error, hop.age_error);
     if (counts_relays_ && (hop.fast_media == 0 || hop.return_media == 0)) {
-      add_relayed_routes(source, destination, traffic_class, state);
+      min_delay_ms = std::min(min_delay_ms, add_relayed_routes(source, destination, traffic_class, hop, state));
     }
+    min_delay_ms = std::min(min_delay_ms, hop.delay_ms);
+  }
+  if (traffic_class == TrafficClass::kCommand && !state.is_fast()) {
+    state.slow_route_delay = std::isfinite(min_delay_ms) ? from_seconds(min_delay_ms / 1000) : kEndOfTime;
   }
   return state;
 }

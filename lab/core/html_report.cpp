@@ -33,7 +33,7 @@ std::string format_events(const std::vector<EventCost>& events) {
       "<h2>Events and their cost</h2>\n<p>Packets that missed their deadline and frames that were not decodable, out "
       "of "
       "those sent until the next event, for at most 10 s. Outages count.</p>\n"
-      "<table><tr><th>Time, s<th>Event<th>Commands<th>Voice<th>Positions<th>Frames\n";
+      "<table><tr><th>Time, s<th>Event<th>Commands missed<th>Voice missed<th>Positions missed<th>Frames missed\n";
   for (const EventCost& cost : events) {
     html += fmt::format("<tr><td>{:.3f}<td>", to_seconds(cost.time));
     for (const std::string& description : cost.descriptions) {
@@ -51,15 +51,33 @@ std::string format_events(const std::vector<EventCost>& events) {
   return html + "</table>\n";
 }
 
+using Points = std::vector<std::pair<double, double>>;
+
+Points list_interval_points(const Series& series, Duration interval) {
+  Points points;
+  for (std::size_t index = 0; index < series.values.size(); ++index) {
+    points.emplace_back((static_cast<double>(index) + 0.5) * to_seconds(interval), series.values[index]);
+  }
+  return points;
+}
+
+// A line through the means of the intervals would stretch a short outage over its neighbors.
+Points list_step_points(const Series& series, Duration interval) {
+  Points points;
+  for (const auto& [time, value] : series.changes) {
+    if (!points.empty()) points.emplace_back(to_seconds(time), double{points.back().second});
+    points.emplace_back(to_seconds(time), value);
+  }
+  points.emplace_back(static_cast<double>(series.values.size()) * to_seconds(interval), series.changes.back().second);
+  return points;
+}
+
 std::string format_chart(std::string_view title, const Report& report) {
   Chart chart{std::string(title), "time, s"};
   for (const Series& series : report.series) {
     if (series.chart != title) continue;
-    ChartLine& line = chart.lines.emplace_back(ChartLine{series.name});
-    for (std::size_t index = 0; index < series.values.size(); ++index) {
-      const double middle_time_s = (static_cast<double>(index) + 0.5) * to_seconds(report.series_interval);
-      line.points.emplace_back(middle_time_s, series.values[index]);
-    }
+    chart.lines.push_back({series.name, series.changes.empty() ? list_interval_points(series, report.series_interval)
+                                                               : list_step_points(series, report.series_interval)});
   }
   return chart.lines.empty() ? "" : format_svg_chart(chart);
 }

@@ -13,6 +13,7 @@ struct IncidentFamily {
   std::string_view name;
   std::string_view description;
   void (*draw_tables)(IncidentBuilder& builder);
+  bool is_large = false;  // A run takes minutes, so `compare incidents` leaves the family out.
 };
 
 std::span<const IncidentFamily> list_incident_families();

@@ -73,6 +73,9 @@ class IncidentBuilder {
   std::string expectations_;
 };
 
+// In campaign_incidents.cpp.
+void draw_campaign(IncidentBuilder& builder);
+
 // In link_incidents.cpp.
 void draw_lone_link(IncidentBuilder& builder);
 void draw_link_pair(IncidentBuilder& builder);

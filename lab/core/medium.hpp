@@ -63,7 +63,7 @@ class Medium {
   virtual ~Medium() = default;
 
   virtual void send_bytes(NodeIndex node, LinkIndex link, Bytes bytes) = 0;
-  // Call after each change of the medium's state. `event` is null if the defaults were restored.
+  // Call after each change of the medium's state. `event` is null if nodes moved or the defaults were restored.
   void handle_state_change(const EventSpec* event);
   // Call after a trace has changed the rate of one node.
   virtual void update_node_rate(NodeIndex /*node*/) {}

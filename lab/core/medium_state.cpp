@@ -23,6 +23,7 @@ void add_hop(PathTruth& path, const MediumSpec& spec, const Conditions& hop) {
 }  // namespace
 
 MediumState::MediumState(const MediumSpec& spec, std::size_t node_count) : spec_(&spec), members_(node_count) {
+  std::ranges::set_difference(spec.members, spec.nat_nodes, std::back_inserter(public_members_));
   restore_defaults();
 }
 
@@ -32,6 +33,7 @@ void MediumState::restore_defaults() {
   for (const NodeIndex node : spec_->wired_nodes) members_[node].is_wired = true;
   for (const NodeIndex node : spec_->nat_nodes) members_[node].is_behind_nat = true;
   blocked_pairs_.clear();
+  neighbors_.clear();
 }
 
 void MediumState::apply_to_side(const EventSpec& event, Side& side, LabTime now) const {
@@ -42,7 +44,10 @@ void MediumState::apply_to_side(const EventSpec& event, Side& side, LabTime now)
     side.conditions[condition] = value;
     side.versions[to_index(condition)] = version_;
   }
-  if (event.trace) side.versions[to_index(Condition::kRateKbit)] = version_;
+  for (const auto& trace : event.traces) {
+    if (trace->has_rate) side.versions[to_index(Condition::kRateKbit)] = version_;
+    if (trace->has_delay) side.versions[to_index(Condition::kDelayMs)] = version_;
+  }
 }
 
 void MediumState::apply_event(const EventSpec& event, LabTime now) {
@@ -75,11 +80,11 @@ void MediumState::apply_event(const EventSpec& event, LabTime now) {
   }
 }
 
-bool MediumState::apply_trace_rate(NodeIndex node, std::uint64_t version, double rate_kbit) {
+bool MediumState::apply_trace_value(NodeIndex node, std::uint64_t version, Condition condition, double value) {
   bool is_applied = false;
   for (Side& side : members_[node].sides) {
-    if (side.versions[to_index(Condition::kRateKbit)] != version) continue;
-    side.conditions[Condition::kRateKbit] = rate_kbit;
+    if (side.versions[to_index(condition)] != version) continue;
+    side.conditions[condition] = value;
     is_applied = true;
   }
   return is_applied;
@@ -105,7 +110,13 @@ bool MediumState::is_held(NodeIndex source, NodeIndex destination) const {
   return get_side(source, Direction::kTx).is_held || get_side(destination, Direction::kRx).is_held;
 }
 
+const NodeList& MediumState::list_candidates(NodeIndex node) const {
+  if (!neighbors_.empty()) return neighbors_[node];
+  return members_[node].is_behind_nat ? public_members_ : spec_->members;
+}
+
 bool MediumState::is_in_range(NodeIndex source, NodeIndex destination) const {
+  if (!neighbors_.empty() && !std::ranges::binary_search(neighbors_[source], destination)) return false;
   if (blocked_pairs_.contains(std::minmax(source, destination))) return false;
   return spec_->hears.empty() || std::ranges::any_of(spec_->hears, [&](const NodeRelation& relation) {
            const auto relates_nodes = [&](NodeIndex first, NodeIndex second) {

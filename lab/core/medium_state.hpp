@@ -43,13 +43,15 @@ class MediumState {
   MediumState(const MediumSpec& spec, std::size_t node_count);
 
   void apply_event(const EventSpec& event, LabTime now);
-  // Sets the rate on each side of `node` whose rate was last set by the event numbered `version`. Returns false if
-  // there is no such side.
-  bool apply_trace_rate(NodeIndex node, std::uint64_t version, double rate_kbit);
+  // Sets `condition` on each side of `node` on which the event numbered `version` set it last. Returns false if there
+  // is no such side.
+  bool apply_trace_value(NodeIndex node, std::uint64_t version, Condition condition, double value);
   void set_foreign_wait(NodeIndex node, Direction direction, double wait_ms) {
     members_[node].sides[to_index(direction)].foreign_wait_ms = wait_ms;
   }
-  // Returns to the declared parameters, with no faults.
+  // `neighbors` has, by node, the members within MediumSpec::range_m.
+  void set_neighbors(std::vector<NodeList> neighbors) { neighbors_ = std::move(neighbors); }
+  // Returns to the declared parameters, with no faults and no limit on the distance.
   void restore_defaults();
 
   // The number of the last event.
@@ -64,6 +66,9 @@ class MediumState {
   [[nodiscard]] Conditions merge_conditions(NodeIndex source, NodeIndex destination) const;
   [[nodiscard]] bool is_cut(NodeIndex node, Direction direction) const;
   [[nodiscard]] bool is_held(NodeIndex source, NodeIndex destination) const;
+  // A superset of the members that `node` reaches in one hop. It may include `node`.
+  [[nodiscard]] const NodeList& list_candidates(NodeIndex node) const;
+  [[nodiscard]] bool is_in_range(NodeIndex source, NodeIndex destination) const;
   // Whether the two nodes hear each other, and neither end has been cut since `send_time`.
   [[nodiscard]] bool can_deliver(NodeIndex source, NodeIndex destination, LabTime send_time = kEndOfTime) const;
   // Requires that the medium has a link between the two nodes.
@@ -73,10 +78,11 @@ class MediumState {
 
  private:
   void apply_to_side(const EventSpec& event, Side& side, LabTime now) const;
-  [[nodiscard]] bool is_in_range(NodeIndex source, NodeIndex destination) const;
 
   const MediumSpec* spec_;
-  std::vector<Member> members_;  // By node.
+  std::vector<Member> members_;      // By node.
+  NodeList public_members_;          // Those that are not behind NAT.
+  std::vector<NodeList> neighbors_;  // By node. Empty if the distance has no limit.
   std::set<std::pair<NodeIndex, NodeIndex>> blocked_pairs_;
   std::uint64_t version_ = 0;
 };

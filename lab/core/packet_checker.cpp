@@ -11,12 +11,12 @@ namespace {
 
 // How long a link must have been fast, and a daemon running, before a packet is held to it.
 constexpr Duration kSettlingTime = 1s;
-// How long after its longest deadline a packet is remembered. A later copy counts as late, even if it is a duplicate.
-constexpr Duration kRetentionTime = 4s;
-
-std::size_t compute_digest(ByteView payload) { return std::hash<std::string_view>()(to_text(payload)); }
+// What a command on a slow route may take beyond the route's delay.
+constexpr Duration kSlowRouteMargin = 100ms;
 
 }  // namespace
+
+std::size_t compute_digest(ByteView payload) { return std::hash<std::string_view>()(to_text(payload)); }
 
 void FreezeTracker::add_frame(LabTime send_time, std::optional<LabTime> decode_time) {
   if (!reference_send_time_) reference_send_time_ = send_time;
@@ -151,6 +151,7 @@ RouteState PacketChecker::intersect_routes(LabTime start_time, LabTime end_time)
     result.fast_routes &= routes.fast_routes;
     result.return_routes &= routes.return_routes;
     result.age_error = std::max(result.age_error, routes.age_error);
+    result.slow_route_delay = std::max(result.slow_route_delay, routes.slow_route_delay);
     result.has_route &= routes.has_route;
     result.are_daemons_running &= routes.are_daemons_running;
   }
@@ -159,7 +160,8 @@ RouteState PacketChecker::intersect_routes(LabTime start_time, LabTime end_time)
 
 void PacketChecker::score_packet(const SentPacket& packet) {
   const LabTime send_time = packet.send_time;
-  const bool is_fast = intersect_routes(send_time - kSettlingTime, send_time + settings_.deadline).is_fast();
+  const RouteState routes = intersect_routes(send_time - kSettlingTime, send_time + settings_.deadline);
+  const bool is_fast = routes.is_fast();
   const Duration deadline =
       is_fast ? settings_.deadline
               : settings_.max_deadline +
@@ -179,12 +181,10 @@ void PacketChecker::score_packet(const SentPacket& packet) {
     status_checker_.record_outcome(get_pair(), send_time, is_on_time ? delivery : CommandOutcome::kMissed);
   }
   const RouteState settled_routes = intersect_routes(send_time - kSettlingTime, send_time + settings_.max_deadline);
-  if (!is_on_time && is_counted && settled_routes.has_route) {
-    blackout_start_ = std::min(blackout_start_, send_time);
-    totals_.max_blackout = std::max(totals_.max_blackout, send_time - blackout_start_);
-  } else {
-    blackout_start_ = kEndOfTime;
-  }
+  update_blackout(send_time, !is_on_time && is_counted && settled_routes.has_route);
+  const bool is_within_route_delay = is_fast || age - kSlowRouteMargin <= routes.slow_route_delay;
+  totals_.route_on_time_count += is_counted && is_on_time && is_within_route_delay ? 1 : 0;
+  totals_.left_out_count += !is_counted && send_time >= topology_.scenario.warmup ? 1 : 0;
   totals_.counted_count += is_counted ? 1 : 0;
   totals_.on_time_count += is_counted && is_on_time ? 1 : 0;
 
@@ -207,6 +207,21 @@ void PacketChecker::score_packet(const SentPacket& packet) {
   }
 }
 
+// A talker's silence is no part of a blackout.
+void PacketChecker::update_blackout(LabTime send_time, bool is_missed) {
+  const Duration interval = send_time - std::exchange(previous_send_time_, send_time);
+  if (!is_missed) {
+    blackout_start_ = kEndOfTime;
+  } else if (blackout_start_ == kEndOfTime) {
+    blackout_start_ = send_time;
+  } else {
+    if (flow_.mean_talk > 0s) {
+      blackout_start_ += std::max(interval - from_seconds(1 / (flow_.rate_hz * stream_.rate_factor)), 0us);
+    }
+    totals_.max_blackout = std::max(totals_.max_blackout, send_time - blackout_start_);
+  }
+}
+
 // A missed frame spoils the rest of its GOP. With intra refresh it spoils one whole refresh period.
 void PacketChecker::score_frame(bool is_keyframe) {
   const Frame frame = std::exchange(frame_, {});
@@ -226,6 +241,9 @@ void PacketChecker::score_frame(bool is_keyframe) {
     undecodable_frame_count_ = flow_.gop_frames;
   }
   const bool is_decodable = undecodable_frame_count_ == 0;
+  freeze_frame_count_ = is_decodable ? 0 : freeze_frame_count_ + 1;
+  totals_.max_connected_freeze =
+      std::max(totals_.max_connected_freeze, from_seconds(static_cast<double>(freeze_frame_count_) / flow_.fps));
   ++totals_.frame_count;
   totals_.decodable_frame_count += is_decodable ? 1 : 0;
   totals_.decodable_bytes += is_decodable ? frame.byte_count : 0;

@@ -6,15 +6,23 @@
 
 #include "lab/fleet_state.hpp"
 #include "lab/packet_source.hpp"
+#include "lab/position_ages.hpp"
 #include "lab/recorder.hpp"
 #include "lab/statistics.hpp"
 #include "lab/status_checker.hpp"
 
 namespace kestrel::lab {
 
+// How long after its longest deadline a packet is remembered. A later copy counts as late, even if it is a duplicate.
+inline constexpr Duration kRetentionTime = 4s;
+
+std::size_t compute_digest(ByteView payload);
+
 struct PacketTotals {
+  std::uint64_t left_out_count = 0;  // Sent after the warm-up, and not counted.
   std::uint64_t counted_count = 0;
   std::uint64_t on_time_count = 0;
+  std::uint64_t route_on_time_count = 0;  // On time, and on a slow route within its delay and a fixed margin.
   std::uint64_t late_count = 0;
   std::uint64_t duplicate_count = 0;
   std::uint64_t corrupt_count = 0;
@@ -26,6 +34,7 @@ struct PacketTotals {
   std::uint64_t useful_bytes = 0;     // Payload that was on time, and for video decodable. No packet is left out.
   Duration max_recovery{};
   Duration max_blackout{};
+  Duration max_connected_freeze{};
 };
 
 // The intervals between deliveries on one pair.
@@ -59,9 +68,11 @@ struct PacketScope {
   Histogram frame_ages;
   std::map<std::pair<NodeIndex, NodeIndex>, GapTracker> gaps;
   std::vector<const PacketChecker*> checkers;
+  std::vector<const PacketTotals*> unsampled_totals;  // They hold only safety counts.
+  std::vector<std::pair<const Stream*, const PositionAges*>> position_ages;
 
   // Requires PacketChecker::score_packets(kEndOfTime) on every checker.
-  void add_metrics(const std::string& name, const Scenario& scenario, Metrics& metrics) const;
+  void add_results(const std::string& name, const Topology& topology, Report& report) const;
 };
 
 class PacketChecker {
@@ -112,9 +123,10 @@ class PacketChecker {
     std::optional<LabTime> first_send_time;
   };
 
-  // The routes that held throughout the interval, and its largest age error.
+  // The routes that held throughout the interval, and its largest age error and delay.
   [[nodiscard]] RouteState intersect_routes(LabTime start_time, LabTime end_time) const;
   void score_packet(const SentPacket& packet);
+  void update_blackout(LabTime send_time, bool is_missed);
   void score_frame(bool is_keyframe);
   void play_frame(const Frame& frame, bool is_keyframe);
   void report_incident(std::string_view kind, LabTime time, std::string_view detail = {});
@@ -137,9 +149,11 @@ class PacketChecker {
   std::map<NodeIndex, std::uint64_t> next_sequences_;  // One past the highest that each receiver has seen.
   std::optional<Recovery> recovery_;
   LabTime blackout_start_ = kEndOfTime;  // The send time of the first of the consecutive packets that were missed.
+  LabTime previous_send_time_{};         // Of the packet that was scored last.
   Frame frame_;
   std::uint64_t undecodable_frame_count_ = 0;  // How many more frames depend on a missed one.
   std::uint64_t frozen_frame_count_ = 0;       // The same, with the frames that ratios leave out.
+  std::uint64_t freeze_frame_count_ = 0;       // Consecutive counted frames that were not decodable.
   FreezeTracker freezes_;
   PacketTotals totals_;
 };

@@ -1,6 +1,6 @@
 // The shared and access media.
 //
-// Shared: sender, the one transmitter, a radio hop to each receiver.
+// Shared: sender, the one transmitter or with spatial reuse its own, a radio hop to each receiver.
 // Access: sender, uplink and its hop, the carrier's network with its NATs, downlink and its hop. A wired node sits in
 // the carrier's network.
 #include "lab/carrier_nat.hpp"
@@ -16,6 +16,7 @@ class PacketMedium final : public Medium {
  public:
   explicit PacketMedium(const MediumContext& context) : Medium(context), members_(context.topology.nodes.size()) {
     const bool is_access = spec_.type == MediumType::kAccess;
+    if (spec_.has_spatial_reuse) arbiter_.emplace(context.state, members_.size());
     Transmitter* uplink = nullptr;
     Transmitter* downlink = nullptr;
     for (const NodeIndex node : spec_.members) {
@@ -23,11 +24,12 @@ class PacketMedium final : public Medium {
       member.link = context.topology.find_link(node, context.index, node);
       if (context.state.get_member(node).is_behind_nat) member.nat.emplace(context.index, node);
       if (context.state.get_member(node).is_wired) continue;
-      if (uplink == nullptr || (is_access && !spec_.is_shared_cell)) {
+      if (uplink == nullptr || arbiter_ || (is_access && !spec_.is_shared_cell)) {
         uplink = is_access ? add_transmitter(&PacketMedium::get_uplink_scale, &PacketMedium::leave_uplink)
                            : add_transmitter(&PacketMedium::get_shared_scale, &PacketMedium::leave_shared_transmitter);
         if (is_access) downlink = add_transmitter(&PacketMedium::get_downlink_scale, &PacketMedium::leave_downlink);
       }
+      if (arbiter_) uplink->set_arbiter(*arbiter_, node);
       member.uplink = uplink;
       member.downlink = downlink;
     }
@@ -105,6 +107,7 @@ class PacketMedium final : public Medium {
 
   void update_transmitters(const EventSpec* event) override {
     for (const NodeIndex node : spec_.members) update_node_rate(node);
+    if (arbiter_) arbiter_->update_ranges();
     if (event == nullptr || event->action != Action::kRebind) return;
     for (const NodeIndex node : event->nodes) members_[node].nat->rebind_address();
   }
@@ -141,8 +144,12 @@ class PacketMedium final : public Medium {
                        context_.state.merge_conditions(copy.source, copy.destination), retry_count,
                        &PacketMedium::reach_destination);
     };
-    if (packet.destination != kAllNodes) return send_unicast(packet);
-    for (const NodeIndex node : spec_.members) {
+    if (packet.destination != kAllNodes) {
+      // A radio spends every retry on a receiver that has moved out of range.
+      if (spec_.range_m > 0 && !context_.state.is_in_range(packet.source, packet.destination)) return false;
+      return send_unicast(packet);
+    }
+    for (const NodeIndex node : context_.state.list_candidates(packet.source)) {
       if (node == packet.source) continue;
       AirPacket copy = packet;
       copy.destination = node;
@@ -190,6 +197,7 @@ class PacketMedium final : public Medium {
   }
 
   std::vector<Member> members_;  // By node.
+  std::optional<ChannelArbiter> arbiter_;
   std::deque<Transmitter> transmitters_;
 };
 

@@ -1,4 +1,6 @@
 // The metrics of the real-time classes.
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "lab/packet_checker.hpp"
@@ -32,11 +34,68 @@ Duration get_max_gap(const GapTracker& gaps, LabTime warmup) {
   return std::max(gaps.max_gap, gaps.last_send_time - last_time);
 }
 
+// Pools the multicast streams of each receiver, and reports the receiver with the lowest ratio.
+void add_worst_receiver(const std::string& name, const std::vector<const PacketChecker*>& checkers,
+                        const Scenario& scenario, Report& report) {
+  const bool is_video = checkers[0]->get_stream().traffic_class == TrafficClass::kVideo;
+  const Counter numerator = is_video ? &PacketTotals::decodable_frame_count : &PacketTotals::on_time_count;
+  const Counter denominator = is_video ? &PacketTotals::frame_count : &PacketTotals::counted_count;
+  std::map<NodeIndex, std::vector<const PacketChecker*>> receivers;
+  for (const PacketChecker* checker : checkers) {
+    if (scenario.flows[checker->get_stream().flow_index].addressing != Addressing::kMulticast) continue;
+    if (checker->get_totals().*denominator > 0) receivers[checker->get_pair().second].push_back(checker);
+  }
+  if (receivers.empty()) return;
+  const auto compute_ratio = [&](const auto& entry) {
+    return sum_counter(entry.second, numerator) / sum_counter(entry.second, denominator);
+  };
+  const auto& worst = *std::ranges::min_element(receivers, {}, compute_ratio);
+  const std::string metric = name + (is_video ? ".worst_viewer_decodable_ratio" : ".worst_listener_on_time_ratio");
+  report.metrics[metric] = compute_ratio(worst);
+  report.worst_cases[metric] = scenario.nodes[worst.first].name;
+}
+
+void add_position_ages(const std::string& name, const PacketScope& scope, const Topology& topology, Report& report) {
+  Histogram pair_ages;
+  const auto update_maximum = [&](const std::string& metric, Duration age, NodeIndex source, NodeIndex listener) {
+    double& max_age_ms = report.metrics.try_emplace(metric, -1).first->second;
+    if (to_milliseconds(age) <= max_age_ms) return;
+    max_age_ms = to_milliseconds(age);
+    report.worst_cases[metric] = topology.format_pair(source, listener);
+  };
+  const std::string metric = name + ".max_position_age_ms";
+  const std::string local_metric = name + ".max_local_position_age_ms";
+  for (const auto& [stream, ages] : scope.position_ages) {
+    const FlowSpec& flow = topology.scenario.flows[stream->flow_index];
+    for (std::size_t index = 0; index < flow.count_listeners(stream->destinations); ++index) {
+      const NodeIndex listener = stream->destinations[index];
+      const Duration age = ages->get_max_age(index);
+      pair_ages.add_sample(age);
+      update_maximum(metric, age, stream->source, listener);
+      if (!std::ranges::binary_search(flow.local_listeners, listener)) continue;
+      update_maximum(local_metric, age, stream->source, listener);
+    }
+  }
+  if (pair_ages.is_empty()) return;
+  report.metrics[name + ".p50_position_age_ms"] = pair_ages.get_quantile_ms(0.5);
+  report.metrics[name + ".p99_position_age_ms"] = pair_ages.get_quantile_ms(0.99);
+}
+
 }  // namespace
 
-void PacketScope::add_metrics(const std::string& name, const Scenario& scenario, Metrics& metrics) const {
+void PacketScope::add_results(const std::string& name, const Topology& topology, Report& report) const {
+  const Scenario& scenario = topology.scenario;
+  Metrics& metrics = report.metrics;
   const auto set_metric = [&](const char* key, double value) { metrics[name + '.' + key] = value; };
-  const auto sum_all = [&](Counter counter) { return sum_counter(checkers, counter); };
+  const auto sum_all = [&](Counter counter) {
+    double sum = sum_counter(checkers, counter);
+    for (const PacketTotals* totals : unsampled_totals) sum += static_cast<double>(totals->*counter);
+    return sum;
+  };
+  add_position_ages(name, *this, topology, report);
+  add_worst_receiver(name, checkers, scenario, report);
+  const double left_out_count = sum_all(&PacketTotals::left_out_count);
+  set_metric("left_out_ratio", left_out_count / std::max(left_out_count + sum_all(&PacketTotals::counted_count), 1.0));
   set_metric("counted_count", sum_all(&PacketTotals::counted_count));
   set_metric("missed_count", sum_all(&PacketTotals::counted_count) - sum_all(&PacketTotals::on_time_count));
   set_metric("late_count", sum_all(&PacketTotals::late_count));
@@ -57,6 +116,7 @@ void PacketScope::add_metrics(const std::string& name, const Scenario& scenario,
   Duration max_recovery{};
   Duration max_blackout{};
   Duration max_freeze{};
+  Duration max_connected_freeze{};
   std::map<std::pair<NodeIndex, NodeIndex>, std::size_t> pair_indexes;
   std::vector<std::vector<const PacketChecker*>> pairs(gaps.size());
   std::vector<std::vector<const PacketChecker*>> streams;
@@ -64,6 +124,7 @@ void PacketScope::add_metrics(const std::string& name, const Scenario& scenario,
     max_blackout = std::max(max_blackout, checker->get_totals().max_blackout);
     max_recovery = std::max(max_recovery, checker->get_totals().max_recovery);
     max_freeze = std::max(max_freeze, checker->get_max_freeze());
+    max_connected_freeze = std::max(max_connected_freeze, checker->get_totals().max_connected_freeze);
     pairs[pair_indexes.try_emplace(checker->get_pair(), pair_indexes.size()).first->second].push_back(checker);
     streams.push_back({checker});
   }
@@ -72,6 +133,7 @@ void PacketScope::add_metrics(const std::string& name, const Scenario& scenario,
 
   if (checkers[0]->get_stream().traffic_class == TrafficClass::kVideo) {
     set_metric("max_freeze_ms", to_milliseconds(max_freeze));
+    set_metric("max_connected_freeze_ms", to_milliseconds(max_connected_freeze));
   }
 
   const auto pair_ratios = compute_ratios(pairs, &PacketTotals::on_time_count, &PacketTotals::counted_count);
@@ -79,6 +141,10 @@ void PacketScope::add_metrics(const std::string& name, const Scenario& scenario,
   set_metric("on_time_ratio", sum_all(&PacketTotals::on_time_count) / sum_all(&PacketTotals::counted_count));
   set_metric("worst_on_time_ratio", std::ranges::min(pair_ratios));
   set_metric("jain_index", compute_jain_index(pair_ratios));
+  if (checkers[0]->get_stream().traffic_class == TrafficClass::kCommand) {
+    set_metric("worst_route_on_time_ratio", std::ranges::min(compute_ratios(pairs, &PacketTotals::route_on_time_count,
+                                                                            &PacketTotals::counted_count)));
+  }
   const auto useful_bytes = static_cast<std::uint64_t>(sum_all(&PacketTotals::useful_bytes));
   set_metric("useful_kbit", compute_rate_kbit(useful_bytes, scenario.duration));
 

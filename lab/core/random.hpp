@@ -19,7 +19,8 @@ enum class SeedDomain : std::uint8_t {
   kEngine,
   kTrace,
   kTraceModel,
-  kIncident
+  kIncident,
+  kMotion
 };
 
 // SplitMix64. Not secure.

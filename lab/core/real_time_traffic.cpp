@@ -18,13 +18,16 @@ RealTimeTraffic::RealTimeTraffic(const Topology& topology, const FleetState& fle
       recorder_(recorder),
       status_checker_(topology, recorder),
       streams_(topology.streams.size()) {
+  std::vector<std::size_t> stream_counts(topology.scenario.flows.size());
   for (const Stream& stream : topology.streams) {
-    if (is_real_time(stream.traffic_class)) add_stream(stream);
+    if (!is_real_time(stream.traffic_class)) continue;
+    add_stream(stream,
+               stream_counts[stream.flow_index]++ < topology.scenario.flows[stream.flow_index].sampled_sender_count);
   }
   update_routes();
 }
 
-void RealTimeTraffic::add_stream(const Stream& stream) {
+void RealTimeTraffic::add_stream(const Stream& stream, bool is_sampled) {
   const FlowSpec& flow = topology_.scenario.flows[stream.flow_index];
   std::vector<PacketScope*> scopes;
   for (const std::string& name : flow.list_scopes()) {
@@ -32,7 +35,14 @@ void RealTimeTraffic::add_stream(const Stream& stream) {
     if (stream.traffic_class == TrafficClass::kVideo) video_bounds_.try_emplace(name);
   }
   StreamState& state = *(streams_[stream.index] = std::make_unique<StreamState>());
-  if (flow.addressing == Addressing::kMulticast) {
+  if (stream.traffic_class == TrafficClass::kPosition) {
+    state.position_ages.emplace(flow.count_listeners(stream.destinations),
+                                std::max(flow.start_time, topology_.scenario.warmup), flow.stop_time);
+    for (PacketScope* scope : scopes) scope->position_ages.emplace_back(&stream, &*state.position_ages);
+  }
+  if (!is_sampled) {
+    state.safety_checker.emplace(topology_, stream, scopes, recorder_);
+  } else if (flow.addressing == Addressing::kMulticast) {
     for (const NodeIndex node : stream.destinations) {
       state.checkers.emplace_back(topology_, stream, NodeList{node}, scopes, recorder_, status_checker_);
     }
@@ -51,7 +61,9 @@ void RealTimeTraffic::add_stream(const Stream& stream) {
 }
 
 void RealTimeTraffic::handle_send(const Stream& stream, ByteView payload, FramePosition position, LabTime send_time) {
-  for (PacketChecker& checker : streams_[stream.index]->checkers) checker.record_send(payload, position, send_time);
+  StreamState& state = *streams_[stream.index];
+  if (state.safety_checker) state.safety_checker->record_send(payload, send_time);
+  for (PacketChecker& checker : state.checkers) checker.record_send(payload, position, send_time);
 }
 
 // The rate is for all video to the peer, so the streams of one pair take equal parts.
@@ -88,10 +100,27 @@ void RealTimeTraffic::sample_video_bounds() {
 }
 
 void RealTimeTraffic::update_routes() {
-  for (const auto& state : streams_) {
+  for (const Stream& stream : topology_.streams) {
+    const auto& state = streams_[stream.index];
     if (!state) continue;
     for (PacketChecker& checker : state->checkers) checker.update_routes(fleet_, queue_.get_time());
+    if (state->position_ages) update_position_listeners(stream, *state);
   }
+}
+
+void RealTimeTraffic::update_position_listeners(const Stream& stream, StreamState& state) {
+  const LabTime now = queue_.get_time();
+  for (std::size_t index = 0; index < state.checkers.size(); ++index) {
+    const RouteState& routes = state.checkers[index].get_routes();
+    state.position_ages->set_connected(index, routes.has_route && routes.are_daemons_running, now);
+  }
+  if (!state.safety_checker) return;
+  NodeSet reachable_nodes = fleet_.find_reachable_nodes(stream.source);
+  if (reachable_nodes == state.reachable_nodes) return;
+  for (std::size_t index = 0; index < stream.destinations.size(); ++index) {
+    state.position_ages->set_connected(index, reachable_nodes[stream.destinations[index]], now);
+  }
+  state.reachable_nodes = std::move(reachable_nodes);
 }
 
 std::optional<Duration> RealTimeTraffic::handle_payload(const Stream& stream, NodeIndex node, const Endpoint& source,
@@ -99,13 +128,19 @@ std::optional<Duration> RealTimeTraffic::handle_payload(const Stream& stream, No
   StreamState& state = *streams_[stream.index];
   const auto destination = std::ranges::lower_bound(stream.destinations, node);
   const bool is_addressee = destination != stream.destinations.end() && *destination == node;
-  const std::size_t index = is_addressee && state.checkers.size() > 1 ? destination - stream.destinations.begin() : 0;
+  const bool is_multicast = topology_.scenario.flows[stream.flow_index].addressing == Addressing::kMulticast;
+  const std::size_t index = is_addressee && is_multicast ? destination - stream.destinations.begin() : 0;
   const bool is_genuine = is_addressee && source == stream.source_endpoint;
-  return state.checkers[index].record_arrival(node, is_genuine ? state.source->read_sequence(payload) : std::nullopt,
-                                              payload, arrival_time);
+  const std::optional<std::uint32_t> sequence = is_genuine ? state.source->read_sequence(payload) : std::nullopt;
+  const std::optional<Duration> age = state.safety_checker
+                                          ? state.safety_checker->record_arrival(index, sequence, payload, arrival_time)
+                                          : state.checkers[index].record_arrival(node, sequence, payload, arrival_time);
+  if (age && state.position_ages) state.position_ages->record_delivery(index, *age, arrival_time);
+  return age;
 }
 
-void RealTimeTraffic::add_metrics(Metrics& metrics) {
+void RealTimeTraffic::add_results(Report& report) {
+  Metrics& metrics = report.metrics;
   std::uint64_t useful_bytes = 0;
   for (const auto& state : streams_) {
     if (!state) continue;
@@ -118,7 +153,7 @@ void RealTimeTraffic::add_metrics(Metrics& metrics) {
   }
   metrics["total.useful_kbit"] = compute_rate_kbit(useful_bytes, topology_.scenario.duration);
   status_checker_.add_metrics(metrics);
-  for (const auto& [name, scope] : scopes_) scope.add_metrics(name, topology_.scenario, metrics);
+  for (const auto& [name, scope] : scopes_) scope.add_results(name, topology_, report);
   for (const auto& [name, counts] : video_bounds_) {
     if (counts.offered > 0) metrics[name + ".decodable_bound"] = counts.deliverable / counts.offered;
   }

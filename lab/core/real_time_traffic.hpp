@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "lab/safety_checker.hpp"
 #include "lab/testbed.hpp"
 #include "lab/video_bound.hpp"
 
@@ -22,19 +23,23 @@ class RealTimeTraffic {
   void handle_usable_video_rate(const Stream& stream, double rate_kbit);
   StatusChecker& get_status_checker() { return status_checker_; }
   // Scores every outstanding packet.
-  void add_metrics(Metrics& metrics);
+  void add_results(Report& report);
 
  private:
   struct StreamState {
     std::optional<PacketSource> source;
-    std::deque<PacketChecker> checkers;  // One for each listener of a multicast stream, and otherwise one.
+    std::deque<PacketChecker> checkers;           // One for each listener of a multicast stream, and otherwise one.
+    std::optional<SafetyChecker> safety_checker;  // Replaces `checkers` for a sender that is not sampled.
+    NodeSet reachable_nodes;                      // Kept only with `safety_checker`.
+    std::optional<PositionAges> position_ages;
   };
   struct FrameCounts {
     double offered = 0;
     double deliverable = 0;
   };
 
-  void add_stream(const Stream& stream);
+  void add_stream(const Stream& stream, bool is_sampled);
+  void update_position_listeners(const Stream& stream, StreamState& state);
   void sample_video_bounds();
 
   const Topology& topology_;

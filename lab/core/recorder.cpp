@@ -21,6 +21,9 @@ SeriesBuilder::SeriesBuilder(Aggregation aggregation, Duration interval, Duratio
 
 void SeriesBuilder::add_sample(LabTime time, double value) {
   if (time < 0s || time >= duration_) return;
+  if (aggregation_ == Aggregation::kLevel && (changes_.empty() || changes_.back().second != value)) {
+    changes_.emplace_back(time, value);
+  }
   Bin& bin = bins_[time / interval_];
   bin.value = aggregation_ == Aggregation::kMax ? std::max(bin.value, value) : bin.value + value;
   ++bin.sample_count;
@@ -76,7 +79,9 @@ std::string Recorder::format_progress(LabTime time) const {
 void Recorder::fill_report(Report& report) const {
   report.series_interval = interval_;
   report.events = event_log_.get_costs();
-  for (const auto& [key, series] : series_) report.series.push_back({key.first, key.second, series.get_values()});
+  for (const auto& [key, series] : series_) {
+    report.series.push_back({key.first, key.second, series.get_values(), series.get_changes()});
+  }
   for (const auto& [kind, incidents] : incidents_) {
     for (const auto& [time, description] : incidents) {
       report.incidents.push_back(fmt::format("{} at {:.3f} s: {}", kind, to_seconds(time), description));

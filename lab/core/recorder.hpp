@@ -9,6 +9,7 @@ enum class Aggregation : std::uint8_t {
   kRateKbit,  // Samples are byte counts.
   kMean,
   kMax,
+  kLevel,  // As kMean, and each change of the value is kept with its time.
 };
 
 class SeriesBuilder {
@@ -18,6 +19,7 @@ class SeriesBuilder {
   // Ignores a time outside the traffic period.
   void add_sample(LabTime time, double value);
   [[nodiscard]] std::vector<double> get_values() const;
+  [[nodiscard]] const std::vector<std::pair<LabTime, double>>& get_changes() const { return changes_; }
   // The value of the last interval that ended by `time`, or NaN.
   [[nodiscard]] double get_last_value(LabTime time) const;
 
@@ -33,6 +35,7 @@ class SeriesBuilder {
   Duration interval_;
   Duration duration_;
   std::vector<Bin> bins_;
+  std::vector<std::pair<LabTime, double>> changes_;
 };
 
 inline constexpr std::string_view kLoadChart = "Offered load, kbit/s";

@@ -69,6 +69,12 @@ void ReliableTraffic::handle_wipe(NodeIndex node) {
   }
 }
 
+void ReliableTraffic::handle_destruction(NodeIndex node) {
+  for (auto& [index, state] : streams_) {
+    if (state.bulk) state.bulk->handle_destruction(node);
+  }
+}
+
 bool ReliableTraffic::poll_drain() {
   bool is_drained = true;
   for (auto& [index, state] : streams_) {

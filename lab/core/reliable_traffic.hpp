@@ -14,6 +14,7 @@ class ReliableTraffic {
   void handle_submit_result(const Stream& stream, SubmitResult result);
   void handle_bulk_message(const Stream& stream, ByteView body, std::uint64_t expired_count);
   void handle_wipe(NodeIndex node);
+  void handle_destruction(NodeIndex node);
 
   // Call repeatedly after the traffic period. Returns true when bulk has drained, or has made no progress for 20 s.
   bool poll_drain();

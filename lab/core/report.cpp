@@ -105,6 +105,8 @@ std::string format_text_report(const Scenario& scenario, const Report& report) {
   std::string text = fmt::format("{}\n{} nodes, {} s, seed {}. Counts of 0 are not shown.\n\n", scenario.description,
                                  scenario.nodes.size(), to_milliseconds(scenario.duration) / 1000, scenario.seed);
   for (const std::string& scope : list_scopes(scenario, report.metrics)) text += format_scope(scope, report.metrics);
+  if (!report.worst_cases.empty()) text += "\nWorst cases:\n";
+  for (const auto& [metric, nodes] : report.worst_cases) text += fmt::format("  {}: {}\n", metric, nodes);
   if (!report.incidents.empty()) text += "\nFirst incidents of each kind:\n";
   for (const std::string& incident : report.incidents) text += fmt::format("  {}\n", incident);
   text += '\n';
@@ -145,6 +147,7 @@ std::string format_json_report(const Scenario& scenario, const Report& report) {
                                    {"metrics", report.metrics},
                                    {"checks", checks},
                                    {"incidents", report.incidents},
+                                   {"worst_cases", report.worst_cases},
                                    {"events", events},
                                    {"series_interval_s", to_seconds(report.series_interval)},
                                    {"series", series}};

@@ -15,6 +15,7 @@ struct Series {
   std::string chart;  // Series with one unit share a chart.
   std::string name;
   std::vector<double> values;
+  std::vector<std::pair<LabTime, double>> changes;  // Of a value that stays constant between them. Otherwise empty.
 };
 
 // The events of one instant, with the packets, or for video the frames, that were sent from then to the next event.
@@ -27,7 +28,8 @@ struct EventCost {
 
 struct Report {
   Metrics metrics;
-  std::vector<std::string> incidents;  // The first missed commands, broken GOPs and broken promises.
+  std::vector<std::string> incidents;              // The first missed commands, broken GOPs and broken promises.
+  std::map<std::string, std::string> worst_cases;  // By metric: the node or pair that decided it.
   std::vector<EventCost> events;
   Duration series_interval = 1s;
   std::vector<Series> series;

@@ -10,7 +10,7 @@
 #include "congestion/tuning.hpp"
 #include "engine/settings.hpp"
 #include "lab/event_queue.hpp"
-#include "lab/rate_trace.hpp"
+#include "lab/link_trace.hpp"
 
 namespace kestrel::lab {
 
@@ -22,6 +22,14 @@ using NodeList = std::vector<NodeIndex>;  // Sorted, without repeats.
 inline constexpr std::size_t kMaxNodeMediumCount = 32;
 inline constexpr std::size_t kMaxStreamCount = 20'000;  // Each stream has two ports of its own.
 
+// A rectangle, from its corner with the lowest coordinates.
+struct Area {
+  double x_m = 0;
+  double y_m = 0;
+  double width_m = 0;
+  double height_m = 0;
+};
+
 struct NodeSpec {
   std::string name;
   std::vector<MediumIndex> media;
@@ -31,6 +39,8 @@ struct NodeSpec {
   double max_drift_ppm = 100;
   Duration max_wall_clock_error = 3h;
   bool relays_traffic = true;
+  std::optional<Area> area;
+  double speed_m_s = 0;
 };
 
 // The parameters of a medium that a `set` event can change.
@@ -87,6 +97,8 @@ struct MediumSpec {
   bool has_dscp_priority = false;
   std::size_t policer_burst_bytes = 0;  // Above 0: a token bucket replaces the queue.
   std::vector<NodeRelation> hears;      // Empty: every member hears every other.
+  double range_m = 0;                   // Above 0: only members within this distance hear each other.
+  bool has_spatial_reuse = false;
   bool has_broadcast = false;
   double broadcast_rate_kbit = 0;  // 0: the medium's rate.
   NodeList wired_nodes;
@@ -119,7 +131,10 @@ struct FlowSpec {
   NodeList sources;
   NodeList destinations;
   Addressing addressing = Addressing::kUnicast;
-  std::size_t pair_count = 0;  // The number of streams.
+  std::string group_name;                       // Multicast only. Empty: each sender has a group of its own.
+  std::size_t pair_count = 0;                   // The number of streams.
+  std::size_t sampled_sender_count = SIZE_MAX;  // The streams beyond these are checked for safety and age only.
+  NodeList local_listeners;                     // Positions only. Their ages are also reported apart.
   double zipf = 0;
   LabTime start_time{};
   LabTime stop_time{};
@@ -145,6 +160,10 @@ struct FlowSpec {
   [[nodiscard]] double get_delta_frame_bytes(double stream_rate_kbit) const {
     const auto frame_count = static_cast<double>(gop_frames);
     return stream_rate_kbit * 125 * frame_count / fps / (frame_count - 1 + keyframe_ratio);
+  }
+  // The receivers of a stream that are judged apart. The servers of an anycast address count as one.
+  [[nodiscard]] std::size_t count_listeners(const NodeList& stream_destinations) const {
+    return addressing == Addressing::kMulticast ? stream_destinations.size() : 1;
   }
   // The share of the time in which the flow sends.
   [[nodiscard]] double get_duty_cycle() const {
@@ -186,12 +205,17 @@ enum class Action : std::uint8_t {
   kPause,
   kResume,
   kStepWallClock,
+  // Applied by the experiment, through the testbed's other operations.
+  kDestroy,
+  kJoin,
+  kRevoke,
 };
 
-inline constexpr std::array<std::string_view, 19> kActionNames = {
-    "set",        "down",       "up",     "hold",   "release",        "unplug",      "plug",
-    "stall_port", "drain_port", "rebind", "block",  "unblock",        "block_ports", "unblock_ports",
-    "kill",       "start",      "pause",  "resume", "step_wall_clock"};
+inline constexpr std::array<std::string_view, 22> kActionNames = {
+    "set",        "down",       "up",     "hold",   "release",         "unplug",      "plug",
+    "stall_port", "drain_port", "rebind", "block",  "unblock",         "block_ports", "unblock_ports",
+    "kill",       "start",      "pause",  "resume", "step_wall_clock", "destroy",     "join",
+    "revoke"};
 
 constexpr bool is_host_action(Action action) { return action >= Action::kKill; }
 
@@ -205,7 +229,8 @@ struct EventSpec {
   bool affects_tx = true;
   bool affects_rx = true;
   std::vector<std::pair<Condition, double>> changes;
-  std::shared_ptr<const RateTrace> trace;  // kSet: the rate follows it from now on.
+  // kSet: the rate and the delay follow these from now on.
+  std::vector<std::shared_ptr<const LinkTrace>> traces;
   bool wipes_state = false;
   Duration wall_clock_step{};
 };
@@ -231,6 +256,7 @@ struct Scenario {
   std::vector<MediumSpec> media;
   std::vector<FlowSpec> flows;
   std::vector<NodeRelation> extra_peers;
+  NodeList joining_nodes;  // They are stopped, and unknown to the others, until a `join` event.
   std::vector<EventSpec> events;
   std::vector<Expectation> expectations;
   std::optional<Tuning> tuning;

@@ -77,13 +77,15 @@ MediumIndex find_medium(const TableReader& table, std::string_view key, const st
   return medium - scenario.media.begin();
 }
 
-// Accepts "GROUP", "GROUP-N" and "GROUP-N..M".
+// Accepts "GROUP", "GROUP-N", "GROUP-N..M" and "PREFIX*".
 NodeList select_nodes(const Scenario& scenario, const std::string& selector) {
   const std::size_t dots = selector.find("..");
   const std::string first_name = selector.substr(0, dots);
-  const std::string prefix = selector.substr(0, selector.find('-')) + '-';
+  const bool is_wildcard = selector.ends_with('*');
+  const std::string prefix =
+      is_wildcard ? selector.substr(0, selector.size() - 1) : selector.substr(0, selector.find('-')) + '-';
   const std::string last_name = dots == std::string::npos ? first_name : prefix + selector.substr(dots + 2);
-  const bool is_group = prefix.size() > selector.size();
+  const bool is_group = is_wildcard || prefix.size() > selector.size();
   NodeList nodes;
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     const std::string& name = scenario.nodes[node].name;
@@ -123,6 +125,16 @@ std::vector<NodeRelation> read_relations(TableReader& parent, std::string_view k
   return relations;
 }
 
+Area read_area(TableReader table) {
+  constexpr double kMaxDistanceMeters = 1e7;
+  const Area area{table.read_number("x_m", {-kMaxDistanceMeters, kMaxDistanceMeters}, 0),
+                  table.read_number("y_m", {-kMaxDistanceMeters, kMaxDistanceMeters}, 0),
+                  table.read_number("width_m", {0, kMaxDistanceMeters}, 0),
+                  table.read_number("height_m", {0, kMaxDistanceMeters}, 0)};
+  table.check_all_keys_read();
+  return area;
+}
+
 void read_group(TableReader& table, Scenario& scenario) {
   const std::string name = read_name(table, 20);
   if (!select_nodes(scenario, name).empty()) table.throw_error("name", "another group has this name");
@@ -142,6 +154,11 @@ void read_group(TableReader& table, Scenario& scenario) {
   if (table.has_key("drift_ppm")) node.max_drift_ppm = node.min_drift_ppm;
   node.max_wall_clock_error = read_seconds(table, "max_wall_clock_error_s", node.max_wall_clock_error);
   node.relays_traffic = table.read_flag("relay", true);
+  table.allow_key("area");
+  if (table.has_key("area")) {
+    node.area = read_area(table.read_table("area"));
+    node.speed_m_s = table.read_number("speed_m_s", {0, 1000}, 0);
+  }
   const std::int64_t count = table.read_integer("count", {1, kMaxNodeCount}, 1);
   if (scenario.nodes.size() + count > kMaxNodeCount) {
     table.throw_error("count", fmt::format("a scenario takes at most {} nodes", kMaxNodeCount));
@@ -175,31 +192,68 @@ void read_serial_keys(TableReader& table, const Scenario& scenario, MediumSpec& 
   if (medium.configured_rate_kbit == 0) table.throw_error("rate_kbit", "a rate of 0 requires configured_rate_kbit");
 }
 
-// Returns null if the table has no trace.
-std::shared_ptr<const RateTrace> read_trace(TableReader& table, const Scenario& scenario, const MediumSpec& medium) {
-  if (medium.type != MediumType::kAccess || medium.is_shared_cell) return nullptr;
-  table.allow_key("trace");
-  const auto model = static_cast<TraceModel>(table.read_choice("trace_model", kTraceModelNames, 0));
-  if (table.has_key("trace_model")) {
-    if (table.has_key("trace")) table.throw_error("trace", "expected trace or trace_model, not both");
-    const double mean_rate_kbit = table.read_number("rate_kbit", kRateRange, medium.conditions[Condition::kRateKbit]);
-    const auto medium_index = static_cast<std::uint64_t>(&medium - scenario.media.data());
-    return std::make_shared<const RateTrace>(
-        generate_rate_trace(model, mean_rate_kbit, Random(scenario.seed, SeedDomain::kTraceModel, {medium_index})));
-  }
-  if (!table.has_key("trace")) return nullptr;
+LinkTrace read_trace_file(TableReader& table, const Scenario& scenario) {
   const std::string path = std::filesystem::path(scenario.directory) / table.read_text("trace");
   const Result<std::string> text = read_text_file(path);
   if (!text) table.throw_error("trace", text.error().message);
-  Result<RateTrace> trace = parse_rate_trace(*text);
+  Result<LinkTrace> trace = parse_link_trace(*text);
   if (!trace) table.throw_error("trace", fmt::format("{}: {}", path, trace.error().message));
-  return std::make_shared<const RateTrace>(std::move(*trace));
+  return std::move(*trace);
+}
+
+// At most one of the traces has a rate, and at most one a delay.
+std::vector<std::shared_ptr<const LinkTrace>> read_traces(TableReader& table, const Scenario& scenario,
+                                                          const MediumSpec& medium) {
+  std::vector<std::shared_ptr<const LinkTrace>> traces;
+  if (medium.type == MediumType::kSerial) return traces;
+  const bool has_node_rates = medium.type == MediumType::kAccess && !medium.is_shared_cell;
+  const auto medium_index = static_cast<std::uint64_t>(&medium - scenario.media.data());
+  table.allow_key("trace");
+  if (table.has_key("trace")) {
+    const LinkTrace& trace = *traces.emplace_back(std::make_shared<const LinkTrace>(read_trace_file(table, scenario)));
+    if (trace.has_rate && !has_node_rates) {
+      table.throw_error("trace", "a trace with rate_kbit requires an access medium without shared_cell");
+    }
+    if (trace.has_rate && table.has_key("trace_model")) {
+      table.throw_error("trace", "expected trace or trace_model, not both");
+    }
+    if (trace.has_delay && table.has_key("delay_model")) {
+      table.throw_error("trace", "expected a trace with delay_ms or delay_model, not both");
+    }
+  }
+  const auto rate_model =
+      static_cast<TraceModel>(has_node_rates ? table.read_choice("trace_model", kTraceModelNames, 0) : 0);
+  if (has_node_rates && table.has_key("trace_model")) {
+    const double mean_rate_kbit = table.read_number("rate_kbit", kRateRange, medium.conditions[Condition::kRateKbit]);
+    traces.push_back(std::make_shared<const LinkTrace>(generate_rate_trace(
+        rate_model, mean_rate_kbit, Random(scenario.seed, SeedDomain::kTraceModel, {medium_index}))));
+  }
+  const auto delay_model = static_cast<DelayModel>(table.read_choice("delay_model", kDelayModelNames, 0));
+  if (table.has_key("delay_model")) {
+    const double min_delay_ms =
+        table.read_number("delay_ms", kMillisecondsRange, medium.conditions[Condition::kDelayMs]);
+    traces.push_back(std::make_shared<const LinkTrace>(generate_delay_trace(
+        delay_model, min_delay_ms, Random(scenario.seed, SeedDomain::kTraceModel, {medium_index, 1}))));
+  }
+  return traces;
 }
 
 // Whether the medium has this condition as a key of its own, or of a `set` event.
 bool has_condition(const MediumSpec& medium, std::size_t index) {
   if (index == to_index(Condition::kRateScale)) return medium.type == MediumType::kShared || medium.is_shared_cell;
   return medium.type != MediumType::kSerial || kConditionKeys[index].applies_to_serial;
+}
+
+void read_range_keys(TableReader& table, const Scenario& scenario, MediumSpec& medium) {
+  medium.range_m = table.read_number("range_m", {1, 1e7}, 0);
+  for (const NodeIndex node : medium.members) {
+    if (medium.range_m == 0 || scenario.nodes[node].area) continue;
+    table.throw_error("range_m", fmt::format("the group of the member {} has no area", scenario.nodes[node].name));
+  }
+  medium.has_spatial_reuse = table.read_flag("spatial_reuse");
+  if (medium.has_spatial_reuse && (medium.has_dscp_priority || medium.policer_burst_bytes > 0)) {
+    table.throw_error("spatial_reuse", "cannot be combined with dscp_priority or policer_burst_bytes");
+  }
 }
 
 void read_packet_keys(TableReader& table, const Scenario& scenario, MediumSpec& medium) {
@@ -216,7 +270,7 @@ void read_packet_keys(TableReader& table, const Scenario& scenario, MediumSpec& 
     medium.has_broadcast = table.read_flag("broadcast");
     if (medium.has_broadcast) medium.broadcast_rate_kbit = table.read_number("broadcast_rate_kbit", {1, 1e8}, 0);
     medium.has_dscp_priority = table.read_flag("dscp_priority");
-    return;
+    return read_range_keys(table, scenario, medium);
   }
   medium.wired_nodes = read_optional_nodes(table, "wired", scenario, &medium);
   medium.nat_nodes = read_optional_nodes(table, "nat", scenario, &medium);
@@ -241,8 +295,8 @@ void read_medium(TableReader& table, Scenario& scenario, MediumIndex medium_inde
   } else {
     read_packet_keys(table, scenario, medium);
   }
-  if (auto trace = read_trace(table, scenario, medium)) {
-    scenario.events.push_back({.medium = medium_index, .nodes = medium.members, .trace = std::move(trace)});
+  if (auto traces = read_traces(table, scenario, medium); !traces.empty()) {
+    scenario.events.push_back({.medium = medium_index, .nodes = medium.members, .traces = std::move(traces)});
   }
   table.check_all_keys_read();
 }
@@ -280,6 +334,25 @@ void read_class_keys(TableReader& table, const Scenario& scenario, FlowSpec& flo
   }
 }
 
+void read_listener_keys(TableReader& table, const Scenario& scenario, FlowSpec& flow) {
+  const bool is_position = flow.traffic_class == TrafficClass::kPosition;
+  if (is_position && flow.addressing != Addressing::kAnycast) {
+    flow.local_listeners = read_optional_nodes(table, "local", scenario, nullptr);
+    if (!std::ranges::includes(flow.destinations, flow.local_listeners)) {
+      table.throw_error("local", "expected only nodes that `to` selects");
+    }
+  }
+  if (flow.addressing != Addressing::kMulticast) return;
+  if (is_position) flow.sampled_sender_count = table.read_integer("sampled_senders", {1, kMaxNodeCount}, kMaxNodeCount);
+  flow.group_name = table.read_text("group", "");
+  for (const FlowSpec& other : scenario.flows) {
+    if (flow.group_name.empty() || other.group_name != flow.group_name) continue;
+    if (other.destinations != flow.destinations) {
+      table.throw_error("to", "differs from that of another flow of its group");
+    }
+  }
+}
+
 FlowSpec read_flow(TableReader& table, const Scenario& scenario) {
   FlowSpec flow;
   flow.traffic_class = static_cast<TrafficClass>(table.read_choice("class", kClassNames));
@@ -298,6 +371,7 @@ FlowSpec read_flow(TableReader& table, const Scenario& scenario) {
   if (is_real_time(flow.traffic_class)) {
     flow.addressing = static_cast<Addressing>(table.read_choice("addressing", kAddressingNames, 0));
   }
+  read_listener_keys(table, scenario, flow);
   if (flow.min_rate_kbit > 0 && flow.addressing != Addressing::kUnicast) {
     table.throw_error("adaptive", "the usable rate is reported for one peer, so the flow must be unicast");
   }
@@ -343,9 +417,15 @@ void read_link_event_keys(TableReader& table, const Scenario& scenario, EventSpe
     table.throw_error("nodes", "rebind requires nodes that the medium lists under `nat`");
   }
   if (action != Action::kSet) return;
-  event.trace = read_trace(table, scenario, medium);
-  if (table.has_key("trace") && table.has_key("rate_kbit")) {
-    table.throw_error("trace", "expected trace or rate_kbit, not both");
+  event.traces = read_traces(table, scenario, medium);
+  if (!event.traces.empty() && table.has_key("trace")) {
+    const LinkTrace& trace = *event.traces.front();
+    if (trace.has_rate && table.has_key("rate_kbit")) {
+      table.throw_error("trace", "expected trace or rate_kbit, not both");
+    }
+    if (trace.has_delay && table.has_key("delay_ms")) {
+      table.throw_error("trace", "expected trace or delay_ms, not both");
+    }
   }
   for (std::size_t index = 0; index < kConditionCount; ++index) {
     const ConditionKey& key = kConditionKeys[index];
@@ -355,22 +435,37 @@ void read_link_event_keys(TableReader& table, const Scenario& scenario, EventSpe
   }
 }
 
+// A daemon refuses messages for a peer that it does not list, and the store's promises end with a revocation.
+void check_bulk_ends(const TableReader& table, const Scenario& scenario, const EventSpec& event) {
+  for (const FlowSpec& flow : scenario.flows) {
+    for (const NodeIndex node : event.nodes) {
+      const bool is_affected = std::ranges::binary_search(flow.destinations, node) ||
+                               (event.action == Action::kRevoke && std::ranges::binary_search(flow.sources, node));
+      if (flow.traffic_class != TrafficClass::kBulk || !is_affected) continue;
+      table.throw_error("nodes", fmt::format("{} is an end of a bulk flow, which this action does not support",
+                                             scenario.nodes[node].name));
+    }
+  }
+}
+
 EventSpec read_event(TableReader& table, const Scenario& scenario) {
   EventSpec event;
   event.action = static_cast<Action>(table.read_choice("action", kActionNames));
   if (is_host_action(event.action)) {
     NodeList all_nodes(scenario.nodes.size());
     std::iota(all_nodes.begin(), all_nodes.end(), 0);
-    event.nodes = read_optional_nodes(table, "nodes", scenario, nullptr, all_nodes);
+    event.nodes = event.action >= Action::kDestroy ? read_nodes(table, "nodes", scenario)
+                                                   : read_optional_nodes(table, "nodes", scenario, nullptr, all_nodes);
   } else {
     read_link_event_keys(table, scenario, event);
   }
+  if (event.action == Action::kJoin || event.action == Action::kRevoke) check_bulk_ends(table, scenario, event);
   if (event.action == Action::kStart) event.wipes_state = table.read_flag("wipe");
   if (event.action == Action::kStepWallClock) {
     event.wall_clock_step = read_seconds(table, "step_s", std::nullopt, {-1e9, 1e9});
   }
   table.check_all_keys_read();
-  if (event.action == Action::kSet && event.changes.empty() && !event.trace) {
+  if (event.action == Action::kSet && event.changes.empty() && event.traces.empty()) {
     table.throw_error("action", "set requires a parameter to change, such as rate_kbit or loss");
   }
   return event;
@@ -409,7 +504,8 @@ void read_expectations(TableReader expectations, Scenario& scenario) {
 
 // Media and flows share the namespace of metric scopes with the classes and the lab's own scopes.
 void check_scope_name(const TableReader& table, const std::string& name, const Scenario& scenario) {
-  constexpr std::array<std::string_view, 6> kReservedNames = {"daemon", "engine", "host", "lab", "status", "total"};
+  constexpr std::array<std::string_view, 7> kReservedNames = {"daemon",     "engine", "host", "lab",
+                                                              "membership", "status", "total"};
   if (std::ranges::count(kClassNames, name) + std::ranges::count(kReservedNames, name) +
           std::ranges::count(scenario.media, name, &MediumSpec::name) >
       0) {
@@ -475,13 +571,16 @@ Scenario read_scenario(TableReader root, const std::string& file_name) {
 
   read_flows(root, scenario);
   scenario.extra_peers = read_relations(root, "peering", scenario);
+  std::set<NodeIndex> joining_nodes;
   for (TableReader& table : root.read_table_array("event")) {
     const LabTime time = read_seconds(table, "at_s", std::nullopt, {-to_seconds(scenario.settle), kMaxSeconds});
     const Duration period = read_seconds(table, "every_s", 0s, {0.001, kMaxSeconds});
     EventSpec& event = scenario.events.emplace_back(read_event(table, scenario));
     event.time = time;
     event.period = period;
+    if (event.action == Action::kJoin) joining_nodes.insert(event.nodes.begin(), event.nodes.end());
   }
+  scenario.joining_nodes.assign(joining_nodes.begin(), joining_nodes.end());
   read_expectations(root.read_table("expect"), scenario);
   root.check_all_keys_read();
   return scenario;

@@ -20,8 +20,11 @@ class NetworkOutput {
 
 class Testbed : public NetworkOutput {
  public:
-  // Applies an event for which is_host_action holds to one node. Kill and start alternate, as do pause and resume.
+  // Applies an action from kKill to kStepWallClock to one node. Kill and start alternate, as do pause and resume.
   virtual void apply_host_event(NodeIndex node, const EventSpec& event) = 0;
+  // Changes which of its peers the configuration of `node` leaves out, and reloads it. At first they are
+  // Scenario::joining_nodes.
+  virtual void set_unlisted_nodes(NodeIndex node, const NodeList& unlisted_nodes) = 0;
 
   // Answered by Experiment::handle_udp_send, in order and before the payload can arrive.
   virtual void send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) = 0;

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "crypto/keys.hpp"
 #include "lab/ipv4.hpp"
+#include "lab/node_set.hpp"
 #include "lab/random.hpp"
 
 namespace kestrel::lab {
@@ -78,7 +78,15 @@ std::vector<std::pair<NodeIndex, NodeList>> sample_pairs(const FlowSpec& flow, R
   return pairs;
 }
 
-void assign_endpoints(const FlowSpec& flow, Stream& stream, std::vector<NodePlan>& nodes) {
+IpAddress get_group_address(const Scenario& scenario, const Stream& stream) {
+  const std::string& name = scenario.flows[stream.flow_index].group_name;
+  if (name.empty()) return make_address(239, 2, stream.index + 1);
+  return make_address(239, 3,
+                      std::ranges::find(scenario.flows, name, &FlowSpec::group_name) - scenario.flows.begin() + 1);
+}
+
+void assign_endpoints(const Scenario& scenario, Stream& stream, std::vector<NodePlan>& nodes) {
+  const FlowSpec& flow = scenario.flows[stream.flow_index];
   const auto get_address = [&](NodeIndex node) {
     return flow.bypass_medium ? get_link_address(*flow.bypass_medium, node) : nodes[node].overlay_address;
   };
@@ -86,7 +94,7 @@ void assign_endpoints(const FlowSpec& flow, Stream& stream, std::vector<NodePlan
   if (flow.addressing != Addressing::kUnicast) {
     const bool is_multicast = flow.addressing == Addressing::kMulticast;
     destination =
-        is_multicast ? make_address(239, 2, stream.index + 1) : make_address(10, kAnycastSubnet, stream.flow_index + 1);
+        is_multicast ? get_group_address(scenario, stream) : make_address(10, kAnycastSubnet, stream.flow_index + 1);
     for (const NodeIndex node : stream.destinations) {
       auto& addresses = is_multicast ? nodes[node].multicast_groups : nodes[node].anycast_addresses;
       if (std::ranges::count(addresses, destination) == 0) addresses.push_back(destination);
@@ -110,18 +118,18 @@ void add_streams(Topology& topology, std::size_t flow_index) {
                   .destinations = std::move(pairs[index].second),
                   .bulk_stream_name = fmt::format("flow-{}", flow_index),
                   .rate_factor = get_weight(index) * static_cast<double>(pairs.size()) / weight_sum};
-    assign_endpoints(flow, stream, topology.nodes);
+    assign_endpoints(topology.scenario, stream, topology.nodes);
     topology.streams.push_back(std::move(stream));
   }
 }
 
 void assign_peers(Topology& topology) {
-  std::vector<std::set<NodeIndex>> peers(topology.nodes.size());
+  std::vector<NodeSet> peers(topology.nodes.size(), NodeSet(topology.nodes.size()));
   const auto connect_nodes = [&](NodeIndex node, const NodeList& others) {
     for (const NodeIndex other : others) {
       if (other == node) continue;
-      peers[node].insert(other);
-      peers[other].insert(node);
+      peers[node].set(other);
+      peers[other].set(node);
     }
   };
   for (const Stream& stream : topology.streams) {
@@ -131,7 +139,9 @@ void assign_peers(Topology& topology) {
     for (const NodeIndex node : relation.first) connect_nodes(node, relation.second);
   }
   for (std::size_t node = 0; node < peers.size(); ++node) {
-    topology.nodes[node].peers.assign(peers[node].begin(), peers[node].end());
+    for (std::size_t peer = peers[node].find_first(); peer != NodeSet::npos; peer = peers[node].find_next(peer)) {
+      topology.nodes[node].peers.push_back(peer);
+    }
   }
 }
 
@@ -216,7 +226,7 @@ Topology build_topology(Scenario scenario) {
   return topology;
 }
 
-EngineSettings make_engine_settings(const Topology& topology, NodeIndex node) {
+EngineSettings make_engine_settings(const Topology& topology, NodeIndex node, const NodeList& unlisted_nodes) {
   const Scenario& scenario = topology.scenario;
   const NodePlan& plan = topology.nodes[node];
   EngineSettings settings{.name = scenario.nodes[node].name,
@@ -236,9 +246,13 @@ EngineSettings make_engine_settings(const Topology& topology, NodeIndex node) {
     // As in the daemon, a link on a subnet tries to broadcast whether or not the medium carries it.
     if (medium.type == MediumType::kShared) {
       settings.links.back().broadcast_endpoint = {get_broadcast_address(link.medium), kLinkPort};
+      settings.links.back().subnets = {{make_address(10, kFirstMediumSubnet + link.medium, 0), 16}};
     }
   }
-  for (const NodeIndex peer : plan.peers) settings.peers.push_back(make_peer_settings(topology, node, peer));
+  for (const NodeIndex peer : plan.peers) {
+    if (std::ranges::binary_search(unlisted_nodes, peer)) continue;
+    settings.peers.push_back(make_peer_settings(topology, node, peer));
+  }
   for (const IpAddress& group : plan.multicast_groups) settings.groups.push_back({group});
   return settings;
 }

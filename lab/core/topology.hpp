@@ -68,8 +68,8 @@ NodeIndex get_address_owner(const IpAddress& address);
 
 Topology build_topology(Scenario scenario);
 
-// The rules put each stream in its class by destination port.
-EngineSettings make_engine_settings(const Topology& topology, NodeIndex node);
+// The rules put each stream in its class by destination port. `unlisted_nodes` are left out of the peers.
+EngineSettings make_engine_settings(const Topology& topology, NodeIndex node, const NodeList& unlisted_nodes = {});
 
 // The reading of the node's monotonic clock when its daemon starts for the time numbered `start_count`.
 Duration draw_clock_offset(const Topology& topology, NodeIndex node, std::uint32_t start_count);

@@ -36,6 +36,11 @@ Transmitter::Transmitter(const MediumSpec& spec, EventQueue& queue, MediumStatis
       progress_time_us_(get_time_us()),
       token_bytes_(static_cast<double>(spec.policer_burst_bytes)) {}
 
+void Transmitter::set_arbiter(ChannelArbiter& arbiter, NodeIndex node) {
+  arbiter_ = &arbiter;
+  node_ = node;
+}
+
 void Transmitter::enqueue_packet(AirPacket packet, NodeIndex owner) {
   if (spec_.policer_burst_bytes > 0) return police_packet(std::move(packet));
   Category& category = categories_[spec_.has_dscp_priority ? kCategoryIndexes[packet.bytes[1] >> 5] : 0];
@@ -43,7 +48,8 @@ void Transmitter::enqueue_packet(AirPacket packet, NodeIndex owner) {
   if (index >= category.queues.size()) category.queues.resize(index + 1);
   if (!category.queues[index]) category.queues[index] = std::make_unique<NodeQueue>();
   NodeQueue& node_queue = *category.queues[index];
-  if (current_packet_ && node_queue.byte_count + packet.bytes.size() > spec_.buffer_bytes) {
+  const bool is_busy = current_packet_ || is_waiting_;
+  if (is_busy && node_queue.byte_count + packet.bytes.size() > spec_.buffer_bytes) {
     return statistics_.record_overflow(queue_.get_time());
   }
   if (node_queue.packets.empty()) ++category.backlogged_count;
@@ -54,7 +60,7 @@ void Transmitter::enqueue_packet(AirPacket packet, NodeIndex owner) {
     ++node_queue.foreign_packet_count;
   }
   node_queue.packets.push_back({queue_.get_time(), std::move(packet)});
-  if (!current_packet_) start_turn(get_time_us());
+  if (!is_busy) request_turn(get_time_us());
 }
 
 double Transmitter::get_foreign_wait_ms(NodeIndex owner) const {
@@ -114,6 +120,15 @@ Transmitter::NodeQueue& Transmitter::select_queue(Category& category) const {
     node_queue.is_scheduled = node_queue.deficit_bytes < 0 || !node_queue.packets.empty();
     if (node_queue.is_scheduled) category.schedule.push_back(&node_queue);
   }
+}
+
+void Transmitter::request_turn(double time_us) {
+  if (arbiter_ == nullptr || categories_[0].backlogged_count == 0) return start_turn(time_us);
+  is_waiting_ = true;
+  arbiter_->request_turn(node_, [this] {
+    is_waiting_ = false;
+    start_turn(get_time_us());
+  });
 }
 
 void Transmitter::start_turn(double start_time_us) {
@@ -190,7 +205,9 @@ void Transmitter::complete_attempt() {
     return start_attempt(get_packet_airtime_us(), end_time_us);
   }
   current_packet_.reset();
-  if (!extend_aggregate(source, destination, end_time_us)) start_turn(end_time_us);
+  if (extend_aggregate(source, destination, end_time_us)) return;
+  if (arbiter_ != nullptr) arbiter_->end_turn(node_);
+  request_turn(end_time_us);
 }
 
 // The new rate also applies to the rest of the attempt in progress.

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "lab/channel_arbiter.hpp"
 #include "lab/medium.hpp"
 
 namespace kestrel::lab {
@@ -19,6 +20,8 @@ class Transmitter {
 
   Transmitter(const MediumSpec& spec, EventQueue& queue, MediumStatistics& statistics, Random& random, Hop hop);
 
+  // Makes this the radio of `node`, which takes a turn only when `arbiter` grants it.
+  void set_arbiter(ChannelArbiter& arbiter, NodeIndex node);
   // If the medium has node queues, each `owner` has its own queue and an equal share of the airtime.
   void enqueue_packet(AirPacket packet, NodeIndex owner);
   void set_rate(double rate_kbit);
@@ -53,6 +56,7 @@ class Transmitter {
   void refill_tokens();
   Category* select_category();
   NodeQueue& select_queue(Category& category) const;
+  void request_turn(double time_us);
   void start_turn(double start_time_us);
   bool extend_aggregate(NodeIndex source, NodeIndex destination, double start_time_us);
   void start_packet(const std::deque<QueuedPacket>::iterator& entry, double overhead_us, double start_time_us);
@@ -65,6 +69,9 @@ class Transmitter {
   MediumStatistics& statistics_;
   Random& random_;
   Hop hop_;
+  ChannelArbiter* arbiter_ = nullptr;
+  NodeIndex node_ = 0;       // Set with `arbiter_`.
+  bool is_waiting_ = false;  // For `arbiter_` to grant a turn.
   double bytes_per_us_;
   std::vector<Category> categories_;
   Category* current_category_ = nullptr;

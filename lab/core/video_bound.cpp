@@ -81,11 +81,15 @@ Demand make_demand(const Topology& topology, const FleetState& fleet, const Pack
   const ClassSettings& settings = topology.scenario.classes[to_index(stream.traffic_class)];
   const Duration deadline = checker.get_routes().is_fast() ? settings.deadline : settings.max_deadline;
   // A broadcast reaches all listeners at once, so each listener of a multicast stream bears a part of its cost.
-  const std::size_t listener_count = flow.addressing == Addressing::kMulticast ? stream.destinations.size() : 1;
+  const std::size_t listener_count = flow.count_listeners(stream.destinations);
   // Only the first hop of a relayed route is considered.
   const bool may_be_relayed = fleet.counts_relays() && stream.traffic_class == TrafficClass::kVideo;
   Demand demand{&flow};
-  for (const NodeIndex peer : may_be_relayed ? topology.nodes[stream.source].peers : checker.get_receivers()) {
+  NodeList neighbors;
+  if (may_be_relayed) {
+    std::ranges::transform(fleet.list_neighbors(stream.source), std::back_inserter(neighbors), &RouteGraph::Edge::node);
+  }
+  for (const NodeIndex peer : may_be_relayed ? neighbors : checker.get_receivers()) {
     for (const MediumIndex index : topology.scenario.nodes[stream.source].media) {
       if (!topology.find_link(stream.source, index, peer)) continue;
       const MediumState& medium = fleet.media[index];

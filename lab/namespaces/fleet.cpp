@@ -34,6 +34,8 @@ void add_quantile_metrics(Metrics& metrics, std::string_view name, const std::ve
 Fleet::Fleet(const Topology& topology, const FleetOptions& options, const std::filesystem::path& work_directory)
     : topology_(topology),
       has_traffic_(options.has_traffic),
+      extra_config_(options.extra_config),
+      dashboard_node_(options.dashboard_node),
       experiment_(topology, *this),
       signals_(open_signal_descriptor(SFD_NONBLOCK)),
       node_sockets_(topology.nodes.size()) {
@@ -51,13 +53,16 @@ Fleet::Fleet(const Topology& topology, const FleetOptions& options, const std::f
     hosts_.push_back(std::make_unique<Host>(reactor_, node_workers_[node]->get_reactor(),
                                             workers_.back()->get_reactor(), observer, topology, node, paths,
                                             options.bin_directory / "kestreld", options.unplug_mode));
-    const bool has_dashboard = node == options.dashboard_node;
-    if (has_dashboard) dashboard_.emplace(reactor_, hosts_.back()->get_namespace(), options.dashboard_port);
-    write_node_config(topology, node, paths, has_dashboard ? get_dashboard_endpoint() : std::nullopt,
-                      options.extra_config);
+    if (node == dashboard_node_) dashboard_.emplace(reactor_, hosts_.back()->get_namespace(), options.dashboard_port);
+    write_config(node, topology.scenario.joining_nodes);
   }
   if (!has_traffic_) return;
   for (const Stream& stream : topology.streams) add_stream_endpoints(stream);
+}
+
+void Fleet::write_config(NodeIndex node, const NodeList& unlisted_nodes) const {
+  write_node_config(topology_, node, hosts_[node]->get_paths(),
+                    node == dashboard_node_ ? get_dashboard_endpoint() : std::nullopt, extra_config_, unlisted_nodes);
 }
 
 // A node's traffic grows with its peers, so each node, by descending peer count, goes to the worker that has the
@@ -95,8 +100,10 @@ void Fleet::add_stream_endpoints(const Stream& stream) {
   if (stream.traffic_class == TrafficClass::kBulk) {
     endpoints.bulk = std::make_unique<BulkClient>(
         reactor_, experiment_, topology_.scenario, stream, source.get_paths().get_control_socket(),
-        destination.get_paths().get_control_socket(),
-        [this](const std::string& description) { record_incident(api_error_count_, description); });
+        destination.get_paths().get_control_socket(), [this](const std::string& description) {
+          // The clients still poll while stop_fleet waits, and a daemon that is stopping answers 503.
+          if (!has_stopped_) record_incident(api_error_count_, description);
+        });
     return;
   }
   if (stream.traffic_class == TrafficClass::kDefault) {
@@ -122,11 +129,14 @@ void Fleet::start_fleet() {
   // The start of traffic is unknown until every daemon is ready, so a provisional experiment runs the links.
   experiment_.restart_experiment(-24h);
   for (const auto& worker : workers_) worker->start_thread();
-  for (std::size_t index = 0; index < hosts_.size() && !is_interrupted_; ++index) {
-    hosts_[index]->apply_event({.action = Action::kStart});
-    wait_for_daemons(index + 1 - std::min(index + 1, kMaxStartingCount));
+  std::size_t start_count = 0;
+  for (NodeIndex node = 0; node < hosts_.size() && !is_interrupted_; ++node) {
+    if (std::ranges::binary_search(topology_.scenario.joining_nodes, node)) continue;
+    hosts_[node]->apply_event({.action = Action::kStart});
+    ++start_count;
+    wait_for_daemons(start_count - std::min(start_count, kMaxStartingCount));
   }
-  wait_for_daemons(hosts_.size());
+  wait_for_daemons(start_count);
   if (!has_traffic_ || is_interrupted_) return;
 
   const Scenario& scenario = topology_.scenario;
@@ -273,6 +283,12 @@ void Fleet::set_port_stalled(NodeIndex node, LinkIndex link, bool is_stalled) {
 
 void Fleet::apply_host_event(NodeIndex node, const EventSpec& event) {
   if (!has_stopped_) hosts_[node]->apply_event(event);
+}
+
+void Fleet::set_unlisted_nodes(NodeIndex node, const NodeList& unlisted_nodes) {
+  if (has_stopped_) return;
+  write_config(node, unlisted_nodes);
+  hosts_[node]->reload_daemon();
 }
 
 // The send is reported before it happens, so that no arrival can overtake the report.

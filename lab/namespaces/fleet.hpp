@@ -60,6 +60,7 @@ class Fleet final : private Testbed, private HostObserver {
   void set_link_plugged(NodeIndex node, LinkIndex link, bool is_plugged) override;
   void set_port_stalled(NodeIndex node, LinkIndex link, bool is_stalled) override;
   void apply_host_event(NodeIndex node, const EventSpec& event) override;
+  void set_unlisted_nodes(NodeIndex node, const NodeList& unlisted_nodes) override;
   void send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) override;
   void request_usable_video_rate(const Stream& stream) override;
   void submit_bulk_message(const Stream& stream, const std::string& idempotency_key, Bytes body) override;
@@ -73,6 +74,7 @@ class Fleet final : private Testbed, private HostObserver {
   [[nodiscard]] LabTime read_clock() const { return experiment_.read_clock(); }
   void create_workers(std::size_t thread_count);
   void stop_workers();
+  void write_config(NodeIndex node, const NodeList& unlisted_nodes) const;
   IoWorker& get_link_worker(NodeIndex node, LinkIndex link);
   void add_stream_endpoints(const Stream& stream);
   void wait_for_daemons(std::size_t ready_count);
@@ -85,6 +87,8 @@ class Fleet final : private Testbed, private HostObserver {
 
   const Topology& topology_;
   bool has_traffic_;
+  std::string extra_config_;
+  std::optional<NodeIndex> dashboard_node_;
   Reactor reactor_;
   RealTimeExperiment experiment_;
   FileDescriptor signals_;

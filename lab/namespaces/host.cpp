@@ -87,6 +87,11 @@ void Host::apply_event(const EventSpec& event) {
   }
 }
 
+void Host::reload_daemon() {
+  is_reload_due_ = state_ == ProcessState::kStarting;
+  if (state_ == ProcessState::kReady) process_->send_signal(SIGHUP);
+}
+
 void Host::terminate_daemon() {
   is_start_due_ = false;
   // A daemon that is not ready may not handle signals yet.
@@ -122,6 +127,7 @@ void Host::poll_readiness() {
   status_client_.send_request({"GET", "/v1/status"}, [this, start = start_count_](const HttpResponse& response) {
     if (response.status == 200 && state_ == ProcessState::kStarting && start == start_count_) {
       state_ = ProcessState::kReady;
+      if (is_reload_due_) reload_daemon();
       observer_.handle_daemon_ready(node_);
     }
     reactor_.schedule_callback(kReadinessPollInterval, [this] { poll_readiness(); });

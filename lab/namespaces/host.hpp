@@ -28,8 +28,10 @@ class Host {
        const Topology& topology, NodeIndex node, NodePaths paths, const std::filesystem::path& daemon_program,
        UnplugMode unplug_mode);
 
-  // Requires an event for which is_host_action holds.
+  // Requires an action from kKill to kStepWallClock.
   void apply_event(const EventSpec& event);
+  // Sends SIGHUP, once the daemon handles signals.
+  void reload_daemon();
   // Sends SIGTERM.
   void terminate_daemon();
   // To be called after SIGCHLD.
@@ -58,6 +60,7 @@ class Host {
   // A start waits until the previous process has released its devices.
   bool is_start_due_ = false;
   bool is_wipe_due_ = false;
+  bool is_reload_due_ = false;
   bool is_polling_ = false;
   std::uint32_t start_count_ = 0;
 };

@@ -100,14 +100,17 @@ IpAddress get_ipv6_address(const NodePlan& node) {
 }
 
 void write_node_config(const Topology& topology, NodeIndex node, const NodePaths& paths,
-                       const std::optional<Endpoint>& dashboard, std::string_view extra_config) {
+                       const std::optional<Endpoint>& dashboard, std::string_view extra_config,
+                       const NodeList& unlisted_nodes) {
   const NodePlan& plan = topology.nodes[node];
   const NodeSpec& spec = topology.scenario.nodes[node];
-  const EngineSettings settings = make_engine_settings(topology, node);
+  const EngineSettings settings = make_engine_settings(topology, node, unlisted_nodes);
 
   const std::filesystem::path key_file = paths.directory / "private.key";
-  get_or_throw(write_text_file(key_file, encode_key(settings.private_key) + "\n"));
-  std::filesystem::permissions(key_file, std::filesystem::perms::owner_read);
+  if (!std::filesystem::exists(key_file)) {
+    get_or_throw(write_text_file(key_file, encode_key(settings.private_key) + "\n"));
+    std::filesystem::permissions(key_file, std::filesystem::perms::owner_read);
+  }
 
   toml::table node_table{
       {"name", settings.name},
@@ -142,7 +145,10 @@ void write_node_config(const Topology& topology, NodeIndex node, const NodePaths
 
   std::ostringstream text;
   text << toml::toml_formatter(root, toml::format_flags::none) << "\n\n" << extra_config;
-  get_or_throw(write_text_file(paths.get_config_file(), text.str()));
+  // A daemon may be reading the previous file.
+  const std::filesystem::path temporary_file = paths.get_config_file().concat(".new");
+  get_or_throw(write_text_file(temporary_file, text.str()));
+  std::filesystem::rename(temporary_file, paths.get_config_file());
 }
 
 }  // namespace kestrel::lab::namespaces

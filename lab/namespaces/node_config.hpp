@@ -29,8 +29,10 @@ std::string get_interface_name(const NodePlan& node, LinkIndex link);
 // Each node also has an IPv6 overlay address: fd99::/64, ending in the bytes of its IPv4 address.
 IpAddress get_ipv6_address(const NodePlan& node);
 
-// Writes the private key and the configuration file, which ends with `extra_config`.
+// Writes the private key and the configuration file, which ends with `extra_config`. The peers leave out
+// `unlisted_nodes`.
 void write_node_config(const Topology& topology, NodeIndex node, const NodePaths& paths,
-                       const std::optional<Endpoint>& dashboard, std::string_view extra_config);
+                       const std::optional<Endpoint>& dashboard, std::string_view extra_config,
+                       const NodeList& unlisted_nodes);
 
 }  // namespace kestrel::lab::namespaces

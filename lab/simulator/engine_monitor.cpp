@@ -8,6 +8,8 @@ namespace kestrel::lab {
 namespace {
 
 constexpr std::int64_t kMaxSampleCount = 100;
+// A fleet of mutual peers is sampled less often, so that the cost does not grow with the square of its size.
+constexpr Duration kMinIntervalPerPeer = 20us;
 
 const LinkPlan* find_link_plan(const NodePlan& plan, const std::string& name) {
   const auto link = std::ranges::find(plan.links, name, &LinkPlan::name);
@@ -77,14 +79,17 @@ void EngineMonitor::add_counters(NodeIndex node, double sign) {
 
 void EngineMonitor::sample_loss_errors() {
   if (!is_counting_) return;
+  std::int64_t peer_count = 0;
   for (NodeIndex node = 0; node < hosts_.size(); ++node) {
     const Engine* engine = hosts_[node].get_engine();
     if (engine == nullptr) continue;
     for (const PeerId peer : engine->list_peers()) {
       sample_loss_errors(node, *engine->get_peer_status(peer, hosts_[node].read_clock()));
+      ++peer_count;
     }
   }
-  const Duration interval = std::max<Duration>(1s, topology_.scenario.duration / kMaxSampleCount);
+  const Duration interval =
+      std::max<Duration>({1s, topology_.scenario.duration / kMaxSampleCount, peer_count * kMinIntervalPerPeer});
   queue_.schedule_event(queue_.get_time() + interval, [this] { sample_loss_errors(); });
 }
 

@@ -27,6 +27,7 @@ SimulatedHost::SimulatedHost(const Topology& topology, NodeIndex node, EventQueu
       wall_clock_error_(plan_.wall_clock_error),
       random_(topology.scenario.seed, SeedDomain::kEngine, {node}),
       timer_(queue, [this] { process_timeouts(); }),
+      unlisted_nodes_(topology.scenario.joining_nodes),
       links_(plan_.links.size()) {}
 
 void SimulatedHost::start_bulk_core() {
@@ -41,21 +42,48 @@ void SimulatedHost::start_bulk_core() {
 
 void SimulatedHost::start_daemon(bool wipes_state) {
   clock_ = HostClock(queue_.get_time(), draw_clock_offset(topology_, node_, start_count_++), plan_.drift_ppm);
-  if (wipes_state) volume_.restore_snapshot({});
+  if (wipes_state) {
+    volume_.restore_snapshot({});
+    saved_endpoints_.clear();
+  }
+  backlog_report_time_ = read_clock();
   start_bulk_core();
-  const EngineSettings settings = make_engine_settings(topology_, node_);
+  const EngineSettings settings = make_engine_settings(topology_, node_, unlisted_nodes_);
   engine_ = std::make_unique<Engine>(settings, static_cast<EngineOutput&>(*this), &bulk_core_->get_channel_handler(),
                                      random_, read_clock());
+  is_reload_due_ = false;
+  update_bulk_settings(settings);
+  for (LinkIndex link = 0; link < links_.size(); ++link) {
+    links_[link].id = *engine_->find_link(plan_.links[link].name);
+    link_indexes_[links_[link].id] = link;
+  }
+  // The daemon may read its file before a link is up.
+  engine_->restore_endpoints(saved_endpoints_, read_clock());
+  if (!saved_endpoints_.empty()) engine_->process_timeouts(read_clock());
+  for (LinkIndex link = 0; link < links_.size(); ++link) report_link_state(link);
+  endpoint_save_time_ = read_clock() + kEndpointSaveInterval;
+  timer_.set_expiry(queue_.get_time());
+}
+
+void SimulatedHost::update_bulk_settings(const EngineSettings& settings) {
   std::vector<BulkPeer> peers;
   peers.reserve(settings.peers.size());
   for (const PeerSettings& peer : settings.peers) peers.push_back({*engine_->find_peer(peer.name), peer.name});
   const NodeSpec& spec = topology_.scenario.nodes[node_];
   bulk_core_->update_settings({spec.bulk_max_bytes, spec.bulk_lifetime}, peers, read_clock());
-  for (LinkIndex link = 0; link < links_.size(); ++link) {
-    links_[link].id = *engine_->find_link(plan_.links[link].name);
-    link_indexes_[links_[link].id] = link;
-  }
-  for (LinkIndex link = 0; link < links_.size(); ++link) report_link_state(link);
+}
+
+void SimulatedHost::set_unlisted_nodes(const NodeList& unlisted_nodes) {
+  unlisted_nodes_ = unlisted_nodes;
+  is_reload_due_ = true;
+  if (is_running()) reload_settings();
+}
+
+void SimulatedHost::reload_settings() {
+  is_reload_due_ = false;
+  const EngineSettings settings = make_engine_settings(topology_, node_, unlisted_nodes_);
+  engine_->update_settings(settings, read_clock());
+  update_bulk_settings(settings);
   timer_.set_expiry(queue_.get_time());
 }
 
@@ -77,6 +105,7 @@ void SimulatedHost::pause_daemon() {
 // pause.
 void SimulatedHost::resume_daemon() {
   is_paused_ = false;
+  if (is_reload_due_) reload_settings();
   for (LinkIndex link = 0; link < links_.size(); ++link) {
     if (links_[link].is_plugged != links_[link].is_reported_up) report_link_state(link);
     const InputBuffer input = std::exchange(links_[link].input, {});
@@ -151,6 +180,13 @@ bool SimulatedHost::run_bulk_operation(const std::function<void(BulkCore&, TimeP
   return true;
 }
 
+void SimulatedHost::keep_bulk_connections(TimePoint now) {
+  backlog_report_time_ = now + kBacklogReportInterval;
+  for (const BulkPeerStatus& peer : bulk_core_->get_status().peers) {
+    if (const std::optional<PeerId> id = engine_->find_peer(peer.name)) engine_->keep_connection(*id, now);
+  }
+}
+
 void SimulatedHost::process_timeouts() {
   if (!is_running()) return;
   const TimePoint now = read_clock();
@@ -158,7 +194,12 @@ void SimulatedHost::process_timeouts() {
   if (bulk_core_->get_next_timeout() <= now) bulk_core_->process_timeouts(now);
   for (const PeerId peer : readable_channels_) engine_->notify_channel_readable(peer, now);
   readable_channels_.clear();
+  if (now >= backlog_report_time_) keep_bulk_connections(now);
   engine_->process_timeouts(now);
+  if (now >= endpoint_save_time_) {
+    endpoint_save_time_ = now + kEndpointSaveInterval;
+    saved_endpoints_ = engine_->list_learned_endpoints();
+  }
   const TimePoint next_timeout = std::min(engine_->get_next_timeout(), bulk_core_->get_next_timeout());
   timer_.set_expiry(next_timeout <= now ? queue_.get_time() + kMinSleep : clock_.to_lab_time(next_timeout));
 }

@@ -35,6 +35,8 @@ class SimulatedHost final : private EngineOutput {
   void kill_daemon();
   void pause_daemon();
   void resume_daemon();
+  // Changes which peers the configuration leaves out. A stopped daemon reads it when it starts or resumes.
+  void set_unlisted_nodes(const NodeList& unlisted_nodes);
   void step_wall_clock(Duration step) { wall_clock_error_ += step; }
 
   // An application sends an IP packet through the TUN device.
@@ -79,6 +81,9 @@ class SimulatedHost final : private EngineOutput {
   void log_event(std::string_view message) override { output_.log_event(node_, message); }
 
   void start_bulk_core();
+  void keep_bulk_connections(TimePoint now);
+  void update_bulk_settings(const EngineSettings& settings);
+  void reload_settings();
   void report_link_state(LinkIndex link);
   void pass_link_bytes(LinkIndex link, ByteView bytes, TimePoint receive_time);
   void process_timeouts();
@@ -94,13 +99,18 @@ class SimulatedHost final : private EngineOutput {
   Timer timer_;
   std::uint32_t start_count_ = 0;
   std::uint64_t wakeup_count_ = 0;
+  NodeList unlisted_nodes_;
+  bool is_reload_due_ = false;
   bool is_paused_ = false;
   TimePoint pause_time_;
   std::vector<Link> links_;
   std::map<LinkId, LinkIndex> link_indexes_;
   std::vector<Bytes> tun_packets_;
   std::vector<PeerId> readable_channels_;
+  TimePoint backlog_report_time_;
   MemoryVolume volume_;
+  std::vector<LearnedEndpoint> saved_endpoints_;
+  TimePoint endpoint_save_time_;
   std::unique_ptr<BulkCore> bulk_core_;
   std::unique_ptr<Engine> engine_;
 };

@@ -54,7 +54,9 @@ class Simulation final : private Testbed, private HostOutput {
     monitor_.start_sampling();
     status_sampler_.start_sampling();
     experiment_.start_scenario();
-    for (SimulatedHost& host : hosts_) host.start_daemon(false);
+    for (NodeIndex node = 0; node < hosts_.size(); ++node) {
+      if (!std::ranges::binary_search(topology_.scenario.joining_nodes, node)) hosts_[node].start_daemon(false);
+    }
     while (!experiment_.is_finished()) queue_.run_until(queue_.get_next_time());
     Report report = experiment_.build_report();
     monitor_.add_metrics(report.metrics);
@@ -97,6 +99,10 @@ class Simulation final : private Testbed, private HostOutput {
     }
   }
 
+  void set_unlisted_nodes(NodeIndex node, const NodeList& unlisted_nodes) override {
+    hosts_[node].set_unlisted_nodes(unlisted_nodes);
+  }
+
   void send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) override {
     experiment_.handle_udp_send(stream, payload, position, queue_.get_time());
     Bytes packet =
@@ -109,9 +115,10 @@ class Simulation final : private Testbed, private HostOutput {
     const SimulatedHost& host = hosts_[stream.source];
     if (!host.is_running()) return;
     const Engine& engine = *host.get_engine();
-    const PeerId peer = *engine.find_peer(topology_.scenario.nodes[stream.destinations[0]].name);
+    const std::optional<PeerId> peer = engine.find_peer(topology_.scenario.nodes[stream.destinations[0]].name);
+    if (!peer) return;
     experiment_.handle_usable_video_rate(stream,
-                                         engine.get_peer_status(peer, host.read_clock())->usable_video_rate_kbit);
+                                         engine.get_peer_status(*peer, host.read_clock())->usable_video_rate_kbit);
   }
 
   void submit_bulk_message(const Stream& stream, const std::string& idempotency_key, Bytes body) override {

@@ -23,7 +23,8 @@ StatusSampler::StatusSampler(const Topology& topology, EventQueue& queue, const 
 
 PeerStatus StatusSampler::read_peer_status(NodeIndex node, NodeIndex peer) const {
   const Engine& engine = *hosts_[node].get_engine();
-  return *engine.get_peer_status(*engine.find_peer(topology_.scenario.nodes[peer].name), hosts_[node].read_clock());
+  const std::optional<PeerId> id = engine.find_peer(topology_.scenario.nodes[peer].name);
+  return id ? *engine.get_peer_status(*id, hosts_[node].read_clock()) : PeerStatus{};
 }
 
 // No guarantee is below the class's deadline. The status is read, through const methods only, while the engine

@@ -1,5 +1,7 @@
 #include "api/bulk_routes.hpp"
 
+#include "api/event_log.hpp"
+
 #include "api/snapshot.hpp"
 
 namespace kestrel {
@@ -61,7 +63,8 @@ Json encode_message(const MessageInfo& message) {
           {"acknowledged", message.is_acknowledged},
           {"may_have_arrived", message.may_have_arrived},
           {"damaged", message.is_damaged},
-          {"remaining_lifetime_ms", message.remaining_lifetime / 1ms}};
+          {"remaining_lifetime_ms", message.remaining_lifetime / 1ms},
+          {"lifetime_unverified", message.is_lifetime_unverified}};
 }
 
 HttpResponse make_count_response(std::uint64_t count) { return make_json_response(200, {{"count", count}}); }
@@ -140,6 +143,26 @@ Operation prepare_purge(const RouteRequest& request) {
              BulkService& bulk) { return bulk.purge_messages(filter).map(make_count_response); };
 }
 
+Operation prepare_redirect(const RouteRequest& request) {
+  const std::string source = request.get_text("from");
+  const std::string target = request.get_text("to");
+  if (source.empty() || target.empty()) throw RequestError{400, "the parameters from and to are required"};
+  return
+      [source, target](BulkService& bulk) { return bulk.redirect_messages(source, target).map(make_count_response); };
+}
+
+std::string describe_action(std::string_view name, const RouteRequest& request) {
+  std::string text = fmt::format("bulk {}", name);
+  for (const auto& [key, value] : request.arguments) text += fmt::format(" {}={:?}", key, value);
+  return text;
+}
+
+// `response` is from make_count_response.
+void log_action(EventLog& events, const std::string& action, const HttpResponse& response) {
+  events.add_event(EventKind::kAction, Topic::kBulk,
+                   fmt::format("{}: count={}", action, Json::parse(response.body).at("count").dump()));
+}
+
 }  // namespace
 
 HttpResponse make_bulk_error_response(const BulkError& error) {
@@ -150,7 +173,8 @@ HttpResponse make_bulk_error_response(const BulkError& error) {
   return response;
 }
 
-BulkRoutes::BulkRoutes(BulkService* bulk, std::shared_ptr<TaskQueue> task_queue) : bulk_(bulk), pool_(task_queue) {
+BulkRoutes::BulkRoutes(BulkService* bulk, EventLog& events, std::shared_ptr<TaskQueue> task_queue)
+    : bulk_(bulk), events_(events), pool_(task_queue) {
   if (bulk) inbox_reader_.emplace(*bulk, pool_, std::move(task_queue));
 }
 
@@ -168,20 +192,26 @@ void BulkRoutes::add_routes(Router& router) {
   add_operation(router, "GET", "/v1/bulk/messages?mailbox&peer&stream&id&state&cursor", prepare_message_list);
   add_operation(router, "POST", "/v1/bulk/retry?peer&stream&id", prepare_retry);
   add_operation(router, "POST", "/v1/bulk/purge?mailbox&peer&stream&id&state", prepare_purge);
+  add_operation(router, "POST", "/v1/bulk/redirect?from&to", prepare_redirect);
 }
 
 void BulkRoutes::add_operation(Router& router, std::string method, std::string_view pattern,
                                Operation (*prepare_operation)(const RouteRequest&), BodyUse body_use) {
+  constexpr std::string_view kManagementPrefix = "/v1/bulk/";
+  const bool is_action = method == "POST" && pattern.starts_with(kManagementPrefix);
+  const std::string action_name(is_action ? pattern.substr(0, pattern.find('?')).substr(kManagementPrefix.size()) : "");
   router.add_route(
       std::move(method), pattern,
-      [this, prepare_operation](const RouteRequest& request) {
+      [this, prepare_operation, action_name](const RouteRequest& request) {
         check_service();
         const std::size_t body_size = request.exchange->get_request().body.size();
         pool_.submit_job(
             *request.exchange,
-            [&bulk = *bulk_, operation = prepare_operation(request),
+            [&bulk = *bulk_, &events = events_, operation = prepare_operation(request),
+             action = action_name.empty() ? "" : describe_action(action_name, request),
              exchange = std::weak_ptr(request.exchange)]() -> Task {
               auto result = operation(bulk);
+              if (result && !action.empty()) log_action(events, action, *result);
               return [exchange,
                       response = result ? std::move(*result) : make_bulk_error_response(result.error())]() mutable {
                 send_response(exchange, std::move(response));

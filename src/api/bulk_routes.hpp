@@ -10,6 +10,8 @@
 
 namespace kestrel {
 
+class EventLog;
+
 HttpResponse make_bulk_error_response(const BulkError& error);
 
 // Serves long polls without a thread for each: a poll reads once, and again when its stream receives a message.
@@ -45,7 +47,7 @@ class InboxReader {
 class BulkRoutes {
  public:
   // If `bulk` is null, every route answers 503.
-  BulkRoutes(BulkService* bulk, std::shared_ptr<TaskQueue> task_queue);
+  BulkRoutes(BulkService* bulk, EventLog& events, std::shared_ptr<TaskQueue> task_queue);
 
   void add_routes(Router& router);
   void handle_readable_stream(const StreamAddress& address) { inbox_reader_->handle_readable_stream(address); }
@@ -59,6 +61,7 @@ class BulkRoutes {
   void check_service() const;
 
   BulkService* bulk_;
+  EventLog& events_;
   WorkerPool pool_;
   std::optional<InboxReader> inbox_reader_;
 };

@@ -24,6 +24,9 @@ HttpResponse make_message_response(InboxMessage message) {
   if (message.expired_count > 0) headers.emplace_back("Kestrel-Expired-Count", std::to_string(message.expired_count));
   if (message.follows_gap) headers.emplace_back("Kestrel-Gap", "true");
   if (message.is_possible_repeat) headers.emplace_back("Kestrel-Possible-Repeat", "true");
+  if (message.is_gap_unverified) headers.emplace_back("Kestrel-Gap-Unverified", "true");
+  if (message.is_stream_start) headers.emplace_back("Kestrel-Stream-Start", "true");
+  if (message.is_age_unverified) headers.emplace_back("Kestrel-Age-Unverified", "true");
   return {200, std::move(headers), std::move(message.payload)};
 }
 

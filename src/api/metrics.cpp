@@ -131,6 +131,11 @@ void write_peers(MetricWriter& writer, const Snapshot& snapshot) {
   }
   add_family("peer_guaranteed_command_age_seconds", "Age that no command delivered from the peer exceeds.",
              [](const PeerStatus& peer) { return peer.guaranteed_ages[to_index(TrafficClass::kCommand)]; });
+  add_family("peer_incoming_video_state", "Of the worst stream from the peer: 0 flowing, 1 degraded, 2 stopped.",
+             [](const PeerStatus& peer) {
+               const std::optional<VideoState> state = judge_incoming_video(peer);
+               return state ? std::optional(to_index(*state)) : std::nullopt;
+             });
   writer.start_family("peer_dropped_packets_total", "Packets that were not delivered, for all reasons.");
   for (const PeerStatus& peer : peers) {
     for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
@@ -162,6 +167,7 @@ void write_paths(MetricWriter& writer, const std::vector<PeerStatus>& peers) {
   };
   add_family("path_alive", "Whether the direction toward the peer is alive.",
              [](const PathStatus& path) { return path.state == PathState::kAlive; });
+  add_family("path_answer_age_seconds", "Age of the newest acknowledged frame.", &PathStatus::answer_age);
   add_family("path_min_round_trip_seconds", "Minimum round-trip time.", &PathStatus::min_round_trip);
   add_family("path_queue_delay_seconds", "One-way queueing delay.", &PathStatus::queue_delay);
   add_family("path_radio_loss_ratio", "Loss attributed to the radio.", &PathStatus::radio_loss);
@@ -215,6 +221,8 @@ void write_host_drops(MetricWriter& writer, const FleetStatus& fleet) {
   for (std::size_t reason = 0; reason < kHostDropNames.size(); ++reason) {
     writer.add_sample({{"reason", kHostDropNames[reason]}}, fleet.host_drops[reason]);
   }
+  writer.start_family("possibly_late_packets_total", "Packets whose write to the host ended after their deadline.");
+  writer.add_sample({}, fleet.late_write_count);
 }
 
 void write_bulk(MetricWriter& writer, const BulkStatus& bulk) {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "api/body_storage.hpp"
+#include "api/event_log.hpp"
 #include "api/snapshot.hpp"
 #include "bulk/service.hpp"
 
@@ -13,6 +14,16 @@ constexpr Duration kBackendTimeout = 5s;
 constexpr Duration kDefaultPingTimeout = 2s;
 constexpr Duration kDefaultVideoRateInterval = 250ms;
 constexpr Duration kMinVideoRateInterval = 20ms;
+constexpr std::int64_t kMaxCount = 10'000'000'000'000;
+
+std::optional<std::int64_t> get_count(const RouteRequest& request, std::string_view name) {
+  const std::string text = request.get_text(name);
+  const auto count = parse_integer<std::int64_t>(text, 0, kMaxCount);
+  if (!count && !text.empty()) {
+    throw RequestError{400, fmt::format("{} must be an integer from 0 to {}", name, kMaxCount)};
+  }
+  return count;
+}
 
 void respond_after(HttpExchange& exchange, Duration delay, int status, std::string message) {
   exchange.set_timeout(delay, [&exchange, status, message = std::move(message)] {
@@ -63,6 +74,13 @@ void NodeRoutes::add_status_routes(Router& router) {
                    [this](const RouteRequest& request) { wait_for_snapshot(request, status_requests_); });
   router.add_route("GET", "/metrics",
                    [this](const RouteRequest& request) { wait_for_snapshot(request, metrics_requests_); });
+  router.add_route("GET", "/v1/events?max_age_ms&limit", [this](const RouteRequest& request) {
+    const std::optional<std::int64_t> max_age_ms = get_count(request, "max_age_ms");
+    const std::string text =
+        fleet_.get_event_log().format_events(max_age_ms ? read_event_time() - *max_age_ms * 1ms : EventTime::min(),
+                                             get_count(request, "limit").value_or(kMaxCount));
+    request.exchange->send_response(make_text_response(200, "application/json", text));
+  });
 }
 
 void NodeRoutes::add_peer_routes(Router& router) {
@@ -99,6 +117,7 @@ void NodeRoutes::handle_status(EngineStatus status) {
   snapshot.daemon = fleet_.get_daemon_status();
   if (list_problems_) std::ranges::move(list_problems_(), std::back_inserter(snapshot.daemon.problems));
   if (dashboard_problem_) snapshot.daemon.problems.push_back(*dashboard_problem_);
+  snapshot.event_revision = fleet_.get_event_log().get_revision();
   snapshot.uptime = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time_);
   const auto answer_requests = [&](WaitList& wait_list, std::string_view content_type, auto format_snapshot) {
     std::shared_ptr<OutgoingResponse> response;

@@ -1,4 +1,4 @@
-// The routes that the engine answers: status, metrics, ping and the video rate.
+// The routes that the engine answers: status, metrics, events, ping and the video rate.
 #pragma once
 
 #include <list>

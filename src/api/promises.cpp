@@ -1,5 +1,5 @@
 // The states are "holding", "warning" and "failing". P2 and P4 are "enforced": the engine discards what would break
-// them.
+// them. P2 is "warning" after a stall of the host, which the engine cannot prevent.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -24,8 +24,9 @@ std::uint64_t count_drops(const EngineStatus& engine, DropReason reason) {
 
 Standing assess_commands(const Snapshot& snapshot) {
   const EngineStatus& engine = snapshot.engine;
-  const std::size_t peer_count = engine.peers.size();
-  if (peer_count == 0) return {"warning", "no peer is configured"};
+  const std::size_t idle_count = std::ranges::count_if(engine.peers, &PeerStatus::is_idle);
+  const std::size_t peer_count = engine.peers.size() - idle_count;
+  if (engine.peers.empty()) return {"warning", "no peer is configured"};
   const std::size_t holding_count =
       std::ranges::count_if(engine.peers, [&](const PeerStatus& peer) { return snapshot.holds_command_promise(peer); });
   if (holding_count == peer_count) {
@@ -34,18 +35,25 @@ Standing assess_commands(const Snapshot& snapshot) {
     }
     const std::size_t suspect_count = std::ranges::count_if(
         engine.peers, [&](const PeerStatus& peer) { return snapshot.get_verdict(peer).is_suspect; });
-    if (suspect_count == 0) return {"holding", "holds for every peer"};
+    if (suspect_count == 0) {
+      return {"holding", idle_count == 0 ? "holds for every peer" : "holds for every peer that is not idle"};
+    }
     return {"warning", fmt::format("over 0.1% of recent commands to {} of {} peers missed", suspect_count, peer_count)};
   }
-  const std::size_t connected_count = std::ranges::count_if(engine.peers, &PeerStatus::is_connected);
+  const std::size_t connected_count = std::ranges::count_if(
+      engine.peers, [&](const PeerStatus& peer) { return snapshot.get_contact(peer) == Contact::kConnected; });
   return {"failing", fmt::format("cannot hold for {} of {} peers ({} unreachable, {} on inadequate links)",
                                  peer_count - holding_count, peer_count, peer_count - connected_count,
                                  connected_count - holding_count)};
 }
 
-Standing assess_deadlines(const EngineStatus& engine) {
-  return {"enforced",
-          fmt::format("packets discarded instead of delivered late: {}", count_drops(engine, DropReason::kLate))};
+Standing assess_deadlines(const Snapshot& snapshot) {
+  std::string summary =
+      fmt::format("packets discarded instead of delivered late: {}", count_drops(snapshot.engine, DropReason::kLate));
+  if (const std::uint64_t count = snapshot.fleet->late_write_count; count > 0) {
+    summary += fmt::format("; possibly late because this host stalled: {}", count);
+  }
+  return {snapshot.fleet->has_recent_late_writes ? "warning" : "enforced", std::move(summary)};
 }
 
 Standing assess_bulk(const BulkStatus& bulk) {
@@ -85,7 +93,7 @@ Json encode_promise(std::string_view id, std::string_view name, const Standing& 
 
 Json encode_promises(const Snapshot& snapshot) {
   return Json::array({encode_promise("P1", "commands on time", assess_commands(snapshot)),
-                      encode_promise("P2", "never late", assess_deadlines(snapshot.engine)),
+                      encode_promise("P2", "never late", assess_deadlines(snapshot)),
                       encode_promise("P3", "bulk exactly once", assess_bulk(snapshot.bulk)),
                       encode_promise("P4", "nothing stale", assess_restarts(snapshot.engine))});
 }

@@ -32,7 +32,7 @@ class RoutingApiServer final : public ApiServer {
       : bulk_(bulk),
         http_server_(HttpServer::create(settings.temporary_directory)),
         node_routes_(backend, fleet, bulk, task_queue_),
-        bulk_routes_(bulk, task_queue_) {
+        bulk_routes_(bulk, fleet.get_event_log(), task_queue_) {
     if (settings.add_routes) settings.add_routes(control_router_, task_queue_);
     node_routes_.set_problem_source(settings.list_problems);
     bulk_routes_.add_routes(control_router_);

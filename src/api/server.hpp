@@ -17,6 +17,7 @@
 namespace kestrel {
 
 class BulkService;
+class EventLog;
 class Router;
 class TaskQueue;
 struct Problem;
@@ -53,9 +54,10 @@ class FleetBackend {
  public:
   virtual ~FleetBackend() = default;
 
-  // Both are called on the server's thread and must not block. The first never returns null.
+  // All are called on the server's thread and must not block. The first never returns null.
   virtual std::shared_ptr<const FleetStatus> get_fleet_status() = 0;
   virtual DaemonStatus get_daemon_status() { return {}; }
+  virtual EventLog& get_event_log() = 0;
 };
 
 struct ApiSettings {

@@ -30,7 +30,11 @@ class Snapshot {
   }
 
   [[nodiscard]] Contact get_contact(const PeerStatus& peer) const {
-    if (peer.is_connected) return Contact::kConnected;
+    if (peer.is_connected) {
+      // The links are not to blame until the peer has shown that it still runs.
+      return peer.is_unanswered && !holds_command_promise(peer) ? Contact::kUnanswered : Contact::kConnected;
+    }
+    if (peer.is_idle) return Contact::kIdle;
     const NodeView* node = find_node(peer.name);
     if (node != nullptr && !node->is_connected) return node->contact;
     return peer.silence ? Contact::kUnanswered : Contact::kNeverHeard;
@@ -45,6 +49,7 @@ class Snapshot {
   BulkStatus bulk;
   DaemonStatus daemon;
   Duration uptime{};
+  std::uint64_t event_revision = 0;
 
  private:
   std::unordered_map<std::string_view, const NodeView*> nodes_by_name_;
@@ -56,7 +61,9 @@ Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer);
 Json encode_bulk_usage(const BulkUsage& usage);
 // The standing of the four promises.
 Json encode_promises(const Snapshot& snapshot);
-// What needs the operator's attention now, most severe first. Equal problems of several nodes are one entry.
+// Everything that needs the operator's attention now, with one entry for each peer or link.
+std::vector<Problem> list_problems(const Snapshot& snapshot);
+// The same, most severe first. Equal problems of several nodes are one entry.
 Json encode_alerts(const Snapshot& snapshot);
 
 // The Prometheus text format. Every label value is a configured name or an enumerator.

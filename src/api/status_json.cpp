@@ -1,5 +1,7 @@
 #include <cmath>
+#include <set>
 
+#include "api/event.hpp"
 #include "api/snapshot.hpp"
 
 namespace kestrel {
@@ -11,7 +13,7 @@ Json encode_milliseconds(std::optional<Duration> duration) {
 
 Json encode_optional_text(std::string_view text) { return text.empty() ? Json() : Json(text); }
 
-double round_rate(double rate_kbit) { return std::round(rate_kbit * 10) / 10; }
+double round_rate(double rate) { return std::round(rate * 10) / 10; }
 
 // Omits zeros, which are most of the counters of most peers.
 template <std::size_t Size>
@@ -41,9 +43,11 @@ Json encode_classes(const std::array<ClassCounters, kClassCount>& classes) {
 Json encode_path(const PathStatus& path) {
   Json result;
   result["link"] = path.link_name;
+  result["relayed"] = path.is_relayed;
   result["endpoint"] = encode_optional_text(path.endpoint);
   result["state"] = kPathStateNames[to_index(path.state)];
   result["receiving"] = path.is_receiving;
+  result["answer_age_ms"] = encode_milliseconds(path.answer_age);
   result["min_round_trip_ms"] = encode_milliseconds(path.min_round_trip);
   result["queue_delay_ms"] = encode_milliseconds(path.queue_delay);
   result["radio_loss"] = path.radio_loss;
@@ -73,10 +77,30 @@ Json encode_stream(const StreamStatus& stream) {
           {"meets_minimum_protection", stream.meets_minimum_protection}};
 }
 
-Json encode_link(const LinkStatus& link) {
+Json encode_incoming_stream(const IncomingStreamStatus& stream) {
+  return {{"destination", stream.destination},
+          {"state", kVideoStateNames[to_index(judge_incoming_stream(stream))]},
+          {"rate_kbit", round_rate(stream.rate_kbit)},
+          {"frame_rate", stream.frame_rate ? Json(round_rate(*stream.frame_rate)) : Json()},
+          {"frozen_ratio", stream.frozen_ratio},
+          {"frame_age_ms", encode_milliseconds(stream.frame_age)}};
+}
+
+Json encode_delays(const std::array<DelayTotals, kRealTimeClassCount>& delays) {
+  Json result = Json::object();
+  for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
+    if (delays[index].packet_count == 0) continue;
+    result[kClassNames[index]] = {{"packets", delays[index].packet_count},
+                                  {"sum_ms", encode_milliseconds(delays[index].delay_sum)}};
+  }
+  return result;
+}
+
+Json encode_link(const LinkStatus& link, bool is_silent) {
   return {{"name", link.name},
           {"type", kLinkTypeNames[to_index(link.type)]},
           {"up", link.is_up},
+          {"silent", is_silent},
           {"metered", link.is_metered},
           {"sent_bytes", encode_counters(kByteUseNames, link.sent_bytes)},
           {"received_bytes", link.received_bytes}};
@@ -87,6 +111,20 @@ Json encode_list(const std::vector<Item>& items, Encoder encode_item) {
   Json result = Json::array();
   for (const Item& item : items) result.push_back(encode_item(item));
   return result;
+}
+
+Json encode_links(const EngineStatus& engine) {
+  std::set<std::string_view> live_links;
+  std::set<std::string_view> measured_links;
+  for (const PeerStatus& peer : engine.peers) {
+    for (const PathStatus& path : peer.paths) {
+      if (path.state != PathState::kDead) live_links.insert(path.link_name);
+      if (path.answer_age) measured_links.insert(path.link_name);
+    }
+  }
+  return encode_list(engine.links, [&](const LinkStatus& link) {
+    return encode_link(link, link.is_up && measured_links.contains(link.name) && !live_links.contains(link.name));
+  });
 }
 
 Json encode_totals(const MessageTotals& totals) { return {{"count", totals.count}, {"bytes", totals.bytes}}; }
@@ -152,10 +190,10 @@ Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer) {
   result["paths"] = encode_list(peer.paths, encode_path);
   result["streams"] = encode_list(peer.streams, encode_stream);
   result["classes"] = encode_classes(peer.classes);
-  const NodeView* node = snapshot.find_node(peer.name);
-  result["incoming_video"] = node == nullptr || !node->incoming_video ? Json()
-                             : node->incoming_video->is_stopped       ? "stopped"
-                                                                      : "flowing";
+  result["received_delays"] = encode_delays(peer.received_delays);
+  result["incoming_streams"] = encode_list(peer.incoming_streams, encode_incoming_stream);
+  const std::optional<VideoState> video_state = judge_incoming_video(peer);
+  result["incoming_video"] = video_state ? Json(kVideoStateNames[to_index(*video_state)]) : Json();
   return result;
 }
 
@@ -163,15 +201,18 @@ std::string format_status_json(const Snapshot& snapshot) {
   const EngineStatus& engine = snapshot.engine;
   std::string text = format_json({{"name", engine.name},
                                   {"version", KESTREL_VERSION},
+                                  {"time_ms", read_event_time().time_since_epoch().count()},
                                   {"uptime_ms", encode_milliseconds(snapshot.uptime)},
                                   {"config_digest", snapshot.daemon.config_digest},
+                                  {"event_revision", snapshot.event_revision},
                                   {"promises", encode_promises(snapshot)},
                                   {"alerts", encode_alerts(snapshot)},
-                                  {"links", encode_list(engine.links, encode_link)},
+                                  {"links", encode_links(engine)},
                                   {"classes", encode_classes(engine.classes)},
                                   {"rejected_frames", encode_counters(kFrameErrorNames, engine.rejected_frames)},
                                   {"relay_dropped_frames", encode_counters(kRelayDropNames, engine.relay_drops)},
                                   {"host_dropped_packets", encode_counters(kHostDropNames, snapshot.fleet->host_drops)},
+                                  {"possibly_late_packets", snapshot.fleet->late_write_count},
                                   {"bulk", encode_bulk(snapshot.bulk)}});
   // Peers are appended one at a time, because a tree of all of them is several times larger than its text.
   text.pop_back();

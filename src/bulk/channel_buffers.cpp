@@ -36,7 +36,9 @@ constexpr Duration kContentionMemory = 10min;
 Duration get_commit_delay(const BulkFrame& frame) {
   const auto* data = std::get_if<DataFrame>(&frame);
   if ((data != nullptr && !data->is_last) || std::holds_alternative<SelectFrame>(frame)) return kFragmentCommitDelay;
-  return std::holds_alternative<AckFrame>(frame) ? kAckCommitDelay : kCommitDelay;
+  const bool is_acknowledgement =
+      std::holds_alternative<AckFrame>(frame) || std::holds_alternative<DeletedFrame>(frame);
+  return is_acknowledgement ? kAckCommitDelay : kCommitDelay;
 }
 
 }  // namespace

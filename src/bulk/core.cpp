@@ -349,4 +349,9 @@ BulkResult<ScanProgress> BulkCore::purge_messages(const MessageFilter& filter, S
   return driver_->run_operation(now, bulk_operations::purge_messages, filter, cursor);
 }
 
+BulkResult<std::uint64_t> BulkCore::redirect_messages(const std::string& source_peer, const std::string& target_peer,
+                                                      TimePoint now) {
+  return driver_->run_operation(now, bulk_operations::redirect_messages, source_peer, target_peer);
+}
+
 }  // namespace kestrel

@@ -91,6 +91,8 @@ class BulkCore {
   BulkResult<MessagePage> list_messages(const MessageFilter& filter, ScanCursor cursor, TimePoint now);
   BulkResult<ScanProgress> retry_messages(const MessageFilter& filter, ScanCursor cursor, TimePoint now);
   BulkResult<ScanProgress> purge_messages(const MessageFilter& filter, ScanCursor cursor, TimePoint now);
+  BulkResult<std::uint64_t> redirect_messages(const std::string& source_peer, const std::string& target_peer,
+                                              TimePoint now);
 
  private:
   class Driver;

@@ -56,6 +56,19 @@ Epoch& EpochSet::create_epoch(std::uint64_t id, const std::string& stream) {
   return restore_epoch({.key = context_.next_key++, .id = id, .stream = stream});
 }
 
+std::vector<Epoch> EpochSet::extract_epochs() {
+  std::vector<Epoch> epochs;
+  for (auto& [id, epoch] : std::exchange(epochs_, {})) {
+    changed_ids_.insert(id);
+    context_.inbox_name_bytes -= get_name_bytes(epoch);
+    epochs.push_back(std::move(epoch));
+  }
+  subtract_usage(context_.usage, std::exchange(usage_, {}));
+  streams_.clear();
+  modified_ids_.clear();
+  return epochs;
+}
+
 void EpochSet::finish_epoch(Epoch& epoch) {
   const std::uint64_t id = epoch.id;
   context_.store.delete_epoch(epoch.key);

@@ -34,6 +34,8 @@ class EpochSet {
 
   Epoch& restore_epoch(Epoch epoch);
   Epoch& create_epoch(std::uint64_t id, const std::string& stream);
+  // Removes all epochs from memory, and leaves their rows. The caller must restore and save them in another set.
+  std::vector<Epoch> extract_epochs();
   // Removes an epoch that holds no message from memory. It stays on the disk, for a peer that returns with an old one.
   void finish_epoch(Epoch& epoch);
   // Of the epochs that hold no message and satisfy `is_idle`, finishes all but the `kept_count` newest. Returns the

@@ -19,6 +19,7 @@ class FieldEncoder {
   void visit_varint(std::uint64_t value, std::uint64_t /*max_value*/ = 0) { writer_.write_varint(value); }
   [[nodiscard]] static bool has_tail(bool is_present) { return is_present; }
   void visit_flag(bool value) { writer_.write_byte(value ? 1 : 0); }
+  void visit_count_and_flag(std::uint64_t count, bool flag) { writer_.write_varint(count << 1 | (flag ? 1 : 0)); }
   void visit_identifier(std::uint64_t value) { writer_.write_integer(value, sizeof(value)); }
   void visit_hash(std::uint32_t value) { writer_.write_integer(value, sizeof(value)); }
   void visit_tail(ByteView bytes) { writer_.write_bytes(bytes); }
@@ -59,6 +60,12 @@ class FieldDecoder {
   void visit_flag(bool& value) { value = reader_.read_varint(1) == 1; }
   void visit_hash(std::uint32_t& value) { value = static_cast<std::uint32_t>(reader_.read_integer(sizeof(value))); }
   void visit_tail(ByteView& bytes) { bytes = reader_.read_remaining_bytes(); }
+
+  void visit_count_and_flag(std::uint64_t& count, bool& flag) {
+    const std::uint64_t value = reader_.read_varint(kMaxSequence << 1 | 1);
+    count = value >> 1;
+    flag = (value & 1) != 0;
+  }
 
   void visit_identifier(std::uint64_t& value) {
     value = reader_.read_integer(sizeof(value));
@@ -113,7 +120,7 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
     codec.visit_varint(frame.consumed_sequence, frame.resolved_sequence);
     codec.visit_optional_id(frame.predecessor);
     if (frame.consumed_sequence > 0 || frame.predecessor.sequence > 0) {
-      codec.visit_varint(frame.missing_count, kMaxSequence);
+      codec.visit_count_and_flag(frame.missing_count, frame.follows_recovery);
     }
     codec.visit_stream(frame.stream);
   } else if constexpr (std::is_same_v<Type, ForgetFrame> || std::is_same_v<Type, SelectFrame>) {
@@ -126,6 +133,9 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
     codec.visit_optional_id(frame.origin);
     codec.visit_varint(frame.posting_number);
     codec.visit_optional_key(frame.key);
+    if (codec.has_tail(frame.expiry_uncertainty_ms > 0 || frame.may_have_arrived)) {
+      codec.visit_count_and_flag(frame.expiry_uncertainty_ms, frame.may_have_arrived);
+    }
   } else if constexpr (std::is_same_v<Type, DataFrame>) {
     codec.visit_flag(frame.is_last);
     codec.visit_tail(frame.bytes);
@@ -153,6 +163,9 @@ void visit_fields(Codec codec, [[maybe_unused]] Frame& frame) {
   } else if constexpr (std::is_same_v<Type, ClockFrame>) {
     codec.visit_flag(frame.is_query);
     codec.visit_varint(frame.boot_wall_time_s, kMaxWallTimeSeconds);
+  } else if constexpr (std::is_same_v<Type, DeletedFrame> || std::is_same_v<Type, ReleasedFrame>) {
+    codec.visit_identifier(frame.epoch);
+    codec.visit_ranges(frame.ranges, kMaxSequence);
   }
 }
 

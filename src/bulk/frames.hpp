@@ -45,6 +45,7 @@ struct EpochFrame {
   std::string stream;
   // The stream's messages after its last acknowledged one, up to consumed_sequence. The reader did not get them.
   std::uint64_t missing_count = 0;
+  bool follows_recovery = false;  // As in OutboundProgress. Only with a predecessor.
 
   bool operator==(const EpochFrame&) const = default;
 };
@@ -69,6 +70,8 @@ struct BeginFrame {
   MessageId origin;
   std::uint64_t posting_number = 0;  // 0 if the sender may have lost an earlier use of `key`.
   MessageKey key;
+  std::uint64_t expiry_uncertainty_ms = 0;  // The true lifetime may end this much before expiry_ms.
+  bool may_have_arrived = false;  // At the peer from which it was redirected, perhaps an earlier disk of this one.
   bool operator==(const BeginFrame&) const = default;
 };
 
@@ -83,7 +86,7 @@ struct DataFrame {
 // From the sender: the remaining messages up to `last_sequence` will not be sent.
 struct SkipFrame {
   std::uint64_t last_sequence = 0;
-  std::uint64_t delivered_count = 0;  // Those among them that were retries, and so have been counted or have arrived.
+  std::uint64_t delivered_count = 0;  // Those among them that the reader has got, or that have been counted before.
   bool operator==(const SkipFrame&) const = default;
 };
 
@@ -131,11 +134,35 @@ struct ClockFrame {
   bool operator==(const ClockFrame&) const = default;
 };
 
+// From the receiver, after an AckFrame: the application has acknowledged these messages before earlier ones.
+struct DeletedFrame {
+  std::uint64_t epoch = 0;
+  std::vector<SequenceRange> ranges;  // Ascending.
+  bool operator==(const DeletedFrame&) const = default;
+};
+
+// From the sender, after an EpochFrame: what DeletedFrames have reported, for a receiver with an old disk.
+struct ReleasedFrame {
+  std::uint64_t epoch = 0;
+  std::vector<SequenceRange> ranges;  // Ascending.
+  bool operator==(const ReleasedFrame&) const = default;
+};
+
 // The index of an alternative is its type byte.
-using BulkFrame = std::variant<HelloFrame, SyncEndFrame, SyncReplyFrame, EpochFrame, ForgetFrame, SelectFrame,
-                               BeginFrame, DataFrame, SkipFrame, AckFrame, CreditFrame, StartFrame, ClockFrame>;
+using BulkFrame =
+    std::variant<HelloFrame, SyncEndFrame, SyncReplyFrame, EpochFrame, ForgetFrame, SelectFrame, BeginFrame, DataFrame,
+                 SkipFrame, AckFrame, CreditFrame, StartFrame, ClockFrame, DeletedFrame, ReleasedFrame>;
 
 void append_bulk_frame(Bytes& output, const BulkFrame& frame);
+// Appends as many frames of type `Frame` as `ranges` needs.
+template <typename Frame>
+void append_range_frames(Bytes& output, std::uint64_t epoch, std::span<const SequenceRange> ranges) {
+  while (!ranges.empty()) {
+    const auto part = ranges.first(std::min(ranges.size(), kMaxSkippedRangeCount));
+    append_bulk_frame(output, Frame{epoch, {part.begin(), part.end()}});
+    ranges = ranges.subspan(part.size());
+  }
+}
 // Returns the size of the frame that starts with `prefix`, or a lower bound above prefix.size() if the length field is
 // incomplete. Every byte string is a sequence of frames.
 std::size_t get_bulk_frame_size(ByteView prefix);

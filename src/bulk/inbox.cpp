@@ -46,6 +46,7 @@ void Inbox::update_catch_up_timeout(bool is_peer_reachable) {
 
 void Inbox::record_store_id(std::uint64_t store_id) {
   new_store_id_ = 0;
+  has_store_id_ = store_id != 0;
   if (store_id == 0 || store_id == record_.store_id) return;
   if (record_.store_id == 0) {
     record_.store_id = store_id;
@@ -65,6 +66,8 @@ void Inbox::finish_catch_up(const SyncReplyFrame& frame) {
   if (!is_same_store) record.store_id = std::exchange(new_store_id_, 0);
   record.uncertain_number =
       has_watermarks() && is_same_store ? std::min(record_.uncertain_number, frame.sent_number) : frame.sent_number;
+  // The number of a store without an id says nothing of the next store, whose id will not be seen as a change.
+  if (!has_store_id_) record.uncertain_number = has_watermarks() ? record_.uncertain_number : kMaxSequence;
   // What a wiped store had sent is uncertain only if this node may have lost its own disk too.
   if (has_watermarks() && !is_same_store && frame.sent_number == kLostPostingNumber) record.uncertain_number = 0;
   if (!has_watermarks() && context_.get_uptime() < record_.gap_timeout) {
@@ -98,8 +101,14 @@ BulkResult<std::optional<InboxMessage>> Inbox::read_message(const std::string& s
   }
   const bool is_possible_repeat =
       may_be_in_lost_disk(row) || (row.origin.epoch != 0 && may_have_lost_first_copy(stream, row.origin));
-  InboxMessage message{first->epoch->get_message_id(row), Bytes(row.size), row.expired_count, row.follows_gap,
-                       is_possible_repeat};
+  InboxMessage message{.id = first->epoch->get_message_id(row),
+                       .payload = Bytes(row.size),
+                       .expired_count = row.marks.expired_count,
+                       .follows_gap = row.marks.has_gap,
+                       .is_possible_repeat = is_possible_repeat,
+                       .is_gap_unverified = row.marks.is_gap_unverified && !row.marks.has_gap,
+                       .is_stream_start = row.marks.is_stream_start,
+                       .is_age_unverified = row.is_lifetime_unverified};
   context_.store.get_payloads().read_payload(row.payload_key, 0, message.payload);
   return message;
 }
@@ -110,7 +119,58 @@ void Inbox::acknowledge_message(Epoch& epoch, const MessageRow& row) {
   if (row.key.name_hash != 0) identities.save_acknowledged_key(address, row.key, context_.get_uptime());
   // The epoch's watermarks record the acknowledgement of a first copy.
   if (row.origin.epoch != 0) identities.save_acknowledged_id(address, row.origin);
-  delete_message(epoch, row);
+  const std::optional<MessageLocation> first = find_first_message(epoch.stream);
+  if (first && first->epoch == &epoch && first->row.sequence == row.sequence) {
+    delete_message(epoch, row);
+  } else {
+    delete_out_of_order(epoch, row);
+  }
+  // The sender keeps a retried message until its last copy is deleted.
+  for (Epoch* other : epochs_.get_stream_epochs(epoch.stream)) {
+    while (other->usage.inbox.count > 0) {
+      const auto copy = context_.store.find_retried_message(other->key, epoch.get_message_id(row));
+      if (!copy) break;
+      delete_out_of_order(*other, *copy);
+    }
+  }
+}
+
+void Inbox::delete_out_of_order(Epoch& epoch, const MessageRow& row) {
+  discard_message(epoch, row, {});
+  if (row.sequence > get_consumed_sequence(epoch)) insert_sequence(deleted_ranges_[epoch.id], row.sequence);
+}
+
+std::vector<SequenceRange> Inbox::find_deleted_ranges(Epoch& epoch) {
+  // Up to the forgotten sequence number, a missing row may have been skipped.
+  const std::uint64_t consumed_sequence = get_consumed_sequence(epoch);
+  std::vector<SequenceRange> other_ranges = epoch.inbound.skipped_ranges;
+  merge_ranges(other_ranges, {{0, consumed_sequence}});
+  std::uint64_t other_count = epoch.usage.inbox.count;
+  for (const SequenceRange& range : other_ranges) other_count += range.last + 1 - range.first;
+  if (other_count > epoch.resolved_sequence) return {};
+
+  epochs_.verify_messages(epoch);
+  std::vector<SequenceRange> held_ranges = {{0, epoch.inbound.forgotten_sequence}};
+  for (std::uint64_t sequence = 0; sequence < kMaxSequence;) {
+    const auto rows = context_.store.load_messages(epoch.key, {sequence + 1, kMaxSequence}, kMessageBatchCount);
+    for (const MessageRow& row : rows) append_range(held_ranges, {row.sequence, row.sequence});
+    sequence = rows.empty() ? kMaxSequence : rows.back().sequence;
+  }
+  append_range(held_ranges, {epoch.resolved_sequence + 1, kMaxSequence});
+  merge_ranges(other_ranges, std::move(held_ranges));
+  std::vector<SequenceRange> ranges;
+  for (std::size_t index = 1; index < other_ranges.size(); ++index) {
+    ranges.push_back({other_ranges[index - 1].last + 1, other_ranges[index].first - 1});
+  }
+  return ranges;
+}
+
+void Inbox::release_messages(Epoch& epoch, SequenceRange range) {
+  // Each deletion can change the marks of the next row, so the rows are read one by one.
+  for (auto rows = context_.store.load_messages(epoch.key, range, 1); !rows.empty();
+       rows = context_.store.load_messages(epoch.key, range, 1)) {
+    delete_out_of_order(epoch, rows.front());
+  }
 }
 
 void Inbox::acknowledge_absent_message(const std::string& stream, MessageId id) {
@@ -165,10 +225,12 @@ Result<Epoch*> Inbox::open_epoch(const EpochFrame& frame) {
     return &epoch;
   }
   const std::optional<Epoch> predecessor = epochs_.load_epoch(frame.predecessor.epoch);
-  // An unknown predecessor shows that this node has lost records, and not that the sender has.
+  // An unknown predecessor shows that this node has lost records, perhaps of a gap, and not that the sender has.
   epoch.inbound.marks.has_gap =
       previous && (predecessor || frame.predecessor.epoch == 0) &&
       (frame.predecessor.epoch != previous->id || frame.predecessor.sequence < previous->last_sequence);
+  epoch.inbound.marks.is_gap_unverified = frame.follows_recovery || (frame.predecessor.epoch != 0 && !predecessor);
+  epoch.inbound.marks.is_stream_start = !previous && frame.predecessor.epoch == 0;
   const std::uint64_t unseen_count =
       subtract_saturating(frame.predecessor.sequence, predecessor ? predecessor->resolved_sequence : 0);
   if (unseen_count > 0 && (frame.missing_count > 0 || !predecessor)) {
@@ -179,15 +241,25 @@ Result<Epoch*> Inbox::open_epoch(const EpochFrame& frame) {
 
 // This node has not seen, or no longer has a record of, some of the messages that the sender counts as missing.
 void Inbox::restore_marks(Epoch& epoch, std::uint64_t missing_count, bool are_marks_outdated) {
-  const StreamMarks marks = take_marks(epoch);
-  epoch.inbound.marks = {std::max(missing_count, are_marks_outdated ? 0 : marks.expired_count), marks.has_gap};
+  // An earlier epoch whose messages are still to come keeps its marks, and has been announced with its own count.
+  std::uint64_t first_key = 0;
+  for (const Epoch* earlier : epochs_.get_stream_epochs(epoch.stream)) {
+    const bool is_sending = earlier->inbound.is_announced && earlier->resolved_sequence < earlier->last_sequence;
+    if (earlier->key < epoch.key && is_sending) first_key = earlier->key + 1;
+  }
+  StreamMarks marks = take_marks(epoch, first_key);
+  marks.expired_count = std::max(missing_count, are_marks_outdated ? 0 : marks.expired_count);
+  // The message in between may have been a second copy, whose marks then waited on the disk that is lost.
+  if (are_marks_outdated && std::exchange(marks.is_stream_start, false)) marks.is_gap_unverified = true;
+  epoch.inbound.marks = marks;
 }
 
-StreamMarks Inbox::take_marks(const Epoch& epoch) {
-  StreamMarks marks = context_.store.take_pending_marks({epochs_.get_peer(), epoch.stream});
+StreamMarks Inbox::take_marks(const Epoch& epoch, std::uint64_t first_key) {
+  StreamMarks marks;
+  if (first_key == 0) marks = context_.store.take_pending_marks({epochs_.get_peer(), epoch.stream});
   for (Epoch* earlier : epochs_.get_stream_epochs(epoch.stream)) {
     if (earlier->key > epoch.key) break;
-    if (earlier->inbound.marks == StreamMarks{}) continue;
+    if (earlier->key < first_key || earlier->inbound.marks == StreamMarks{}) continue;
     marks += std::exchange(earlier->inbound.marks, {});
     epochs_.mark_modified(*earlier);
   }
@@ -216,7 +288,14 @@ Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
     progress.lost_sequence = std::max(progress.lost_sequence, frame.consumed_sequence);
   }
   while (epoch->usage.inbox.count > 0 && get_consumed_sequence(*epoch) < frame.consumed_sequence) {
-    epochs_.delete_message(*epoch, load_first_message(*epoch));
+    MessageRow row = load_first_message(*epoch);
+    if (encode_mark_flags(row.marks) == 0) {
+      epochs_.delete_message(*epoch, row);
+      continue;
+    }
+    // The reader has seen these marks only if the message was acknowledged, and it may have expired instead.
+    row.marks = {.is_gap_unverified = true};
+    discard_message(*epoch, row, {});
   }
   const bool is_behind = epoch->resolved_sequence < frame.consumed_sequence;
   if (is_behind || frame.last_sequence <= epoch->resolved_sequence) discard_partial_message(*epoch);
@@ -274,7 +353,7 @@ void Inbox::append_fragment(Epoch& epoch, ByteView bytes) {
   epochs_.mark_modified(epoch);
 }
 
-void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame) {
+void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame, bool is_age_unverified) {
   const StreamMarks marks = take_marks(epoch);
   // A wiped sender does not know that it has lost its keys.
   const bool may_be_lost_key = frame.key.name_hash != 0 && context_.get_uptime() < record_.gap_timeout;
@@ -284,9 +363,10 @@ void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame) {
                        .payload_key = epoch.inbound.partial.payload_key,
                        .size = epoch.inbound.partial.size,
                        .state = RowState::kReceived,
+                       .is_lifetime_unverified = is_age_unverified,
+                       .may_have_arrived = frame.may_have_arrived,
                        .posting_number = may_be_lost_key ? 0 : frame.posting_number,
-                       .expired_count = marks.expired_count,
-                       .follows_gap = marks.has_gap};
+                       .marks = marks};
   if (epoch.usage.inbox.count == 0) epoch.inbound.deleted_sequence = row.sequence - 1;
   set_partial_message(epoch, {});
   epochs_.insert_message(epoch, row);
@@ -294,6 +374,7 @@ void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame) {
     record_.last_retry = {epoch.id, row.sequence};
     context_.store.save_peer(epochs_.get_peer(), record_);
   }
+  if (row.origin.epoch != 0 && is_duplicate(epoch, row)) delete_out_of_order(epoch, row);
   if (row.origin.epoch != 0 || row.key.name_hash != 0) discard_duplicates(epoch.stream);
   readable_streams_.insert(epoch.stream);
   ++context_.counters.received.count;
@@ -354,7 +435,7 @@ bool Inbox::may_have_lost_first_copy(const std::string& stream, MessageId id) {
 }
 
 bool Inbox::may_be_in_lost_disk(const MessageRow& row) const {
-  if (!has_watermarks() || row.payload_key < context_.recovery_key) return true;
+  if (row.may_have_arrived || !has_watermarks() || row.payload_key < context_.recovery_key) return true;
   if (row.posting_number == 0) return may_have_lost_records();
   return row.posting_number <= (row.payload_key < record_.held_key ? record_.held_number : record_.uncertain_number);
 }
@@ -374,14 +455,13 @@ void Inbox::delete_message(Epoch& epoch, const MessageRow& row) {
 
 void Inbox::discard_message(Epoch& epoch, const MessageRow& row, StreamMarks marks) {
   delete_message(epoch, row);
-  marks += {row.expired_count, row.follows_gap};
+  marks += row.marks;
   for (Epoch* later : epochs_.get_stream_epochs(epoch.stream)) {
     if (later->key < epoch.key || later->usage.inbox.count == 0) continue;
     const auto rows = context_.store.load_messages(later->key, {later == &epoch ? row.sequence : 0, kMaxSequence}, 1);
     if (rows.empty()) continue;
     MessageRow new_row = rows.front();
-    new_row.expired_count += marks.expired_count;
-    new_row.follows_gap |= marks.has_gap;
+    new_row.marks += marks;
     return epochs_.replace_message(*later, rows.front(), new_row);
   }
   epoch.inbound.marks += marks;

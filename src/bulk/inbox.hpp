@@ -45,6 +45,11 @@ class Inbox {
   // Up to the result, every message has been acknowledged or skipped.
   std::uint64_t get_consumed_sequence(Epoch& epoch);
 
+  // The sequence numbers above the consumed one that have been acknowledged. Reads all rows if there are any.
+  std::vector<SequenceRange> find_deleted_ranges(Epoch& epoch);
+  // Deletes the messages that the sender knows to have been acknowledged out of order.
+  void release_messages(Epoch& epoch, SequenceRange range);
+
   // Creates the epoch if it is new, and discards what the sender knows to have been consumed.
   Result<Epoch*> apply_watermarks(const EpochFrame& frame);
 
@@ -52,7 +57,7 @@ class Inbox {
   void begin_message(Epoch& epoch, std::uint64_t size);
   void set_partial_timeout(Epoch& epoch, Duration remaining_lifetime);
   void append_fragment(Epoch& epoch, ByteView bytes);
-  void commit_message(Epoch& epoch, const BeginFrame& frame);
+  void commit_message(Epoch& epoch, const BeginFrame& frame, bool is_age_unverified);
   void discard_partial_message(Epoch& epoch);
   Result<> skip_messages(Epoch& epoch, const SkipFrame& frame);
 
@@ -67,6 +72,10 @@ class Inbox {
   std::set<std::uint64_t> take_consumed_epochs() { return std::exchange(consumed_ids_, {}); }
   // The lowest sequence number that has been purged since the last call, by epoch id.
   std::map<std::uint64_t, std::uint64_t> take_purged_sequences() { return std::exchange(purged_sequences_, {}); }
+  // The sequence numbers that have been acknowledged out of order since the last call, by epoch id.
+  std::map<std::uint64_t, std::vector<SequenceRange>> take_deleted_ranges() {
+    return std::exchange(deleted_ranges_, {});
+  }
 
  private:
   // What the epoch of an id records about the first copy of its message.
@@ -84,10 +93,13 @@ class Inbox {
   MessageRow load_first_message(Epoch& epoch);
   Result<Epoch*> open_epoch(const EpochFrame& frame);
   void restore_marks(Epoch& epoch, std::uint64_t missing_count, bool are_marks_outdated);
-  // Takes the unreported marks of `epoch` and of the stream's earlier epochs.
-  StreamMarks take_marks(const Epoch& epoch);
+  // Takes the unreported marks of `epoch` and of the stream's earlier epochs. A `first_key` above 0 leaves out the
+  // epochs below that key, and the finished ones.
+  StreamMarks take_marks(const Epoch& epoch, std::uint64_t first_key = 0);
   // Deletes a message that the reader does not get, and passes its marks and `marks` to the stream's next message.
   void discard_message(Epoch& epoch, const MessageRow& row, StreamMarks marks);
+  // For an acknowledged message that is not the first of its stream, so the reader has not seen its marks.
+  void delete_out_of_order(Epoch& epoch, const MessageRow& row);
   void set_partial_message(Epoch& epoch, PartialMessage partial);
 
   StoreContext& context_;
@@ -95,10 +107,12 @@ class Inbox {
   PeerRecord record_;
   TimePoint catch_up_timeout_ = kNever;
   bool has_timed_out_ = false;
+  bool has_store_id_ = true;        // The peer's store has one. A read-only store that has never committed has none.
   std::uint64_t new_store_id_ = 0;  // The peer's, if it has changed. It is saved with that store's posting number.
   std::uint64_t partial_cost_ = 0;
   TimePoint partial_timeout_ = kNever;  // No partial message has an earlier one.
   std::map<std::uint64_t, std::uint64_t> purged_sequences_;
+  std::map<std::uint64_t, std::vector<SequenceRange>> deleted_ranges_;
   std::set<std::string> readable_streams_;
   std::set<std::uint64_t> consumed_ids_;
 };

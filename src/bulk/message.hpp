@@ -79,6 +79,8 @@ struct MessageInfo {
   bool is_damaged = false;        // Its payload was lost to disk damage, so it cannot be sent or retried.
   std::uint64_t size = 0;         // 0 once acknowledged.
   Duration remaining_lifetime{};  // 0 unless stored.
+  // Only a wall clock has measured a time without power, so remaining_lifetime may be wrong, or the expiry early.
+  bool is_lifetime_unverified = false;
 };
 
 struct InboxMessage {
@@ -88,6 +90,11 @@ struct InboxMessage {
   bool follows_gap = false;         // A disk was lost, so messages before this one may be missing.
   // This node cannot prove that its disk is current, and the application may have acknowledged the message before.
   bool is_possible_repeat = false;
+  // Messages before this one, and their keys, may be lost: the sender has started without proof that its disk is
+  // current, or this node has lost its records of the stream.
+  bool is_gap_unverified = false;
+  bool is_stream_start = false;    // Neither node has a record of an earlier message, or of its key.
+  bool is_age_unverified = false;  // The sender cannot prove that the message arrived within its lifetime.
 };
 
 // Whether a read waits until the peer has confirmed that the inbox is not an old copy.

@@ -31,6 +31,12 @@ void merge_outboxes(std::vector<StoredEpoch>& epochs, const std::string& spare_n
   }
 }
 
+HeaderOrigin get_origin(const std::optional<StoreHeader>& header) {
+  if (!header) return HeaderOrigin::kNone;
+  if (header->recovery_key == 0 && header->wall_time != kUnknownWallTime) return HeaderOrigin::kFormat1;
+  return header->commit_number == 0 ? HeaderOrigin::kRepair : HeaderOrigin::kCommit;
+}
+
 }  // namespace
 
 OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironment& environment,
@@ -55,11 +61,13 @@ OpenStore::OpenStore(Volume& volume, ChannelBuffers& buffers, const BulkEnvironm
     context_.history = header->history;
     commit_number_ = header->commit_number;
   }
-  // The header is ahead of the counter if the daemon stopped between the two, before it confirmed that commit.
-  const bool is_current = header && header->boot_id == environment.boot_id && retained_state.commit_number &&
-                          header->commit_number >= *retained_state.commit_number;
+  RecoveryEvidence evidence = collect_evidence(header);
+  const bool is_current = classify_recovery(evidence).is_current;
   restore_epochs(peers, is_current);
-  if (!is_current) begin_recovery(header.value_or(StoreHeader{}));
+  if (!is_current) {
+    evidence.lacks_messages = detect_lost_messages();
+    begin_recovery(classify_recovery(evidence));
+  }
   set_peers(peers);
 }
 
@@ -77,7 +85,7 @@ bool OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
   std::unordered_map<PeerId, PeerEndpoint*> peers_by_id;
   for (const BulkPeer& peer : peers) peers_by_id[peer.id] = &open_peer(peer.name);
   for (const auto& [id, peer] : peers_by_id_) {
-    if (!peers_by_id.contains(id)) peer->set_id(std::nullopt);
+    if (!peers_by_id.contains(id) || peers_by_id.at(id) != peer) peer->set_id(std::nullopt);
   }
   for (const auto& [id, peer] : peers_by_id) {
     if (peer->get_id() != id) peer->set_id(id);
@@ -260,22 +268,23 @@ void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers, bool is_curre
   }
 }
 
+RecoveryEvidence OpenStore::collect_evidence(const std::optional<StoreHeader>& header) const {
+  return {.origin = get_origin(header),
+          .is_same_boot = header && header->boot_id == environment_.boot_id,
+          .commit_number = header ? header->commit_number : 0,
+          .last_commit_number = retained_state_.commit_number,
+          .has_stop_record = header && retained_state_.stop_record == get_commit_hash(*header),
+          .is_restored = run_marker_.is_restored(),
+          .has_commit_mark = run_marker_.has_commit_mark(),
+          .has_committed = retained_state_.has_committed};
+}
+
 // The store may be an old copy, so every inbox closes until its peer answers.
-void OpenStore::begin_recovery(const StoreHeader& header) {
+void OpenStore::begin_recovery(const RecoveryDecision& decision) {
   context_.recovery_key = context_.next_key++;
   StoreHistory& history = context_.history;
-  // Format 1 has no stop record, so its last commit must be of this boot.
-  const bool is_upgrade = header.recovery_key == 0 && header.boot_id == environment_.boot_id;
-  if (retained_state_.commit_number || !(is_upgrade || retained_state_.stop_record == get_commit_hash(header))) {
-    history.trusted_key = context_.recovery_key;
-  }
-  const bool has_new_loss = detect_lost_messages();
-  // The counter names a commit that the store lacks.
-  const bool lacks_commit = retained_state_.commit_number && (has_new_loss || !retained_state_.has_committed);
-  // A new store and one of format 1 have no number. Neither has a repaired one, which counts its own losses.
-  const bool precedes_first_commit = header.recovery_key == 0 && header.wall_time != kUnknownWallTime;
-  if (precedes_first_commit ? lacks_commit || run_marker_.has_commit_mark()
-                            : header.commit_number != 0 && (lacks_commit || run_marker_.is_restored())) {
+  if (!decision.is_trusted) history.trusted_key = context_.recovery_key;
+  if (decision.is_rollback) {
     history.rollback_key = context_.recovery_key;
     history.rollback_uptime = context_.get_uptime();
   }
@@ -305,9 +314,9 @@ bool OpenStore::detect_lost_messages() {
   }
   bool has_new_loss = false;
   for (const auto& [name, watermarks] : retained_state_.watermarks) {
-    for (const auto& [id, count] : watermarks.undelivered_counts) {
+    for (const auto& [id, epoch] : watermarks.epochs) {
       MissingMessages& messages =
-          missing_messages_.emplace_back(MissingMessages{id, watermarks.epochs.at(id).last_sequence, count});
+          missing_messages_.emplace_back(MissingMessages{id, epoch.frame.last_sequence, epoch.undelivered_count});
       remove_held_messages(messages);
       lost_count += messages.count;
       has_new_loss |= messages.count > 0;

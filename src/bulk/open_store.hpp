@@ -5,6 +5,7 @@
 #include "bulk/disk_manager.hpp"
 #include "bulk/peer_endpoint.hpp"
 #include "bulk/peer_names.hpp"
+#include "bulk/recovery.hpp"
 #include "bulk/run_marker.hpp"
 
 namespace kestrel {
@@ -64,7 +65,9 @@ class OpenStore {
   PeerEndpoint& open_peer(const std::string& name);
   void restore_clock(const std::optional<StoreHeader>& header);
   void restore_epochs(const std::vector<BulkPeer>& peers, bool is_current);
-  void begin_recovery(const StoreHeader& header);
+  // Leaves out RecoveryEvidence::lacks_messages, which needs the epochs.
+  [[nodiscard]] RecoveryEvidence collect_evidence(const std::optional<StoreHeader>& header) const;
+  void begin_recovery(const RecoveryDecision& decision);
   // Updates the count of lost messages. Returns whether any are newly missing.
   bool detect_lost_messages();
   void retain_committed_state();

@@ -74,8 +74,10 @@ MessageInfo describe_message(const StoreContext& context, PeerEndpoint& peer, co
              (row.state == RowState::kExpired && row.expiry_time > context.get_store_time())) {
     info.remaining_lifetime =
         std::max(row.expiry_time - epoch.outbound.deferred_downtime - context.get_store_time(), {});
+    info.is_lifetime_unverified = peer.get_outbox().get_clock().is_lifetime_unverified(epoch);
   } else {
     info.state = MessageState::kExpired;
+    info.is_lifetime_unverified = row.is_lifetime_unverified;
     // Only the peer knows of a retry that an old copy lacks.
     info.may_have_arrived = peer.get_outbox().may_have_arrived(epoch, row) ||
                             (row.payload_key < context.history.trusted_key && peer.get_inbox().may_be_old_copy());
@@ -356,6 +358,32 @@ BulkResult<ScanProgress> purge_messages(OpenStore& store, const MessageFilter& f
     }
     return progress;
   });
+}
+
+BulkResult<std::uint64_t> redirect_messages(OpenStore& store, const std::string& source_name,
+                                            const std::string& target_name) {
+  const auto source = find_peer(store, source_name);
+  if (!source) return tl::unexpected(source.error());
+  const auto target = find_peer(store, target_name);
+  if (!target) return tl::unexpected(target.error());
+  if ((*source)->get_id()) {
+    return make_bulk_error(BulkErrorCode::kInvalidArgument,
+                           "the peer \"{}\" is configured and may still receive its messages; remove it first",
+                           source_name);
+  }
+  if (!(*target)->get_id()) {
+    return make_bulk_error(BulkErrorCode::kUnknownPeer, "the peer \"{}\" is no longer configured", target_name);
+  }
+  const std::uint64_t message_count = count_messages((*source)->get_epochs(Mailbox::kOutbox).get_usage());
+  store.mark_active(**source);
+  store.mark_active(**target);
+  if (!(*target)->adopt_messages(**source)) {
+    return make_bulk_error(
+        BulkErrorCode::kStorageFull,
+        "the outboxes for {} and {} together have too many streams with messages; deliver or purge some", source_name,
+        target_name);
+  }
+  return message_count;
 }
 
 }  // namespace kestrel::bulk_operations

@@ -17,5 +17,7 @@ BulkResult<std::vector<BulkStreamStatus>> list_streams(OpenStore& store, const s
 BulkResult<MessagePage> list_messages(OpenStore& store, const MessageFilter& filter, ScanCursor cursor);
 BulkResult<ScanProgress> retry_messages(OpenStore& store, const MessageFilter& filter, ScanCursor cursor);
 BulkResult<ScanProgress> purge_messages(OpenStore& store, const MessageFilter& filter, ScanCursor cursor);
+BulkResult<std::uint64_t> redirect_messages(OpenStore& store, const std::string& source_name,
+                                            const std::string& target_name);
 
 }  // namespace kestrel::bulk_operations

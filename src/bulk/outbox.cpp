@@ -8,19 +8,20 @@ constexpr std::size_t kKeptEpochCount = 256;
 // A retry opens an epoch before it has emptied the old one, so it must be able to pass the limit.
 constexpr std::size_t kMaxRetryEpochCount = kMaxOutboundEpochCount + 256;
 constexpr Duration kMinExpiryInterval = 1s;
-// A commit rewrites the unacknowledged ranges of each epoch that it changes, so one with this many takes no more
+// A commit rewrites the ranges of each epoch that it changes, so one with this many takes no more
 // messages.
 constexpr std::size_t kMaxCurrentRangeCount = 256;
 
 }  // namespace
 
 EpochFrame make_epoch_frame(const Epoch& epoch) {
-  return {epoch.id,
-          epoch.last_sequence,
-          epoch.resolved_sequence,
-          epoch.outbound.consumed_sequence,
-          epoch.outbound.predecessor,
-          epoch.stream};
+  return {.epoch = epoch.id,
+          .last_sequence = epoch.last_sequence,
+          .resolved_sequence = epoch.resolved_sequence,
+          .consumed_sequence = epoch.outbound.consumed_sequence,
+          .predecessor = epoch.outbound.predecessor,
+          .stream = epoch.stream,
+          .follows_recovery = epoch.outbound.follows_recovery};
 }
 
 void Outbox::restore_epoch(Epoch epoch) {
@@ -52,11 +53,13 @@ void Outbox::apply_peer_clock(const PeerClockReading& reading) {
     for (const auto& [stream, epochs] : epochs_.get_streams()) {
       for (Epoch* epoch : epochs) {
         if (count_messages(epoch->usage) == 0) continue;
-        const Duration error = clock_.measure_downtime_error(*epoch, reading);
+        const auto [error, bounds] = clock_.measure_downtime(*epoch, reading);
+        epoch->outbound.downtime_bounds = bounds;
+        epoch->outbound.wall_offset.reset();
         epoch->outbound.downtime_error += error;
         epoch->outbound.deferred_downtime = {};
         context_.store.set_expiry_offset(epoch->key, epoch->outbound.downtime_error);
-        const bool has_changed = std::exchange(epoch->outbound.wall_offset, std::nullopt) || error != Duration{};
+        const bool has_changed = std::exchange(epoch->outbound.start_downtime, context_.downtime) != context_.downtime;
         if (has_changed && !context_.is_read_only) epochs_.mark_modified(*epoch);
       }
     }
@@ -102,13 +105,73 @@ void Outbox::purge_message(Epoch& epoch, const MessageRow& row) {
   epochs_.delete_message(epoch, row);
 }
 
+bool Outbox::adopt_messages(Outbox& source) {
+  for (Outbox* outbox : {this, &source}) outbox->epochs_.evict_epochs(0, [](const Epoch&) { return true; });
+  if (epochs_.get_epoch_count() + source.epochs_.get_epoch_count() > kMaxRetryEpochCount) return false;
+
+  const std::string& source_peer = source.epochs_.get_peer();
+  context_.store.get_identities().move_posted_keys(source_peer, epochs_.get_peer());
+  context_.store.move_finished_epochs(source_peer, epochs_.get_peer(),
+                                      [](Epoch& epoch) { epoch.outbound.redirected_sequence = epoch.last_sequence; });
+  if (source.rollback_.posting_number > rollback_.posting_number) {
+    rollback_.posting_number = source.rollback_.posting_number;
+    context_.store.save_rollback(epochs_.get_peer(), rollback_);
+  }
+  const std::uint64_t sent_number = std::max(sent_number_, source.sent_number_);
+  std::set<std::uint64_t> adopted_ids;
+  for (Epoch& epoch : source.epochs_.extract_epochs()) {
+    source.clock_.release_epoch(epoch);
+    epoch.outbound.redirected_sequence = epoch.outbound.sent_sequence;
+    adopted_ids.insert(epoch.id);
+    restore_epoch(std::move(epoch));
+  }
+  sent_number_ = sent_number;
+  link_epochs(adopted_ids);
+  return true;
+}
+
+void Outbox::link_epochs(const std::set<std::uint64_t>& adopted_ids) {
+  for (const auto& [stream, epochs] : epochs_.get_streams()) {
+    const Epoch* previous = nullptr;
+    for (Epoch* epoch : epochs) {
+      OutboundProgress& progress = epoch->outbound;
+      if (previous != nullptr && adopted_ids.contains(previous->id) != adopted_ids.contains(epoch->id) &&
+          progress.predecessor != kLostPredecessor) {
+        progress.predecessor = {previous->id, previous->last_sequence};
+      }
+      // The receiver orders epochs by their first announcement, so only a new epoch is sure to follow all of these.
+      progress.is_current = false;
+      progress.is_copy_outdated = true;
+      epochs_.mark_modified(*epoch);
+      previous = epoch;
+    }
+  }
+}
+
 std::uint64_t Outbox::release_message(Epoch& epoch, std::uint64_t sequence) {
+  if (contains_sequence(epoch.outbound.released_ranges, sequence)) {
+    remove_sequence(epoch.outbound.released_ranges, sequence);
+    // It is not missing, and has not reported the missing messages before it to the reader.
+    ++epoch.outbound.acknowledged_sequence;
+    return 0;
+  }
   const auto row = epochs_.find_message(epoch, sequence);
   if (!row) return 0;
   set_acknowledged(epoch.get_message_id(*row), row->state == RowState::kDelivered);
   if (row->state != RowState::kDelivered) return 0;
   epochs_.delete_message(epoch, *row);
   epoch.outbound.acknowledged_sequence = sequence;
+  return row->size;
+}
+
+std::uint64_t Outbox::release_out_of_order(Epoch& epoch, std::uint64_t sequence) {
+  const auto row = epochs_.find_message(epoch, sequence);
+  if (!row || row->state != RowState::kDelivered) return 0;
+  set_acknowledged(epoch.get_message_id(*row), true);
+  epochs_.delete_message(epoch, *row);
+  insert_sequence(epoch.outbound.released_ranges, sequence);
+  epoch.outbound.is_copy_outdated = true;
+  epoch.outbound.is_current &= epoch.outbound.released_ranges.size() < kMaxCurrentRangeCount;
   return row->size;
 }
 
@@ -186,10 +249,28 @@ bool Outbox::may_have_arrived(const Epoch& epoch, const MessageRow& row) {
          (row.state != RowState::kExpired && row.sequence <= epoch.outbound.sent_sequence);
 }
 
+bool Outbox::may_have_reached_other_peer(const Epoch& epoch, const MessageRow& row) {
+  if (row.sequence <= epoch.outbound.redirected_sequence) return true;
+  const std::optional<Epoch> origin = row.origin.epoch == 0 ? std::nullopt : epochs_.load_epoch(row.origin.epoch);
+  return origin && row.origin.sequence <= origin->outbound.redirected_sequence;
+}
+
 bool Outbox::is_first_copy_pending(const MessageRow& row) {
   const std::optional<Epoch> origin = row.origin.epoch == 0 ? std::nullopt : epochs_.load_epoch(row.origin.epoch);
   return origin && row.origin.sequence > origin->resolved_sequence &&
          (row.origin.sequence <= origin->outbound.sent_sequence || epochs_.find_epoch(origin->id) == nullptr);
+}
+
+std::vector<Epoch> Outbox::load_unconfirmed_predecessors(const Epoch& epoch) {
+  std::vector<Epoch> predecessors;
+  std::uint64_t id = epoch.resolved_sequence == 0 ? epoch.outbound.predecessor.epoch : 0;
+  while (id != 0 && epochs_.find_epoch(id) == nullptr && predecessors.size() < kMaxOutboundEpochCount) {
+    std::optional<Epoch> previous = epochs_.load_epoch(id);
+    if (!previous || previous->resolved_sequence > 0) break;
+    id = predecessors.emplace_back(std::move(*previous)).outbound.predecessor.epoch;
+  }
+  std::ranges::reverse(predecessors);
+  return predecessors;
 }
 
 std::uint64_t Outbox::count_missing_messages(const Epoch& epoch) {
@@ -223,9 +304,15 @@ void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arr
   MessageRow new_row = row;
   new_row.state = RowState::kExpired;
   new_row.may_have_arrived |= may_have_arrived || row.state == RowState::kDelivered;
+  if (row.state == RowState::kStored || row.state == RowState::kDelivered) {
+    // A read-only store can have skipped it in an earlier boot, by a downtime that it could not record.
+    const bool is_early = !keeps_lifetime && row.expiry_time > context_.get_store_time();
+    new_row.is_lifetime_unverified =
+        is_early ? clock_.is_lifetime_unverified(epoch) : clock_.is_expiry_unverified(epoch, row.expiry_time);
+    ++context_.counters.outbox_expired_count;
+  }
   if (!keeps_lifetime) new_row.expiry_time = std::min(row.expiry_time, context_.get_store_time());
   epochs_.replace_message(epoch, row, new_row);
-  if (row.state == RowState::kStored || row.state == RowState::kDelivered) ++context_.counters.outbox_expired_count;
   // Format 1 left a pending retry at its first position, which the receiver may have skipped.
   if (row.state == RowState::kRetryPending) retry_message(epoch, new_row);
 }
@@ -275,6 +362,7 @@ MessageRow Outbox::expire_message(Epoch& epoch, const MessageRow& row) {
   if (row.state != RowState::kStored || row.expiry_time > context_.get_store_time()) return row;
   MessageRow new_row = row;
   new_row.state = RowState::kOverdue;
+  new_row.is_lifetime_unverified = clock_.is_expiry_unverified(epoch, row.expiry_time);
   epochs_.replace_message(epoch, row, new_row);
   ++context_.counters.outbox_expired_count;
   return new_row;
@@ -336,6 +424,7 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
   epoch.outbound.is_current = epoch.outbound.has_complete_ranges = true;
   unsaved_sent_sequences_[id] = 0;
   epoch.outbound.predecessor = predecessor;
+  epoch.outbound.follows_recovery = previous && context_.may_have_lost_posts_after(previous->key);
   epoch.outbound.start_downtime = context_.downtime;
   context_.store.save_epoch_copy(epochs_.get_peer(), epoch);
   return &epoch;
@@ -344,6 +433,7 @@ Epoch* Outbox::open_current_epoch(const std::string& stream, std::size_t max_cou
 void Outbox::append_row(Epoch& epoch, MessageRow row) {
   row.sequence = ++epoch.last_sequence;
   row.state = RowState::kStored;
+  row.is_lifetime_unverified = false;
   row.expiry_time = epoch.outbound.last_expiry_time = context_.get_store_time() + context_.settings.lifetime;
   epochs_.insert_message(epoch, row);
   expiry_timeout_ = std::min(expiry_timeout_, context_.now + context_.settings.lifetime);

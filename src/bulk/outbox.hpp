@@ -35,8 +35,13 @@ class Outbox {
   // Returns false if it needs a new epoch and there are too many.
   bool retry_message(Epoch& epoch, const MessageRow& row);
   void purge_message(Epoch& epoch, const MessageRow& row);
+  // Takes over all epochs and keys of `source`. Returns false, and moves nothing, if there would be too many epochs. No
+  // session of either outbox may exist.
+  bool adopt_messages(Outbox& source);
   // The receiver has consumed `sequence`. Deletes its message if that is delivered, and returns the deleted bytes.
   std::uint64_t release_message(Epoch& epoch, std::uint64_t sequence);
+  // The same for a message above the consumed sequence number.
+  std::uint64_t release_out_of_order(Epoch& epoch, std::uint64_t sequence);
   // Once the disk has space, saves the wall offsets of the restored epochs, and completes their unacknowledged ranges.
   void complete_restored_epochs();
   // Whether a message to a further stream would be refused.
@@ -50,6 +55,10 @@ class Outbox {
   void detect_lost_retry(MessageId position);
   // Whether any copy of a message that is not known to be delivered may have reached the receiver.
   bool may_have_arrived(const Epoch& epoch, const MessageRow& row);
+  // Whether a copy of the message may have been sent before a redirect.
+  bool may_have_reached_other_peer(const Epoch& epoch, const MessageRow& row);
+  // The finished epochs directly before `epoch` of which the receiver may never have heard, oldest first.
+  std::vector<Epoch> load_unconfirmed_predecessors(const Epoch& epoch);
   // Returns EpochFrame::missing_count.
   std::uint64_t count_missing_messages(const Epoch& epoch);
 
@@ -90,6 +99,8 @@ class Outbox {
   Epoch* open_current_epoch(const std::string& stream, std::size_t max_count);
   // Updates the unacknowledged ranges of the epoch of `id`, also if it is finished.
   void set_acknowledged(MessageId id, bool is_acknowledged);
+  // Makes each epoch follow the one before it in its stream, if exactly one of the two is in `adopted_ids`.
+  void link_epochs(const std::set<std::uint64_t>& adopted_ids);
   void append_row(Epoch& epoch, MessageRow row);
 
   StoreContext& context_;

@@ -33,21 +33,51 @@ std::optional<Duration> PeerClock::find_wall_offset(const Epoch& epoch) const {
   return *context_.initial_wall_offset + context_.downtime - downtime;
 }
 
-Duration PeerClock::measure_downtime_error(const Epoch& epoch, const PeerClockReading& reading) const {
+DowntimeBounds PeerClock::get_bounds_until(const Epoch& epoch, Duration downtime) {
+  DowntimeBounds bounds = epoch.outbound.downtime_bounds;
+  if (downtime > epoch.outbound.start_downtime) {
+    // An earlier version has corrected the downtime without recording how.
+    const Duration correction = std::max(-epoch.outbound.downtime_error, {});
+    bounds += {downtime - epoch.outbound.start_downtime + correction, DowntimeBounds::kUnbounded};
+  }
+  return bounds;
+}
+
+DowntimeBounds PeerClock::get_bounds(const Epoch& epoch) const { return get_bounds_until(epoch, context_.downtime); }
+
+bool PeerClock::is_lifetime_unverified(const Epoch& epoch) const {
+  const DowntimeBounds bounds = get_bounds(epoch);
+  return std::max(bounds.max_overstatement, bounds.max_understatement) > get_tolerance(context_.settings.lifetime);
+}
+
+bool PeerClock::is_expiry_unverified(const Epoch& epoch, Duration expiry_time) const {
+  const Duration overstatement = get_bounds(epoch).max_overstatement - epoch.outbound.deferred_downtime;
+  return std::min(overstatement, expiry_time + overstatement - context_.get_store_time()) >
+         get_tolerance(context_.settings.lifetime);
+}
+
+DowntimeMeasurement PeerClock::measure_downtime(const Epoch& epoch, const PeerClockReading& reading) const {
   const Duration counted_downtime = get_counted_downtime(epoch);
-  if (counted_downtime == Duration{}) return {};
+  DowntimeBounds bounds = get_bounds_until(epoch, record_.downtime);
+  if (counted_downtime == Duration{}) return {.bounds = bounds};
   const PeerClockRecord record = make_record(reading);
   Duration downtime = read_wall_clocks(epoch, record.wall_offsets.value());
   const Duration elapsed = record.peer_time - record_.peer_time;
   const Duration total_downtime = elapsed - (record.uptime - record_.uptime);
   const Duration tolerance = get_tolerance(elapsed);
+  Duration min_downtime{};
+  Duration max_downtime = DowntimeBounds::kUnbounded;
   // Otherwise the peer has rebooted, or its monotonic clock has stopped for a time.
   if (record.boot_hash == record_.boot_hash && total_downtime >= -tolerance) {
     // For an epoch of a later boot than the last reading, the total is only an upper bound.
     const bool is_understated = downtime < total_downtime - tolerance && !is_from_later_boot(epoch);
     if (is_understated || downtime > total_downtime + tolerance) downtime = total_downtime;
+    max_downtime = total_downtime;
+    if (!is_from_later_boot(epoch)) min_downtime = total_downtime;
   }
-  return counted_downtime - std::max(downtime, {});
+  downtime = std::max(downtime, {});
+  bounds += {std::max(downtime - min_downtime, {}), std::max(max_downtime - downtime, {})};
+  return {counted_downtime - downtime, bounds};
 }
 
 Duration PeerClock::read_wall_clocks(const Epoch& epoch, const WallOffsets& offsets) const {
@@ -64,6 +94,11 @@ Duration PeerClock::read_wall_clocks(const Epoch& epoch, const WallOffsets& offs
   const Duration peer_offset = record_.wall_offsets ? record_.wall_offsets->peer : kUnknownOffset;
   const Duration missed_downtime = offsets.local - std::max(start_offset, peer_offset);
   return missed_downtime > downtime + get_tolerance({}) ? missed_downtime : downtime;
+}
+
+void PeerClock::release_epoch(Epoch& epoch) const {
+  epoch.outbound.downtime_bounds = get_bounds_until(epoch, record_.downtime);
+  epoch.outbound.start_downtime = std::max(epoch.outbound.start_downtime, record_.downtime);
 }
 
 void PeerClock::record_reading(const PeerClockReading& reading) {

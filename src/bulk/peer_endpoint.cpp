@@ -67,6 +67,11 @@ bool PeerEndpoint::is_measuring_rate(bool counts_unqueued_messages) {
          (channel.output_bytes > 0 || (counts_unqueued_messages && has_unqueued_messages));
 }
 
+bool PeerEndpoint::adopt_messages(PeerEndpoint& source) {
+  if (session_) reset_session();
+  return outbox_.adopt_messages(source.outbox_);
+}
+
 void PeerEndpoint::restore_epoch(Mailbox mailbox, Epoch epoch) {
   if (mailbox == Mailbox::kOutbox) {
     outbox_.restore_epoch(std::move(epoch));
@@ -110,11 +115,10 @@ void PeerEndpoint::copy_watermarks(OutboxWatermarks& watermarks) {
   inbox_.get_epochs().take_changed_epochs();
   for (const std::uint64_t id : outbox_.get_epochs().take_changed_epochs()) {
     if (const Epoch* epoch = outbox_.get_epochs().find_epoch(id)) {
-      watermarks.epochs[id] = make_epoch_frame(*epoch);
-      watermarks.undelivered_counts[id] = epoch->usage.stored.count + epoch->usage.expired.count;
+      watermarks.epochs[id] = {make_epoch_frame(*epoch), epoch->outbound.released_ranges,
+                               epoch->usage.stored.count + epoch->usage.expired.count};
     } else {
       watermarks.epochs.erase(id);
-      watermarks.undelivered_counts.erase(id);
     }
   }
 }
@@ -199,7 +203,8 @@ Result<> PeerEndpoint::handle_frame(const BulkFrame& frame, TimePoint peer_time)
           return session.sender.handle_frame(fields.get_credit());
         } else if constexpr (std::is_same_v<Frame, ClockFrame>) {
           session.has_received_clock_query |= fields.is_query;
-        } else if constexpr (std::is_same_v<Frame, AckFrame> || std::is_same_v<Frame, CreditFrame>) {
+        } else if constexpr (std::is_same_v<Frame, AckFrame> || std::is_same_v<Frame, DeletedFrame> ||
+                             std::is_same_v<Frame, CreditFrame>) {
           return session.sender.handle_frame(fields);
         } else if (context_.is_read_only) {
           // The session ends before the store can write again, and the peer then repeats the other frames.

@@ -26,6 +26,9 @@ class PeerEndpoint {
   // As BulkCore::is_measuring_rate. The first true result starts the timeout of the measurement.
   bool is_measuring_rate(bool counts_unqueued_messages);
 
+  // As Outbox::adopt_messages. `source` must not be configured.
+  bool adopt_messages(PeerEndpoint& source);
+
   void restore_epoch(Mailbox mailbox, Epoch epoch);
 
   // Inside the transaction: handles up to `max_input_bytes` and the timers, and saves the epochs.

@@ -17,11 +17,14 @@ constexpr std::size_t kMaxBufferedBytes = 4 * kMaxChunkBytes;
 // The peer is told of a larger step of the wall clock.
 constexpr Duration kMinClockStep = 2s;
 
+bool is_unannounced(const Epoch& epoch) { return !epoch.inbound.is_announced; }
+
 }  // namespace
 
 BulkReceiver::BulkReceiver(StoreContext& context, Inbox& inbox) : context_(context), inbox_(inbox) {
   for (const auto& [stream, epochs] : inbox_.get_epochs().get_streams()) {
-    for (const Epoch* epoch : epochs) {
+    for (Epoch* epoch : epochs) {
+      epoch->inbound.is_announced = false;
       if (epoch->usage.inbox.count > 0) unacknowledged_ids_.insert(epoch->id);
     }
   }
@@ -34,9 +37,9 @@ Result<> BulkReceiver::handle_frame(const EpochFrame& frame) {
       return is_unannounced(epoch) && epoch.inbound.partial.payload_key == 0;
     });
   }
-  return inbox_.apply_watermarks(frame).map([&](const Epoch* epoch) {
+  return inbox_.apply_watermarks(frame).map([&](Epoch* epoch) {
     Reception& reception = receptions_[epoch->id];
-    reception.is_announced = true;
+    epoch->inbound.is_announced = true;
     if (reception.message && reception.message->sequence <= epoch->resolved_sequence) end_message(reception);
     unacknowledged_ids_.insert(epoch->id);
   });
@@ -47,9 +50,17 @@ Result<> BulkReceiver::handle_frame(const ForgetFrame& frame) {
   if (epoch == nullptr) return {};
   end_message(receptions_[frame.epoch]);
   receptions_.erase(frame.epoch);
+  epoch->inbound.is_announced = false;
   unacknowledged_ids_.erase(frame.epoch);
   inbox_.discard_partial_message(*epoch);
   if (epoch->usage.inbox.count == 0) inbox_.get_epochs().finish_epoch(*epoch);
+  return {};
+}
+
+Result<> BulkReceiver::handle_frame(const ReleasedFrame& frame) {
+  Epoch* epoch = inbox_.get_epochs().find_epoch(frame.epoch);
+  if (epoch == nullptr) return make_error("epoch {:016x} has not been announced", frame.epoch);
+  for (const SequenceRange& range : frame.ranges) inbox_.release_messages(*epoch, range);
   return {};
 }
 
@@ -109,11 +120,14 @@ Result<> BulkReceiver::handle_frame(const DataFrame& frame, TimePoint peer_time)
     const BeginFrame complete = *message;
     end_message(reception);
     unacknowledged_ids_.insert(epoch->id);
-    if (is_discarded ||
-        (complete.expiry_ms != 0 && peer_time.time_since_epoch() >= std::chrono::milliseconds(complete.expiry_ms))) {
+    const auto is_past = [&](std::uint64_t time_ms) {
+      return complete.expiry_ms != 0 && peer_time.time_since_epoch() >= std::chrono::milliseconds(time_ms);
+    };
+    if (is_discarded || is_past(complete.expiry_ms)) {
       return inbox_.skip_messages(*epoch, {complete.sequence, complete.origin.epoch != 0 ? 1U : 0U});
     }
-    inbox_.commit_message(*epoch, complete);
+    inbox_.commit_message(*epoch, complete,
+                          is_past(subtract_saturating(complete.expiry_ms, complete.expiry_uncertainty_ms)));
     return {};
   });
 }
@@ -129,18 +143,13 @@ Result<> BulkReceiver::handle_frame(const SkipFrame& frame) {
   });
 }
 
-bool BulkReceiver::is_unannounced(const Epoch& epoch) const {
-  const auto reception = receptions_.find(epoch.id);
-  return reception == receptions_.end() || !reception->second.is_announced;
-}
-
 void BulkReceiver::clean_unannounced_epochs() {
   for (const auto& [stream, epochs] : inbox_.get_epochs().get_streams()) {
     for (Epoch* epoch : epochs) {
       if (is_unannounced(*epoch)) inbox_.discard_partial_message(*epoch);
     }
   }
-  inbox_.get_epochs().evict_epochs(kKeptEpochCount, std::bind_front(&BulkReceiver::is_unannounced, this));
+  inbox_.get_epochs().evict_epochs(kKeptEpochCount, is_unannounced);
 }
 
 void BulkReceiver::reduce_window() { window_ = kMinCreditWindowBytes; }
@@ -156,6 +165,9 @@ bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
   for (const auto& [id, sequence] : inbox_.take_purged_sequences()) {
     std::uint64_t& reported_sequence = receptions_[id].reported_sequence;
     reported_sequence = std::min(reported_sequence, sequence - 1);
+  }
+  for (auto& [id, ranges] : inbox_.take_deleted_ranges()) {
+    if (auto& deleted_ranges = receptions_[id].deleted_ranges) merge_ranges(*deleted_ranges, std::move(ranges));
   }
   if (const std::optional<CreditFrame> credit = get_credit_update()) {
     if (output.size() >= max_size) return true;
@@ -186,6 +198,9 @@ bool BulkReceiver::write_control_frames(Bytes& output, std::size_t max_size) {
       if (last > reported_sequence) ack.skipped_ranges.push_back({std::max(first, reported_sequence + 1), last});
     }
     append_bulk_frame(output, ack);
+    if (epoch->inbound.is_format_1) continue;
+    if (!reception.deleted_ranges) reception.deleted_ranges = inbox_.find_deleted_ranges(*epoch);
+    append_range_frames<DeletedFrame>(output, epoch->id, std::exchange(*reception.deleted_ranges, {}));
   }
   return false;
 }
@@ -211,11 +226,11 @@ bool BulkReceiver::is_space_credit_low() const {
 }
 
 Result<Epoch*> BulkReceiver::get_selected_epoch() {
-  const auto reception = receptions_.find(selected_id_);
-  if (reception == receptions_.end() || !reception->second.is_announced) {
+  Epoch* epoch = inbox_.get_epochs().find_epoch(selected_id_);
+  if (epoch == nullptr || is_unannounced(*epoch)) {
     return make_error("epoch {:016x} has not been announced", selected_id_);
   }
-  return inbox_.get_epochs().find_epoch(selected_id_);
+  return epoch;
 }
 
 void BulkReceiver::buffer_fragment(Epoch& epoch, Reception& reception, const DataFrame& frame) {

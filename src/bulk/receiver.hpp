@@ -12,6 +12,7 @@ class BulkReceiver {
   // An error ends the session. What earlier frames stored remains valid.
   Result<> handle_frame(const EpochFrame& frame);
   Result<> handle_frame(const ForgetFrame& frame);
+  Result<> handle_frame(const ReleasedFrame& frame);
   Result<> handle_frame(const SelectFrame& frame);
   Result<> handle_frame(const BeginFrame& frame, TimePoint peer_time);
   Result<> handle_frame(const DataFrame& frame, TimePoint peer_time);
@@ -32,19 +33,19 @@ class BulkReceiver {
 
  private:
   struct Reception {
-    bool is_announced = false;
     std::optional<BeginFrame> message;    // The one that is being received.
     Bytes buffer;                         // Its fragments that have not been written.
     TimePoint buffer_time{};              // When the first of them arrived.
     std::uint64_t reported_sequence = 0;  // The resolved_sequence of the last AckFrame.
     std::uint64_t offered_offset = 0;     // The highest partial_offset of an AckFrame.
     std::uint64_t remaining_size = 0;     // Of `message`.
+    // What has been acknowledged out of order since the last AckFrame. Empty until the first, which has all of it.
+    std::optional<std::vector<SequenceRange>> deleted_ranges;
   };
 
   StartFrame make_start_frame();
   Result<Epoch*> get_selected_epoch();
   void buffer_fragment(Epoch& epoch, Reception& reception, const DataFrame& frame);
-  [[nodiscard]] bool is_unannounced(const Epoch& epoch) const;
   void end_message(Reception& reception);
   [[nodiscard]] bool is_space_credit_low() const;
   [[nodiscard]] std::uint64_t get_space_allowance() const;

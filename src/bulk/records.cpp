@@ -14,6 +14,16 @@ constexpr std::uint64_t kForgottenSequenceFlag = 2;
 constexpr std::uint64_t kFormat2Flag = 4;
 constexpr std::uint64_t kCompleteRangesFlag = 8;
 constexpr std::uint64_t kWallOffsetFlag = 16;
+constexpr std::uint64_t kReleasedRangesFlag = 32;
+constexpr std::uint64_t kDowntimeBoundsFlag = 64;
+constexpr std::uint64_t kFollowsRecoveryFlag = 128;
+constexpr std::uint64_t kUnverifiedGapFlag = 256;
+constexpr std::uint64_t kStreamStartFlag = 512;
+constexpr std::uint64_t kRedirectedFlag = 1024;
+constexpr std::uint64_t kMaxFlags = 2047;
+
+// Besides those of list_integer_fields and the ranges.
+constexpr std::size_t kMaxOtherIntegerCount = 12;
 
 // Format 1 kept at least this many skipped ranges.
 constexpr std::size_t kFormat1RangeCount = 16;
@@ -43,6 +53,24 @@ auto list_integer_fields(EpochType& epoch) {
                     &partial.payload_key,
                     &partial.size,
                     &partial.offset};
+}
+
+void write_ranges(ByteWriter& writer, const std::vector<SequenceRange>& ranges) {
+  for (const SequenceRange& range : ranges) {
+    writer.write_varint(range.first);
+    writer.write_varint(range.last);
+  }
+}
+
+void write_counted_ranges(ByteWriter& writer, const std::vector<SequenceRange>& ranges) {
+  writer.write_varint(ranges.size());
+  write_ranges(writer, ranges);
+}
+
+std::vector<SequenceRange> read_counted_ranges(ByteReader& reader) {
+  std::vector<SequenceRange> ranges(reader.read_varint(reader.get_remaining_size()));
+  for (SequenceRange& range : ranges) range = {reader.read_varint(), reader.read_varint()};
+  return ranges;
 }
 
 }  // namespace
@@ -87,6 +115,15 @@ bool contains_sequence(const std::vector<SequenceRange>& ranges, std::uint64_t s
   return range != ranges.end() && range->first <= sequence;
 }
 
+std::uint64_t encode_mark_flags(const StreamMarks& marks) {
+  return (marks.has_gap ? kGapFlag : 0) | (marks.is_gap_unverified ? kUnverifiedGapFlag : 0) |
+         (marks.is_stream_start ? kStreamStartFlag : 0);
+}
+
+StreamMarks decode_marks(std::uint64_t expired_count, std::uint64_t flags) {
+  return {expired_count, (flags & kGapFlag) != 0, (flags & kUnverifiedGapFlag) != 0, (flags & kStreamStartFlag) != 0};
+}
+
 BulkUsage get_row_usage(const MessageRow& row) {
   const MessageTotals totals{1, row.size};
   if (row.state == RowState::kStored || row.state == RowState::kRetryPending) return {.stored = totals};
@@ -114,14 +151,19 @@ std::uint64_t count_messages(const BulkUsage& usage) {
 
 Bytes encode_epoch(const Epoch& epoch) {
   const auto fields = list_integer_fields(epoch);
-  Bytes bytes(
-      (fields.size() + 8 + 2 * (epoch.inbound.skipped_ranges.size() + epoch.outbound.unacknowledged_ranges.size())) *
-      get_varint_size(UINT64_MAX));
+  const std::size_t range_count = epoch.inbound.skipped_ranges.size() + epoch.outbound.unacknowledged_ranges.size() +
+                                  epoch.outbound.released_ranges.size();
+  Bytes bytes((fields.size() + kMaxOtherIntegerCount + 2 * range_count) * get_varint_size(UINT64_MAX));
   ByteWriter writer(bytes);
   for (const std::uint64_t* field : fields) writer.write_varint(*field);
-  writer.write_varint((epoch.inbound.marks.has_gap ? kGapFlag : 0) | kFormat2Flag |
+  const DowntimeBounds& bounds = epoch.outbound.downtime_bounds;
+  writer.write_varint(encode_mark_flags(epoch.inbound.marks) | kFormat2Flag |
+                      (epoch.outbound.redirected_sequence == 0 ? 0 : kRedirectedFlag) |
+                      (bounds == DowntimeBounds{} ? 0 : kDowntimeBoundsFlag) |
+                      (epoch.outbound.follows_recovery ? kFollowsRecoveryFlag : 0) |
                       (epoch.outbound.has_complete_ranges ? kCompleteRangesFlag : 0) |
                       (epoch.outbound.wall_offset ? kWallOffsetFlag : 0) |
+                      (epoch.outbound.released_ranges.empty() ? 0 : kReleasedRangesFlag) |
                       (epoch.inbound.is_format_1 ? 0 : kForgottenSequenceFlag));
   if (!epoch.inbound.is_format_1) writer.write_varint(epoch.inbound.forgotten_sequence);
   if (epoch.outbound.wall_offset) writer.write_varint(encode_time(*epoch.outbound.wall_offset));
@@ -129,13 +171,14 @@ Bytes encode_epoch(const Epoch& epoch) {
   writer.write_varint(epoch.inbound.lost_sequence);
   writer.write_varint(encode_time(epoch.outbound.start_downtime));
   writer.write_varint(encode_time(epoch.outbound.downtime_error));
-  writer.write_varint(epoch.outbound.unacknowledged_ranges.size());
-  for (const auto* ranges : {&epoch.outbound.unacknowledged_ranges, &epoch.inbound.skipped_ranges}) {
-    for (const SequenceRange& range : *ranges) {
-      writer.write_varint(range.first);
-      writer.write_varint(range.last);
-    }
+  write_counted_ranges(writer, epoch.outbound.unacknowledged_ranges);
+  if (!epoch.outbound.released_ranges.empty()) write_counted_ranges(writer, epoch.outbound.released_ranges);
+  if (bounds != DowntimeBounds{}) {
+    writer.write_varint(encode_time(bounds.max_overstatement));
+    writer.write_varint(encode_time(bounds.max_understatement));
   }
+  if (epoch.outbound.redirected_sequence != 0) writer.write_varint(epoch.outbound.redirected_sequence);
+  write_ranges(writer, epoch.inbound.skipped_ranges);
   bytes.resize(writer.get_size());
   return bytes;
 }
@@ -145,10 +188,10 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
   ByteReader reader(bytes);
   for (std::uint64_t* field : list_integer_fields(epoch)) *field = reader.read_varint();
   InboundProgress& inbound = epoch.inbound;
-  const std::uint64_t flags =
-      reader.read_varint(kGapFlag | kForgottenSequenceFlag | kFormat2Flag | kCompleteRangesFlag | kWallOffsetFlag);
+  const std::uint64_t flags = reader.read_varint(kMaxFlags);
   epoch.outbound.has_complete_ranges = (flags & kCompleteRangesFlag) != 0;
-  inbound.marks.has_gap = (flags & kGapFlag) != 0;
+  epoch.outbound.follows_recovery = (flags & kFollowsRecoveryFlag) != 0;
+  inbound.marks = decode_marks(inbound.marks.expired_count, flags);
   inbound.is_format_1 = (flags & kForgottenSequenceFlag) == 0;
   if (!inbound.is_format_1) inbound.forgotten_sequence = reader.read_varint();
   if ((flags & kWallOffsetFlag) != 0) epoch.outbound.wall_offset = decode_time(reader.read_varint());
@@ -158,10 +201,13 @@ std::optional<Epoch> decode_epoch(ByteView bytes) {
     inbound.lost_sequence = reader.read_varint();
     epoch.outbound.start_downtime = decode_time(reader.read_varint());
     epoch.outbound.downtime_error = decode_time(reader.read_varint());
-    for (std::uint64_t count = reader.read_varint(bytes.size()); count > 0; --count) {
-      epoch.outbound.unacknowledged_ranges.push_back({reader.read_varint(), reader.read_varint()});
-    }
+    epoch.outbound.unacknowledged_ranges = read_counted_ranges(reader);
   }
+  if ((flags & kReleasedRangesFlag) != 0) epoch.outbound.released_ranges = read_counted_ranges(reader);
+  if ((flags & kDowntimeBoundsFlag) != 0) {
+    epoch.outbound.downtime_bounds = {decode_time(reader.read_varint()), decode_time(reader.read_varint())};
+  }
+  if ((flags & kRedirectedFlag) != 0) epoch.outbound.redirected_sequence = reader.read_varint();
   while (reader.get_remaining_size() > 0) {
     inbound.skipped_ranges.push_back({reader.read_varint(), reader.read_varint()});
   }

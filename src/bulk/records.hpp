@@ -58,6 +58,42 @@ struct MessageKey {
   bool operator==(const MessageKey&) const = default;
 };
 
+// What the next message of a stream reports about the messages before it. InboxMessage describes the fields.
+struct StreamMarks {
+  std::uint64_t expired_count = 0;
+  bool has_gap = false;
+  bool is_gap_unverified = false;
+  bool is_stream_start = false;
+
+  bool operator==(const StreamMarks&) const = default;
+  StreamMarks& operator+=(const StreamMarks& other) {
+    expired_count += other.expired_count;
+    has_gap |= other.has_gap;
+    is_gap_unverified |= other.is_gap_unverified;
+    is_stream_start |= other.is_stream_start;
+    return *this;
+  }
+};
+
+// The three flags of `marks` as the bits of one column.
+std::uint64_t encode_mark_flags(const StreamMarks& marks);
+StreamMarks decode_marks(std::uint64_t expired_count, std::uint64_t flags);
+
+// By how much the true time without power may differ from what a lifetime counts.
+struct DowntimeBounds {
+  static constexpr Duration kUnbounded = std::chrono::years(100);
+
+  Duration max_overstatement{};   // A message may expire this much too early,
+  Duration max_understatement{};  // or this much too late.
+
+  DowntimeBounds& operator+=(const DowntimeBounds& other) {
+    max_overstatement = std::min(max_overstatement + other.max_overstatement, kUnbounded);
+    max_understatement = std::min(max_understatement + other.max_understatement, kUnbounded);
+    return *this;
+  }
+  bool operator==(const DowntimeBounds&) const = default;
+};
+
 struct MessageRow {
   std::uint64_t sequence = 0;
   MessageId origin;  // Zero unless a retry has moved the message from the sequence number that its id names.
@@ -65,16 +101,19 @@ struct MessageRow {
   std::uint64_t payload_key = 0;  // In the outbox it is also the posting number, which a retry keeps.
   std::uint64_t size = 0;
   RowState state{};
+  // In the outbox it may have expired too early. In the inbox it may have arrived too late.
+  bool is_lifetime_unverified = false;
+
+  // A receiver that had it has lost its disk, has forgotten whether it had it, or has been replaced by a redirect.
+  bool may_have_arrived = false;
 
   // Outbox only.
-  Duration expiry_time{};         // In store time.
-  bool may_have_arrived = false;  // A receiver that had it has lost its disk, or has forgotten whether it had it.
-  bool is_damaged = false;        // It has no payload.
+  Duration expiry_time{};   // In store time.
+  bool is_damaged = false;  // It has no payload.
 
   // Inbox only.
   std::uint64_t posting_number = 0;
-  std::uint64_t expired_count = 0;
-  bool follows_gap = false;
+  StreamMarks marks;
 };
 
 // Inclusive.
@@ -90,13 +129,19 @@ struct OutboundProgress {
   std::uint64_t purged_sequence = 0;        // Up to here a missing row may be lost, or purged by format 1.
   std::uint64_t acknowledged_sequence = 0;  // Of the last message that the application is known to have acknowledged.
   MessageId predecessor;                    // The stream's last message before this epoch, or zero.
-  Duration start_downtime{};                // StoreHeader::downtime when the epoch was created.
-  Duration downtime_error{};                // By how much the wall clock has overstated the downtime since then.
+  bool follows_recovery = false;            // The store may have lost messages after the predecessor.
+  Duration start_downtime{};  // StoreHeader::downtime when the epoch was created, or its downtime was last confirmed.
+  Duration downtime_error{};  // By how much the wall clock has overstated the downtime since its creation.
+  DowntimeBounds downtime_bounds;  // Of the downtime before start_downtime.
   // While the peer has not confirmed a downtime: the wall clock minus the uptime, before that downtime.
   std::optional<Duration> wall_offset;
   // The ids that have not been acknowledged although they are consumed, or their rows are purged, retried or lost.
   std::vector<SequenceRange> unacknowledged_ranges;
   bool has_complete_ranges = false;  // An earlier version left out the ids of rows that the outbox holds.
+  // The sequence numbers above consumed_sequence whose messages have been acknowledged out of order, and deleted here.
+  std::vector<SequenceRange> released_ranges;
+  std::uint64_t redirected_sequence =
+      0;  // Up to here a message may have reached the peer from which it was redirected.
 
   // Not stored.
   Duration deferred_downtime{};        // Added to each expiry time until the peer answers.
@@ -114,19 +159,6 @@ struct PartialMessage {
   TimePoint timeout{};  // When it is discarded. Not stored.
 };
 
-// What the next message of a stream reports about the messages before it.
-struct StreamMarks {
-  std::uint64_t expired_count = 0;
-  bool has_gap = false;
-
-  bool operator==(const StreamMarks&) const = default;
-  StreamMarks& operator+=(const StreamMarks& other) {
-    expired_count += other.expired_count;
-    has_gap |= other.has_gap;
-    return *this;
-  }
-};
-
 struct InboundProgress {
   StreamMarks marks;
 
@@ -138,6 +170,7 @@ struct InboundProgress {
   std::uint64_t lost_sequence = 0;
   bool is_format_1 = false;            // forgotten_sequence is unknown until the sender announces the epoch.
   std::uint64_t deleted_sequence = 0;  // Up to here the epoch is known to hold no message. Not stored.
+  bool is_announced = false;           // In the current session. Not stored.
 };
 
 // The messages of one stream that one run of the sender posted, numbered from 1.

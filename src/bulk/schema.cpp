@@ -6,8 +6,8 @@ namespace kestrel {
 namespace {
 
 constexpr std::uint64_t kApplicationId = 0x4b53544c;  // "KSTL"
-// Version 2 was never released.
-constexpr std::uint64_t kFormatVersion = 3;
+// Version 2 was never released. Version 4 has the tables of version 3, and flags that version 3 would take for damage.
+constexpr std::uint64_t kFormatVersion = 4;
 constexpr std::uint64_t kMaxKeptLogBytes = 8 * kCheckpointBytes;
 
 constexpr std::string_view kFormat1Tables = R"(
@@ -95,9 +95,9 @@ std::uint64_t read_format_version(Database& database) {
   if (database.query_integer("SELECT count(*) - count(DISTINCT rootpage) FROM sqlite_schema") != 0) {
     report_corruption("two tables have the same root page");
   }
-  if (version == 1 || version == kFormatVersion) return version;
+  if (version == 1 || version == 3 || version == kFormatVersion) return version;
   throw StoreError(StoreFailure::kOther,
-                   fmt::format("the store has format version {}, and this program reads only versions 1 and {}",
+                   fmt::format("the store has format version {}, and this program reads only versions 1, 3 and {}",
                                version, kFormatVersion));
 }
 
@@ -152,9 +152,10 @@ Database open_database(Volume& volume, const std::string& name, StoreAccess acce
                   kCheckpointBytes / kPageBytes, kMaxKeptLogBytes));
   flush_log(database, volume);
   if (version < kFormatVersion) {
-    database.execute_script(fmt::format("BEGIN; {} {} {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT",
-                                        version == 0 ? kFormat1Tables : "", kFormat2Columns,
-                                        fmt::format(kFormat2Tables, "main"), kApplicationId, kFormatVersion));
+    std::string statements(version == 0 ? kFormat1Tables : "");
+    if (version <= 1) statements += fmt::format("{} {}", kFormat2Columns, fmt::format(kFormat2Tables, "main"));
+    database.execute_script(fmt::format("BEGIN; {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT",
+                                        statements, kApplicationId, kFormatVersion));
     flush_log(database, volume);
   }
   return database;

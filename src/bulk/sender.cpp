@@ -27,8 +27,10 @@ constexpr double kMaxSkippedFraction = 0.5;
 constexpr Duration kOverloadCheckInterval = 250ms;
 constexpr std::size_t kMaxLateBatchCount = 32;
 
-// Whether the missing row at `sequence`, which has not been consumed, was a retry. Any other has its id in the ranges.
-bool was_retry(const OutboundProgress& progress, std::uint64_t sequence) {
+// Whether the missing row at `sequence`, which has not been consumed, was a retry or has been acknowledged. Any other
+// has its id in the unacknowledged ranges.
+bool was_retry_or_released(const OutboundProgress& progress, std::uint64_t sequence) {
+  if (contains_sequence(progress.released_ranges, sequence)) return true;
   return progress.has_complete_ranges && sequence > progress.purged_sequence &&
          !contains_sequence(progress.unacknowledged_ranges, sequence);
 }
@@ -91,13 +93,14 @@ Result<> BulkSender::handle_frame(const AckFrame& frame) {
 // The epoch is unknown if this node has lost its store since.
 void BulkSender::announce_finished_epoch(std::uint64_t id) {
   const std::optional<Epoch> epoch = outbox_.get_epochs().load_epoch(id);
-  if (epoch && queried_ids_.insert(id).second) finished_announcements_.push_back(make_announcement(*epoch));
+  if (epoch && queried_ids_.insert(id).second) finished_announcements_.push_back(*epoch);
 }
 
-EpochFrame BulkSender::make_announcement(const Epoch& epoch) {
+void BulkSender::write_announcement(const Epoch& epoch, Bytes& output) {
   EpochFrame frame = make_epoch_frame(epoch);
   frame.missing_count = outbox_.count_missing_messages(epoch);
-  return frame;
+  append_bulk_frame(output, frame);
+  append_range_frames<ReleasedFrame>(output, epoch.id, epoch.outbound.released_ranges);
 }
 
 // The receiver has skipped messages that it once committed, because of damage or a purge.
@@ -123,6 +126,20 @@ void BulkSender::reconcile_deliveries(Epoch& epoch, const AckFrame& frame) {
     const auto row = outbox_.get_epochs().find_message(epoch, sequence);
     if (row && row->state == RowState::kDelivered) outbox_.mark_forgotten(epoch, *row);
   }
+}
+
+Result<> BulkSender::handle_frame(const DeletedFrame& frame) {
+  const auto transfer = transfers_.find(frame.epoch);
+  if (transfer == transfers_.end() || context_.is_read_only) return {};
+  // After this node's rollback the receiver can be past last_sequence.
+  const std::uint64_t resolved_sequence = transfer->second.ack.resolved_sequence;
+  std::vector<SequenceRange> ranges;
+  for (const auto [first, last] : frame.ranges) {
+    if (first <= resolved_sequence) ranges.push_back({first, std::min(last, resolved_sequence)});
+  }
+  merge_ranges(transfer->second.deleted_ranges, std::move(ranges));
+  acknowledged_ids_.insert(frame.epoch);
+  return {};
 }
 
 Result<> BulkSender::handle_frame(const CreditFrame& frame) {
@@ -182,6 +199,11 @@ void BulkSender::apply_ack(Epoch& epoch, Transfer& transfer, std::uint64_t& budg
   while (budget > 0 && consumed_sequence < std::min(transfer.ack.consumed_sequence, epoch.resolved_sequence)) {
     charge_message(outbox_.release_message(epoch, ++consumed_sequence));
   }
+  while (budget > 0 && !transfer.deleted_ranges.empty()) {
+    const std::uint64_t sequence = transfer.deleted_ranges.front().first;
+    remove_sequence(transfer.deleted_ranges, sequence);
+    if (sequence > consumed_sequence) charge_message(outbox_.release_out_of_order(epoch, sequence));
+  }
 
   // The announcement lets the receiver discard these ranges.
   const auto is_applied = [&](SequenceRange range) { return range.last <= epoch.resolved_sequence; };
@@ -195,7 +217,8 @@ void BulkSender::resolve_message(Epoch& epoch, Transfer& transfer, std::uint64_t
   const bool is_skipped = contains_sequence(transfer.ack.skipped_ranges, sequence);
   const bool is_delivered = !is_skipped && sequence > transfer.ack.forgotten_sequence;
   // A skip does not prove that an earlier disk of the receiver never had the message.
-  std::uint64_t uncertain_number = sequence <= transfer.ack.lost_sequence ? kMaxSequence : 0;
+  std::uint64_t uncertain_number =
+      sequence <= std::max(transfer.ack.lost_sequence, epoch.outbound.redirected_sequence) ? kMaxSequence : 0;
   if (uncertain_number == 0 && sequence <= transfer.earlier_sent_sequence) {
     uncertain_number = std::min(transfer.ack.uncertain_number, sync_reply_.sent_number);
   }
@@ -225,14 +248,22 @@ bool BulkSender::write_control_frames(Bytes& output, std::size_t max_size) {
   }
   for (; !finished_announcements_.empty(); finished_announcements_.pop_front()) {
     if (output.size() >= max_size) return true;
-    append_bulk_frame(output, finished_announcements_.front());
+    write_announcement(finished_announcements_.front(), output);
   }
   // The order of the keys gives the receiver the order of each stream's epochs.
   for (; !announcements_.empty(); announcements_.erase(announcements_.begin())) {
     if (output.size() >= max_size) return true;
     if (const Epoch* epoch = outbox_.get_epochs().find_epoch(announcements_.begin()->second)) {
-      append_bulk_frame(output, make_announcement(*epoch));
-      transfers_.at(epoch->id).announced_sequences = {epoch->resolved_sequence, epoch->outbound.consumed_sequence};
+      Transfer& transfer = transfers_.at(epoch->id);
+      // An epoch that was evicted at the limit can be the only one that shows a gap.
+      if (!std::exchange(transfer.is_announced, true)) {
+        for (const Epoch& predecessor : outbox_.load_unconfirmed_predecessors(*epoch)) {
+          write_announcement(predecessor, output);
+          append_bulk_frame(output, ForgetFrame{predecessor.id});
+        }
+      }
+      write_announcement(*epoch, output);
+      transfer.announced_sequences = {epoch->resolved_sequence, epoch->outbound.consumed_sequence};
     }
   }
   return false;
@@ -401,8 +432,11 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
     transfer.in_flight_cost += get_message_cost(row->size);
     select_epoch(epoch, output);
     const bool may_be_lost_key = row->key.name_hash != 0 && context_.may_have_lost_posts();
-    append_bulk_frame(output, BeginFrame{row->sequence, row->size, transfer.offset, expiry_ms, row->origin,
-                                         may_be_lost_key ? 0 : row->payload_key, row->key});
+    const std::uint64_t uncertainty_ms = outbox_.get_clock().get_bounds(epoch).max_understatement / 1ms;
+    append_bulk_frame(output,
+                      BeginFrame{row->sequence, row->size, transfer.offset, expiry_ms, row->origin,
+                                 may_be_lost_key ? 0 : row->payload_key, row->key, std::min(uncertainty_ms, expiry_ms),
+                                 outbox_.may_have_reached_other_peer(epoch, *row)});
     outbox_.record_sent_message(*row);
     used_window_ += kBeginWindowBytes;
     transfer.has_begun = true;
@@ -430,7 +464,7 @@ BulkSender::SendResult BulkSender::write_skip_frame(Epoch& epoch, Transfer& tran
     const std::uint64_t next_sequence = frame.last_sequence + 1;
     const auto row = outbox_.get_epochs().find_message(epoch, next_sequence);
     if (row && next_sequence > sequence && is_sendable(*row)) break;
-    if (row ? row->origin.epoch != 0 : was_retry(epoch.outbound, next_sequence)) ++frame.delivered_count;
+    if (row ? row->origin.epoch != 0 : was_retry_or_released(epoch.outbound, next_sequence)) ++frame.delivered_count;
   }
   select_epoch(epoch, output);
   append_bulk_frame(output, frame);

@@ -14,6 +14,7 @@ class BulkSender {
   BulkSender(StoreContext& context, Outbox& outbox);
 
   Result<> handle_frame(const AckFrame& frame);
+  Result<> handle_frame(const DeletedFrame& frame);
   Result<> handle_frame(const CreditFrame& frame);
 
   // Applies one batch of what the receiver has acknowledged, and picks up changes to the outbox.
@@ -38,6 +39,8 @@ class BulkSender {
     std::uint64_t in_flight_cost = 0;  // Begun and not yet resolved.
     std::uint64_t unread_cost = 0;     // In a read-only store: resolved and not yet consumed, according to `ack`.
     AckFrame ack;                      // The latest, with all skipped ranges that have not been applied.
+    std::vector<SequenceRange> deleted_ranges;  // From DeletedFrames, and not yet applied.
+    bool is_announced = false;
     std::pair<std::uint64_t, std::uint64_t> announced_sequences;  // Resolved and consumed, in the last EpochFrame.
     std::uint64_t earlier_sent_sequence = 0;  // The epoch's sent_sequence at the start of the session.
     TimePoint next_overload_check = kDistantPast;
@@ -56,7 +59,7 @@ class BulkSender {
   void apply_late_skips(Epoch& epoch, const AckFrame& frame);
   void resolve_message(Epoch& epoch, Transfer& transfer, std::uint64_t sequence);
   void apply_ack(Epoch& epoch, Transfer& transfer, std::uint64_t& budget);
-  EpochFrame make_announcement(const Epoch& epoch);
+  void write_announcement(const Epoch& epoch, Bytes& output);
   void activate_stream(const std::string& stream);
   void collect_outbox_changes();
   void update_read_only_costs(const Epoch& epoch, Transfer& transfer, const AckFrame& frame);
@@ -83,7 +86,7 @@ class BulkSender {
   std::map<std::uint64_t, std::uint64_t> announcements_;  // The ids of the epochs to announce, by epoch key.
   // The finished epochs in which the receiver still holds messages, and those of them that await their announcement.
   std::set<std::uint64_t> queried_ids_;
-  std::deque<EpochFrame> finished_announcements_;
+  std::deque<Epoch> finished_announcements_;
   std::deque<std::uint64_t> forgotten_ids_;
   std::set<std::uint64_t> acknowledged_ids_;
   std::deque<std::string> stream_queue_;  // Round robin.

@@ -361,4 +361,9 @@ BulkResult<std::uint64_t> BulkService::purge_messages(const MessageFilter& filte
   return worker_->run_scan(&BulkCore::purge_messages, filter);
 }
 
+BulkResult<std::uint64_t> BulkService::redirect_messages(const std::string& source_peer,
+                                                         const std::string& target_peer) {
+  return worker_->call_core(&BulkCore::redirect_messages, source_peer, target_peer);
+}
+
 }  // namespace kestrel

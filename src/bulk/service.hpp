@@ -86,6 +86,9 @@ class BulkService {
   BulkResult<std::uint64_t> retry_messages(const MessageFilter& filter);
   // Deletes the messages that match, and returns their number. Set `filter.state` to kExpired to spare the others.
   BulkResult<std::uint64_t> purge_messages(const MessageFilter& filter);
+  // In one commit, gives the outbox of `source_peer`, which must not be configured, to `target_peer`. The messages keep
+  // their ids, keys, order and lifetimes. Returns their number.
+  BulkResult<std::uint64_t> redirect_messages(const std::string& source_peer, const std::string& target_peer);
 
  private:
   class Worker;

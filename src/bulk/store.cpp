@@ -16,6 +16,7 @@ constexpr std::uint64_t kExpiredRowsPerPass = 65'536;
 // The bits of messages.flags.
 constexpr std::uint64_t kMayHaveArrivedFlag = 1;
 constexpr std::uint64_t kDamagedFlag = 2;
+constexpr std::uint64_t kUnverifiedLifetimeFlag = 4;
 
 template <std::size_t kCount>
 std::array<std::uint64_t, kCount> get_integers(const Query& query, int first_column) {
@@ -99,7 +100,7 @@ bool has_message_checksum(const Query& query) {
 
 MessageRow decode_message(const Query& query, Duration expiry_offset) {
   const auto [epoch_key, sequence, origin_epoch, origin_sequence, payload_key, size, state, expiry_time, expired_count,
-              follows_gap] = get_integers<10>(query, 0);
+              mark_flags] = get_integers<10>(query, 0);
   const auto [flags, posting_number, name_hash, body_hash, post_time_s] = get_integers<5>(query, 11);
   if (!has_message_checksum(query)) {
     report_corruption(fmt::format("message {} of epoch key {} has a wrong checksum", sequence, epoch_key));
@@ -110,12 +111,12 @@ MessageRow decode_message(const Query& query, Duration expiry_offset) {
           .payload_key = payload_key,
           .size = size,
           .state = static_cast<RowState>(state),
-          .expiry_time = decode_time(expiry_time) + expiry_offset,
+          .is_lifetime_unverified = (flags & kUnverifiedLifetimeFlag) != 0,
           .may_have_arrived = (flags & kMayHaveArrivedFlag) != 0,
+          .expiry_time = decode_time(expiry_time) + expiry_offset,
           .is_damaged = (flags & kDamagedFlag) != 0,
           .posting_number = posting_number,
-          .expired_count = expired_count,
-          .follows_gap = follows_gap != 0};
+          .marks = decode_marks(expired_count, mark_flags)};
 }
 
 std::optional<MessageRow> fetch_message(Query query, Duration expiry_offset) {
@@ -303,6 +304,20 @@ void Store::update_finished_epoch(const std::string& peer, Mailbox mailbox, cons
       epoch.id);
 }
 
+void Store::move_finished_epochs(const std::string& peer, const std::string& new_peer,
+                                 const std::function<void(Epoch&)>& modify) {
+  const std::uint64_t mailbox = to_index(Mailbox::kOutbox);
+  while (std::optional<StoredEpoch> stored = fetch_epoch(database_.start_query(
+             "SELECT rowid, * FROM finished_epochs WHERE peer = ? AND mailbox = ?", peer, mailbox))) {
+    Epoch& epoch = stored->epoch;
+    modify(epoch);
+    const Bytes state = encode_epoch(epoch);
+    database_.execute_statement(
+        "UPDATE OR REPLACE finished_epochs SET peer = ?, checksum = ?, state = ? WHERE rowid = ?", new_peer,
+        compute_epoch_checksum(epoch.key, new_peer, mailbox, epoch.stream, state), state, stored->position);
+  }
+}
+
 std::optional<Epoch> Store::find_last_finished_epoch(const std::string& peer, Mailbox mailbox,
                                                      const std::string& stream) {
   std::optional<StoredEpoch> stored = fetch_epoch(database_.start_query(
@@ -316,7 +331,7 @@ void Store::add_pending_marks(const StreamAddress& address, const StreamMarks& m
   StreamMarks total = take_pending_marks(address);
   total += marks;
   database_.execute_statement("INSERT INTO pending_marks VALUES (NULL, ?, ?, ?, ?)", address.peer, address.stream,
-                              total.expired_count, static_cast<std::uint64_t>(total.has_gap));
+                              total.expired_count, encode_mark_flags(total));
 }
 
 StreamMarks Store::take_pending_marks(const StreamAddress& address) {
@@ -325,7 +340,7 @@ StreamMarks Store::take_pending_marks(const StreamAddress& address) {
     Query query = database_.start_query(
         "SELECT expired_count, has_gap FROM pending_marks WHERE peer = ? AND stream = ?", address.peer, address.stream);
     if (!query.fetch_row()) return marks;
-    marks = {query.get_integer(0), query.get_integer(1) != 0};
+    marks = decode_marks(query.get_integer(0), query.get_integer(1));
   }
   database_.execute_statement("DELETE FROM pending_marks WHERE peer = ? AND stream = ?", address.peer, address.stream);
   return marks;
@@ -430,14 +445,20 @@ std::uint64_t Store::find_max_outbox_size() {
 }
 
 void Store::save_message(std::uint64_t epoch_key, const MessageRow& row) {
-  const MessageColumns columns = {epoch_key,           row.sequence,
-                                  row.origin.epoch,    row.origin.sequence,
-                                  row.payload_key,     row.size,
-                                  to_index(row.state), encode_time(row.expiry_time - get_expiry_offset(epoch_key)),
-                                  row.expired_count,   row.follows_gap ? 1U : 0U};
-  const ExtensionColumns extension = {
-      (row.may_have_arrived ? kMayHaveArrivedFlag : 0) | (row.is_damaged ? kDamagedFlag : 0), row.posting_number,
-      row.key.name_hash, row.key.body_hash, row.key.post_time_s};
+  const MessageColumns columns = {epoch_key,
+                                  row.sequence,
+                                  row.origin.epoch,
+                                  row.origin.sequence,
+                                  row.payload_key,
+                                  row.size,
+                                  to_index(row.state),
+                                  encode_time(row.expiry_time - get_expiry_offset(epoch_key)),
+                                  row.marks.expired_count,
+                                  encode_mark_flags(row.marks)};
+  const ExtensionColumns extension = {(row.may_have_arrived ? kMayHaveArrivedFlag : 0) |
+                                          (row.is_damaged ? kDamagedFlag : 0) |
+                                          (row.is_lifetime_unverified ? kUnverifiedLifetimeFlag : 0),
+                                      row.posting_number, row.key.name_hash, row.key.body_hash, row.key.post_time_s};
   Query query = database_.start_query("REPLACE INTO messages VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)");
   int index = 0;
   for (const std::uint64_t value : columns) query.bind_parameter(++index, value);

@@ -67,6 +67,9 @@ class Store {
   void save_finished_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch);
   // Keeps the epoch's position in the order of pruning.
   void update_finished_epoch(const std::string& peer, Mailbox mailbox, const Epoch& epoch);
+  // Gives the finished outbox epochs of `peer` to `new_peer`, each after a call of `modify`.
+  void move_finished_epochs(const std::string& peer, const std::string& new_peer,
+                            const std::function<void(Epoch&)>& modify);
   std::optional<Epoch> find_last_finished_epoch(const std::string& peer, Mailbox mailbox, const std::string& stream);
   // The marks that an inbox stream's finished epochs have not reported.
   void add_pending_marks(const StreamAddress& address, const StreamMarks& marks);

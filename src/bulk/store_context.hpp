@@ -63,6 +63,11 @@ struct StoreContext {
   // For BulkEnvironment::save_sent_sequence. A recovery changes the tags, since it may follow runs that saved nothing.
   [[nodiscard]] std::uint64_t get_sent_tag(std::uint64_t epoch_id) const { return epoch_id + (recovery_key << 32); }
   [[nodiscard]] bool may_have_lost_posts() const { return lost_count > 0 || is_rollback_recent(); }
+  // Whether a start without proof of a current store has followed the creation of `key`. An upgrade from format 1
+  // within one boot is the only recovery that has such proof.
+  [[nodiscard]] bool may_have_lost_posts_after(std::uint64_t key) const {
+    return key < recovery_key && (history.trusted_key != 0 || downtime != Duration{});
+  }
 
   [[nodiscard]] std::uint64_t get_used_bytes() const {
     return get_outbox_cost(usage) + get_total_cost(usage.inbox) + partial_cost;

@@ -64,9 +64,11 @@ class StoreCopier {
     for (auto entry = epochs.begin(); entry != epochs.end();) {
       entry = copy_messages(entry->second.mailbox, entry->second.epoch) ? std::next(entry) : epochs.erase(entry);
     }
+    pass_marks_to_later_rows(epochs);
     for (auto& [key, stored] : epochs) {
       if (!header) {
-        stored.epoch.outbound.downtime_error = {};
+        stored.epoch.outbound.start_downtime = stored.epoch.outbound.downtime_error = {};
+        stored.epoch.outbound.downtime_bounds = {DowntimeBounds::kUnbounded, DowntimeBounds::kUnbounded};
         stored.epoch.outbound.wall_offset.reset();
       }
       target_.save_epoch(stored.peer, stored.mailbox, prepare_epoch(stored));
@@ -183,11 +185,11 @@ class StoreCopier {
       if (mailbox == Mailbox::kInbox) epoch.resolved_sequence = std::max(epoch.resolved_sequence, row.sequence);
       if (!copy_payload(row) && mailbox == Mailbox::kInbox) {
         append_range(damaged_ranges, {row.sequence, row.sequence});
-        marks += {row.expired_count + 1, row.follows_gap};
+        marks += row.marks;
+        ++marks.expired_count;
         return row.sequence;
       }
-      row.expired_count += marks.expired_count;
-      row.follows_gap |= std::exchange(marks, {}).has_gap;
+      row.marks += std::exchange(marks, {});
       sequences.push_back(row.sequence);
       target_.save_message(epoch.key, row);
       add_usage(epoch.usage, get_row_usage(row));
@@ -229,6 +231,20 @@ class StoreCopier {
     return false;
   }
 
+  // The marks of an epoch's last messages belong to the stream's next message, which a later epoch may already hold.
+  void pass_marks_to_later_rows(std::map<std::uint64_t, StoredEpoch>& epochs) {
+    std::map<StreamAddress, std::vector<Epoch*>> earlier_epochs;
+    for (auto& [key, stored] : epochs) {
+      if (stored.mailbox != Mailbox::kInbox) continue;
+      std::vector<Epoch*>& earlier = earlier_epochs[{stored.peer, stored.epoch.stream}];
+      for (MessageRow& row : target_.load_messages(key, {0, kMaxSequence}, 1)) {
+        for (Epoch* epoch : std::exchange(earlier, {})) row.marks += std::exchange(epoch->inbound.marks, {});
+        target_.save_message(key, row);
+      }
+      earlier.push_back(&stored.epoch);
+    }
+  }
+
   // Marks the first message of `epoch` from `sequence` on as following a gap.
   void mark_gap(Epoch& epoch, std::uint64_t sequence) {
     std::vector<MessageRow> rows = target_.load_messages(epoch.key, {sequence, kMaxSequence}, 1);
@@ -236,7 +252,7 @@ class StoreCopier {
       epoch.inbound.marks.has_gap = true;
       return;
     }
-    rows.front().follows_gap = true;
+    rows.front().marks.has_gap = true;
     target_.save_message(epoch.key, rows.front());
   }
 

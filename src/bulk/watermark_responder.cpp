@@ -28,7 +28,8 @@ void WatermarkResponder::answer_peer(PeerId peer, const OutboxWatermarks* waterm
         // The watermarks of any other epoch may be on the disk, so the peer must go on waiting.
         session.is_finished = epoch == watermarks->epochs.end();
         if (!session.is_finished && session.announced_ids.insert(ack->epoch).second) {
-          append_bulk_frame(output, epoch->second);
+          append_bulk_frame(output, epoch->second.frame);
+          append_range_frames<ReleasedFrame>(output, ack->epoch, epoch->second.released_ranges);
         }
       } else if (frame && std::holds_alternative<SyncEndFrame>(*frame)) {
         append_bulk_frame(output, SyncReplyFrame{watermarks->sent_number});

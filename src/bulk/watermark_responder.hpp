@@ -10,11 +10,16 @@
 
 namespace kestrel {
 
+struct EpochWatermarks {
+  EpochFrame frame;
+  std::vector<SequenceRange> released_ranges;
+  std::uint64_t undelivered_count = 0;
+};
+
 // What an outbox announced at its last commit.
 struct OutboxWatermarks {
-  std::map<std::uint64_t, EpochFrame> epochs;                 // By id.
-  std::map<std::uint64_t, std::uint64_t> undelivered_counts;  // By epoch id.
-  std::uint64_t sent_number = 0;                              // At least that of any SyncReplyFrame.
+  std::map<std::uint64_t, EpochWatermarks> epochs;  // By id.
+  std::uint64_t sent_number = 0;                    // At least that of any SyncReplyFrame.
 };
 
 class WatermarkResponder {

@@ -7,6 +7,7 @@ constexpr Duration kStoreTimeout = 10min;  // A purge of a full store rewrites m
 
 struct BulkOptions {
   std::string peer;
+  std::string target_peer;
   std::string stream;
   std::string id;
   std::string state;
@@ -74,6 +75,7 @@ Result<int> list_messages(CommandContext& context, const BulkOptions& options) {
       if (!std::exchange(has_messages, true)) rows.push_back(make_heading({"PEER", "STREAM", "ID", "SIZE", "STATE"}));
       std::string state = message.at("state");
       if (state == "stored") state += ", expires in " + format_milliseconds(message.at("remaining_lifetime_ms"));
+      if (message.at("lifetime_unverified")) state += ", lifetime unverified";
       if (message.at("may_have_arrived")) state += ", may have arrived";
       if (message.at("damaged")) state += ", damaged";
       rows.push_back({message.at("peer").get<std::string>(), message.at("stream").get<std::string>(),
@@ -117,6 +119,15 @@ Result<int> purge_messages(CommandContext& context, BulkOptions options) {
   return change_messages(context, "/v1/bulk/purge", options, "purged");
 }
 
+Result<int> redirect_messages(CommandContext& context, const BulkOptions& options) {
+  const std::string target = format_target("/v1/bulk/redirect", {{"from", options.peer}, {"to", options.target_peer}});
+  return context.get_client().request_json("POST", target, kStoreTimeout).map([&](const Json& reply) {
+    context.print_result(reply, fmt::format("{} redirected; `kestrel bulk retry` sends those that have expired",
+                                            format_count(reply.at("count"), "message")));
+    return 0;
+  });
+}
+
 CLI::App* add_filtered_command(CLI::App& parent, const std::string& name, const std::string& description,
                                BulkOptions& options) {
   // An empty argument, as from an unset shell variable, must not select everything.
@@ -146,8 +157,14 @@ CommandAction define_bulk_command(CLI::App& command) {
   purge->add_flag("--force", options->is_forced, "Allow the deletion of messages that have not expired");
   purge->add_flag("--lost", options->clears_lost_count, "Only clear the count of lost messages, and delete nothing")
       ->excludes("PEER", "STREAM", "--id", "--state", "--inbox", "--force");
+  CLI::App* redirect = command.add_subcommand("redirect", "Give the messages for a removed peer to another peer");
+  redirect->add_option("FROM", options->peer, "A peer that is no longer configured")
+      ->type_name("BULK_PEER")
+      ->required();
+  redirect->add_option("TO", options->target_peer, "The peer that gets its messages")->type_name("PEER")->required();
   command.require_subcommand(1);
-  return [options, retry, purge](CommandContext& context) {
+  return [options, retry, purge, redirect](CommandContext& context) {
+    if (redirect->parsed()) return redirect_messages(context, *options);
     if (retry->parsed()) return change_messages(context, "/v1/bulk/retry", *options, "queued again");
     if (purge->parsed()) return purge_messages(context, *options);
     const bool has_message_filter = options->selects_inbox || !(options->stream + options->id + options->state).empty();

@@ -19,6 +19,7 @@ CommandDefinition define_bulk_command;
 CommandDefinition define_check_command;
 CommandDefinition define_completion_command;
 CommandDefinition define_doctor_command;
+CommandDefinition define_events_command;
 CommandDefinition define_fleet_command;
 CommandDefinition define_genkey_command;
 CommandDefinition define_init_command;

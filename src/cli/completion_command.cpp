@@ -36,10 +36,12 @@ void add_values(const CLI::Option& option, CommandContext& context, Words& candi
   const std::string type = option.get_type_name();
   if (type.find('|') != std::string::npos) {
     std::ranges::copy(CLI::detail::split(type, '|'), std::back_inserter(candidates));
-  } else if (type == "PEER" || type == "LINK") {
+  } else if (type == "PEER" || type == "BULK_PEER" || type == "LINK") {
     const auto status = context.get_client().request_json("GET", "/v1/status", kDaemonTimeout);
     if (!status) return;
-    for (const Json& item : status->at(type == "PEER" ? "peers" : "links")) {
+    // The store's peers include those that are no longer configured.
+    const Json& parent = type == "BULK_PEER" ? status->at("bulk") : *status;
+    for (const Json& item : parent.at(type == "LINK" ? "links" : "peers")) {
       candidates.push_back(escape_text(item.at("name").get<std::string>()));
     }
   }

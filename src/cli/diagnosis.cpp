@@ -14,6 +14,7 @@
 #include "base/file_descriptor.hpp"
 #include "cli/status_view.hpp"
 #include "cli/text.hpp"
+#include "config/topology_checker.hpp"
 #include "platform/interface_monitor.hpp"
 #include "platform/route_socket.hpp"
 #include "platform/socket_address.hpp"
@@ -206,6 +207,29 @@ Finding check_stopped_routes(const Config& config, const filesystem::path& sysct
 
 }  // namespace
 
+std::string format_warnings(const std::vector<std::string>& warnings) {
+  std::string text;
+  for (const std::string& warning : warnings) text += "\nwarning: " + escape_text(warning);
+  return text;
+}
+
+std::vector<IpPrefix> list_local_prefixes() {
+  std::vector<IpPrefix> prefixes;
+  std::ranges::transform(list_interface_addresses(), std::back_inserter(prefixes), &InterfaceAddress::prefix);
+  return prefixes;
+}
+
+Findings diagnose_endpoints(const Config& config) {
+  TopologyChecker checker(list_local_prefixes());
+  checker.add_node(config, {});
+  Findings findings;
+  for (const std::string& warning : checker.list_endpoint_warnings()) {
+    const std::size_t index = warning.rfind("; ");
+    findings.push_back({"configuration", "warning", warning.substr(0, index), warning.substr(index + 2)});
+  }
+  return findings;
+}
+
 Findings diagnose_host(const Config& file_config, const filesystem::path& sysctl_directory) {
   Config config = file_config;
   config.node.lan_interface = get_primary_interface_name(config.node.lan_interface);
@@ -325,7 +349,7 @@ Findings diagnose_daemon(const Json& status, const Config* config) {
   Findings findings = {{"daemon", "ok",
                         fmt::format("kestreld {} answers as {}", status.at("version").get<std::string>(),
                                     status.at("name").get<std::string>())}};
-  if (config && status.value("config_digest", "") != config->digest) {
+  if (config && status.at("config_digest") != config->digest) {
     findings.push_back(
         {"daemon", "warning", "it runs another configuration or key than the file has",
          "run `systemctl reload kestrel` or send SIGHUP, and read the log; or pass the file that it uses"});
@@ -340,8 +364,9 @@ Findings diagnose_daemon(const Json& status, const Config* config) {
   const Json& running_peers = status.at("peers");
   if (running_peers.empty()) findings.push_back({"peers", "warning", "no peer is configured", "add a [[peer]] table"});
   if (std::ranges::count(findings, "peers", &Finding::check) == 0) {
-    findings.push_back(
-        {"peers", "ok", format_count(running_peers.size(), "peer") + " connected, with commands on time"});
+    const auto connected_count =
+        std::ranges::count_if(running_peers, [](const Json& peer) { return peer.at("connected").get<bool>(); });
+    findings.push_back({"peers", "ok", format_count(connected_count, "peer") + " connected, with commands on time"});
   }
   for (const Json& promise : status.at("promises")) {
     if (promise.at("id") != "P3") continue;

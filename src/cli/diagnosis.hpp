@@ -15,6 +15,13 @@ struct Finding {
 
 using Findings = std::vector<Finding>;
 
+// Returns a line for each, with a newline before it.
+std::string format_warnings(const std::vector<std::string>& warnings);
+// The subnets of this host's interfaces.
+std::vector<IpPrefix> list_local_prefixes();
+
+// Whether an endpoint is a broadcast address.
+Findings diagnose_endpoints(const Config& config);
 // The TUN device, the links and the disk. `sysctl_directory` is normally /proc/sys.
 Findings diagnose_host(const Config& file_config, const std::filesystem::path& sysctl_directory);
 // Whether the kernel routes each peer's allowed_ips into the tunnel, and its endpoints outside it. The daemon must run.

@@ -12,6 +12,7 @@ Findings collect_findings(CommandContext& context, const std::string& config_pat
   std::optional<DaemonProcess> process;
   if (config) {
     findings.push_back({"configuration", "ok", fmt::format("{:?} is valid", config_path)});
+    add_findings(diagnose_endpoints(*config));
     if (context.socket_path.empty()) context.socket_path = config->node.control_socket;
     process = find_daemon_process(context.socket_path);
     findings.push_back(diagnose_key_file(config->node.private_key_file, process));

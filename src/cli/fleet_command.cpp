@@ -2,6 +2,7 @@
 
 #include "base/file_output.hpp"
 #include "cli/command.hpp"
+#include "cli/diagnosis.hpp"
 #include "cli/revoked_keys.hpp"
 #include "config/fleet.hpp"
 #include "config/text_file.hpp"
@@ -110,7 +111,7 @@ class FleetOutput {
     return {};
   }
 
-  void print_summary(const CommandContext& context) const {
+  void print_summary(const CommandContext& context, const std::vector<std::string>& warnings) const {
     std::string text = fmt::format("{} in {:?}", format_count(names_.size(), "node"), directory_.string());
     const auto add_line = [&](std::string_view label, const std::vector<std::string>& names) {
       if (!names.empty()) text += fmt::format("\n{}: {}", label, escape_text(format_names(names, names.size())));
@@ -118,8 +119,12 @@ class FleetOutput {
     add_line("new keys", created_);
     add_line("changed; copy each node's directory to its /etc/kestrel and reload kestreld", changed_);
     add_line("not in the fleet file, so revoked; their directories are kept", removed_);
-    context.print_result(
-        {{"node_count", names_.size()}, {"new_keys", created_}, {"changed", changed_}, {"revoked", removed_}}, text);
+    context.print_result({{"node_count", names_.size()},
+                          {"new_keys", created_},
+                          {"changed", changed_},
+                          {"revoked", removed_},
+                          {"warnings", warnings}},
+                         text + format_warnings(warnings));
   }
 
  private:
@@ -169,13 +174,13 @@ Result<int> write_fleet(const CommandContext& context, const filesystem::path& f
   Result<std::set<Key>> revoked_keys = load_revoked_keys(directory);
   if (!revoked_keys) return tl::unexpected(revoked_keys.error());
   FleetOutput output(directory, std::move(*revoked_keys));
-  auto configs = generate_fleet(fleet_path, [&](const std::string& name) { return output.get_public_key(name); });
-  if (!configs) return tl::unexpected(configs.error());
-  for (NodeConfigText& config : *configs) {
+  auto fleet = generate_fleet(fleet_path, [&](const std::string& name) { return output.get_public_key(name); });
+  if (!fleet) return tl::unexpected(fleet.error());
+  for (NodeConfigText& config : fleet->configs) {
     if (const auto result = output.add_config(std::move(config)); !result) return tl::unexpected(result.error());
   }
   return output.revoke_removed_nodes().and_then([&] { return output.write_files(); }).map([&] {
-    output.print_summary(context);
+    output.print_summary(context, fleet->warnings);
     return 0;
   });
 }

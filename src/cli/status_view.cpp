@@ -15,6 +15,8 @@ using Names = std::vector<std::string>;
 
 // With more peers than this, the default view has one row for each peer.
 constexpr std::size_t kMaxDetailedPeerCount = 4;
+// An older measurement is shown with its age.
+constexpr double kMaxCurrentAgeMs = 5000;
 
 std::string get_text(const Json& object, const char* key) {
   return object.at(key).is_null() ? "-" : object.at(key).get<std::string>();
@@ -22,6 +24,10 @@ std::string get_text(const Json& object, const char* key) {
 
 std::string format_time(const Json& milliseconds) {
   return milliseconds.is_null() ? "-" : format_milliseconds(milliseconds);
+}
+
+std::string format_age(const Json& milliseconds) {
+  return milliseconds.is_null() ? "never" : format_time(milliseconds) + " ago";
 }
 
 std::string join_tables(const std::vector<Rows>& tables, bool uses_color) {
@@ -38,6 +44,7 @@ Rows add_heading(const Names& titles, Rows rows) {
 }
 
 Cell get_peer_state(const Json& peer) {
+  if (peer.at("contact") == "idle") return {"idle"};
   if (peer.at("contact") == "one_way") return {"one-way", Style::kFailing};
   if (peer.at("contact") == "never_heard") return {"never heard", Style::kFailing};
   if (peer.at("contact") == "older_protocol") return {"older protocol", Style::kFailing};
@@ -46,10 +53,16 @@ Cell get_peer_state(const Json& peer) {
   if (peer.at("contact") == "lost") return {"lost " + format_time(peer.at("silence_ms")), Style::kFailing};
   if (peer.at("command_state") == "failing") return {"P1 fails", Style::kFailing};
   if (peer.at("incoming_video") == "stopped") return {"video stopped", Style::kWarning};
+  if (peer.at("incoming_video") == "degraded") return {"video freezes", Style::kWarning};
   if (peer.at("command_state") == "warning") return {"P1 at risk", Style::kWarning};
   const bool is_shedding =
       std::ranges::any_of(peer.at("streams"), [](const Json& stream) { return !stream.at("shed_reason").is_null(); });
-  return is_shedding ? Cell("shedding", Style::kWarning) : Cell("ok", Style::kGood);
+  if (is_shedding) return {"shedding", Style::kWarning};
+  const auto has_failed = [&](const Json& path) {
+    return path.at("state") == "dead" && !path.at("answer_age_ms").is_null() && !path.at("relayed");
+  };
+  return std::ranges::any_of(peer.at("paths"), has_failed) ? Cell("dead path", Style::kWarning)
+                                                           : Cell("ok", Style::kGood);
 }
 
 Cell get_path_state(const Json& path) {
@@ -84,16 +97,18 @@ Rows list_paths(const Json& peers) {
       for (const auto& [reason, classes] : group_avoidance_reasons(path)) {
         reasons.push_back(fmt::format("{}: {}", fmt::join(classes, ", "), reason));
       }
-      rows.push_back({get_text(peer, "name"), get_text(path, "link"), get_path_state(path), get_text(path, "endpoint"),
-                      format_time(path.at("min_round_trip_ms")), format_time(path.at("queue_delay_ms")),
-                      format_percent(path.at("radio_loss")), format_percent(path.at("congestion_loss")),
-                      format_rate(path.at("send_rate_kbit")), format_rate(path.at("allowed_rate_kbit")),
-                      fmt::format("{}", fmt::join(reasons, "; "))});
+      Row& row = rows.emplace_back(Row{get_text(peer, "name"), get_text(path, "link"), get_path_state(path),
+                                       format_age(path.at("answer_age_ms")), get_text(path, "endpoint")});
+      if (path.at("state") == "dead") continue;  // Its figures are from before the failure.
+      row.insert(row.end(), {format_time(path.at("min_round_trip_ms")), format_time(path.at("queue_delay_ms")),
+                             format_percent(path.at("radio_loss")), format_percent(path.at("congestion_loss")),
+                             format_rate(path.at("send_rate_kbit")), format_rate(path.at("allowed_rate_kbit")),
+                             fmt::format("{}", fmt::join(reasons, "; "))});
     }
   }
-  return add_heading(
-      {"PEER", "LINK", "STATE", "ENDPOINT", "RTT", "QUEUE", "LOSS", "CONGESTION", "SENDING", "LIMIT", "AVOIDED BY"},
-      std::move(rows));
+  return add_heading({"PEER", "LINK", "STATE", "ANSWERED", "ENDPOINT", "RTT", "QUEUE", "LOSS", "CONGESTION", "SENDING",
+                      "LIMIT", "AVOIDED BY"},
+                     std::move(rows));
 }
 
 // A hub has a serial link for each peer, so all serial links share one column, as do all relayed paths.
@@ -129,8 +144,10 @@ Cell make_grid_cell(const Json& peer, const LinkColumns& columns, const std::str
   for (const Json& path : peer.at("paths")) {
     if (columns.get_column(path.at("link")) != column) continue;
     if (path.at("state") == "alive") {
-      return fmt::format("{:>6} {:>2.0f}%", format_time(path.at("min_round_trip_ms")),
-                         path.at("radio_loss").get<double>() * 100);
+      const Json& age = path.at("answer_age_ms");
+      return fmt::format("{:>6} {:>2.0f}%{}", format_time(path.at("min_round_trip_ms")),
+                         path.at("radio_loss").get<double>() * 100,
+                         age > kMaxCurrentAgeMs ? fmt::format(" ({})", format_age(age)) : "");
     }
     cell = get_path_state(path);
   }
@@ -203,17 +220,25 @@ Rows list_streams(const Json& peers) {
                      std::move(rows));
 }
 
-// Only a stream's sender knows what it sheds.
-Rows list_video_senders(const Json& peers) {
-  Names names;
+Rows list_incoming_streams(const Json& peers) {
+  Rows rows;
   for (const Json& peer : peers) {
-    if (peer.at("classes").at("video").at("delivered_packets") > 0) names.push_back(peer.at("name"));
+    for (const Json& stream : peer.at("incoming_streams")) {
+      const std::string state = get_text(stream, "state");
+      const Json& frame_rate = stream.at("frame_rate");
+      rows.push_back({get_text(peer, "name"),
+                      get_text(stream, "destination"),
+                      {state, state == "flowing" ? Style::kGood : Style::kWarning},
+                      format_rate(stream.at("rate_kbit")),
+                      frame_rate.is_null() ? "unknown" : fmt::format("{:.1f}/s", frame_rate.get<double>()),
+                      format_age(stream.at("frame_age_ms"))});
+    }
   }
   // A node that only sends video needs no such hint.
-  if (names.empty() && !list_streams(peers).empty()) return {};
-  if (names.empty()) return {{"No video has arrived. If a peer is sending some, run `kestrel status` there."}};
-  return {{fmt::format("Video has arrived from {}. If it freezes, run `kestrel status` on its sender to see why.",
-                       format_names(names, 3))}};
+  if (rows.empty() && list_streams(peers).empty()) {
+    return {{"No video has arrived. If a peer is sending some, run `kestrel status` there."}};
+  }
+  return add_heading({"VIDEO FROM", "TO", "STATE", "RECEIVED", "COMPLETE FRAMES", "LAST FRAME"}, std::move(rows));
 }
 
 std::string format_counters(const Json& counters) {
@@ -246,6 +271,7 @@ Rows list_links(const Json& links, const LinkColumns& columns) {
   struct Totals {
     std::size_t count = 0;
     std::size_t up_count = 0;
+    std::size_t silent_count = 0;
     std::uint64_t sent_bytes = 0;
     std::uint64_t redundancy_bytes = 0;
     std::uint64_t received_bytes = 0;
@@ -257,6 +283,7 @@ Rows list_links(const Json& links, const LinkColumns& columns) {
     Totals& totals = totals_by_column[columns.get_column(link.at("name"))];
     ++totals.count;
     totals.up_count += link.at("up").get<bool>();
+    totals.silent_count += link.at("silent").get<bool>();
     for (const Json& size : link.at("sent_bytes")) totals.sent_bytes += size.get<std::uint64_t>();
     totals.redundancy_bytes += link.at("sent_bytes").value("redundancy", std::uint64_t{0});
     totals.received_bytes += link.at("received_bytes").get<std::uint64_t>();
@@ -265,11 +292,14 @@ Rows list_links(const Json& links, const LinkColumns& columns) {
   Rows rows;
   for (const auto& [column, totals] : totals_by_column) {
     const bool is_up = totals.up_count == totals.count;
-    const std::string state = totals.count > 1 ? fmt::format("{} of {} up", totals.up_count, totals.count)
-                              : is_up          ? "up"
-                                               : "down";
+    std::string state = totals.count > 1 ? fmt::format("{} of {} up", totals.up_count, totals.count)
+                        : is_up          ? "up"
+                                         : "down";
+    if (totals.silent_count > 0) {
+      state += totals.count > 1 ? fmt::format(", {} silent", totals.silent_count) : ", silent";
+    }
     rows.push_back({totals.count > 1 ? column : totals.link_name,
-                    {state, is_up ? Style::kGood : Style::kWarning},
+                    {state, is_up && totals.silent_count == 0 ? Style::kGood : Style::kWarning},
                     format_bytes(totals.sent_bytes),
                     format_bytes(totals.redundancy_bytes),
                     format_bytes(totals.received_bytes)});
@@ -296,7 +326,10 @@ Rows list_alerts(const Json& alerts) {
   Rows rows;
   for (auto alert = alerts.begin(); alert != alerts.end(); ++alert) {
     const std::string severity = get_text(*alert, "severity");
-    rows.push_back({{severity, get_state_style(severity)}, describe_alert(*alert)});
+    const Json& duration = alert->at("duration_ms");
+    rows.push_back(
+        {{severity, get_state_style(severity)},
+         describe_alert(*alert) + (duration.is_null() ? "" : fmt::format(" (for {})", format_time(duration)))});
     const auto next = std::next(alert);
     if (next == alerts.end() || next->at("remedy") != alert->at("remedy")) {
       rows.push_back({"", "remedy: " + get_text(*alert, "remedy")});
@@ -324,9 +357,9 @@ Rows list_store(const Json& status) {
 
 }  // namespace
 
-std::string describe_alert(const Json& alert) {
+std::string describe_alert(const Json& alert, std::size_t max_name_count) {
   const Json& subjects = alert.at(alert.at("peers").empty() ? "links" : "peers");
-  return (subjects.empty() ? "" : format_names(subjects) + ": ") + get_text(alert, "message");
+  return (subjects.empty() ? "" : format_names(subjects, max_name_count) + ": ") + get_text(alert, "message");
 }
 
 std::string format_node_status(const Json& status, const StatusViewOptions& options) {
@@ -336,15 +369,14 @@ std::string format_node_status(const Json& status, const StatusViewOptions& opti
   return join_tables(
       {list_summary(status), list_alerts(status.at("alerts")), list_peers(peers, shows_paths ? nullptr : &columns),
        shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_streams(peers),
-       list_video_senders(peers), list_classes(status.at("classes"), Json()), list_links(status.at("links"), columns),
-       list_store(status)},
+       list_incoming_streams(peers), list_classes(status.at("classes"), Json()),
+       list_links(status.at("links"), columns), list_store(status)},
       options.uses_color);
 }
 
 std::string format_peer_status(const Json& peer, bool uses_color) {
   const Json peers = Json::array({peer});
-  Rows notes = {{fmt::format("Last heard: {}. Clock uncertainty: {}.",
-                             peer.at("silence_ms").is_null() ? "never" : format_time(peer.at("silence_ms")) + " ago",
+  Rows notes = {{fmt::format("Last heard: {}. Clock uncertainty: {}.", format_age(peer.at("silence_ms")),
                              format_time(peer.at("clock_uncertainty_ms")))}};
   if (peer.at("wall_clock") == "contradicted") {
     notes.push_back({Cell("clock_error_ms is ignored: the two wall clocks differ by more. Check their time sources.",
@@ -354,7 +386,7 @@ std::string format_peer_status(const Json& peer, bool uses_color) {
     notes.push_back({Cell("P1 cannot hold: " + get_text(peer, "command_warning"), Style::kFailing)});
   }
   return join_tables({list_peers(peers, nullptr), notes, list_paths(peers), list_streams(peers),
-                      list_video_senders(peers), list_classes(peer.at("classes"), peer)},
+                      list_incoming_streams(peers), list_classes(peer.at("classes"), peer)},
                      uses_color);
 }
 

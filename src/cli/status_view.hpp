@@ -15,6 +15,6 @@ std::string format_node_status(const Json& status, const StatusViewOptions& opti
 std::string format_peer_status(const Json& peer, bool uses_color);
 
 // Returns the names of the peers and links of an element of "alerts", and its message.
-std::string describe_alert(const Json& alert);
+std::string describe_alert(const Json& alert, std::size_t max_name_count = 6);
 
 }  // namespace kestrel

@@ -15,15 +15,28 @@ struct WaitOptions {
   double timeout_seconds = 30;
 };
 
-// Returns what is still awaited, or an empty string. Fails if waiting cannot help.
-Result<std::string> find_pending_condition(const Json& status, const WaitOptions& options) {
+// A ping makes the daemon connect. Its class lets commands and voice go first.
+void connect_idle_peer(ApiClient& client, const std::string& name) {
+  const std::string target = fmt::format("/v1/peers/{}/ping?class=default&timeout_ms=1", encode_url_component(name));
+  std::ignore = client.send_request({"POST", target});
+}
+
+// Returns what is still awaited, or an empty string. Fails if waiting cannot help. `reached_peers` collects those that
+// have been connected, because the daemon may close their idle connections while it opens others.
+Result<std::string> find_pending_condition(ApiClient& client, const Json& status, const WaitOptions& options,
+                                           std::set<std::string>& reached_peers) {
   const std::set<std::string> named_peers(options.peers.begin(), options.peers.end());
   std::set<std::string> unknown_peers = named_peers;
   std::vector<std::string> disconnected_peers;
   for (const Json& peer : status.at("peers")) {
-    const bool is_named = unknown_peers.erase(peer.at("name").get<std::string>()) > 0;
-    if ((is_named || options.waits_for_all_peers) && !peer.at("connected")) {
-      disconnected_peers.push_back(peer.at("name"));
+    const std::string name = peer.at("name");
+    if (unknown_peers.erase(name) == 0 && !options.waits_for_all_peers) continue;
+    const bool is_idle = peer.at("contact") == "idle";
+    if (peer.at("connected")) {
+      reached_peers.insert(name);
+    } else if (!is_idle || !reached_peers.contains(name)) {
+      disconnected_peers.push_back(name);
+      if (is_idle) connect_idle_peer(client, name);
     }
   }
   if (!unknown_peers.empty()) return make_error("no peer is named {:?}", *unknown_peers.begin());
@@ -97,9 +110,11 @@ Result<int> wait_until_ready(CommandContext& context, const WaitOptions& options
   const auto get_request_timeout = [&] {
     return std::max<Duration>(std::chrono::duration_cast<Duration>(deadline - std::chrono::steady_clock::now()), 1s);
   };
+  std::set<std::string> reached_peers;
   while (true) {
     const auto status = context.get_client().request_json("GET", "/v1/status", get_request_timeout());
-    auto pending = status ? find_pending_condition(*status, options) : status.error().message;
+    auto pending =
+        status ? find_pending_condition(context.get_client(), *status, options, reached_peers) : status.error().message;
     if (!pending) return tl::unexpected(pending.error());
     if (pending->empty() && options.waits_for_bulk) {
       pending = find_pending_files(context.get_client(), options, get_request_timeout());

@@ -1,2 +1,3 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET GLOBAL tomlplusplus)
-add_kestrel_module(config kestrel_engine PkgConfig::tomlplusplus)
+find_package(Boost 1.74 REQUIRED GLOBAL)
+add_kestrel_module(config kestrel_engine Boost::headers PkgConfig::tomlplusplus)

@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::size_t kMinIpv4Mtu = 576;
 constexpr std::size_t kMaxSocketPathSize = sizeof(sockaddr_un::sun_path) - 1;
+constexpr std::size_t kMinIdlePeerCount = 8;
+constexpr std::size_t kMaxIdlePeerCount = 1'000'000;
 constexpr double kMaxLifetimeSeconds = 365 * 24 * 3600;
 
 void read_addresses(const TomlValue& value, NodeConfig& node) {
@@ -76,8 +78,8 @@ std::vector<GroupSettings> read_groups(const TomlValue& value) {
 
 void read_node(const TomlValue& value, const std::optional<Key>& private_key, Config& config) {
   const TomlTable table(value, {"name", "private_key_file", "address", "interface", "mtu", "state_directory", "shards",
-                                "control_socket", "dashboard", "relay", "groups", "lan", "min_delay_fraction",
-                                "clock_error_ms", "rekey_interval_s", "congestion_control"});
+                                "control_socket", "dashboard", "relay", "groups", "lan", "clock_error_ms",
+                                "rekey_interval_s", "idle_peers", "congestion_control"});
   NodeConfig& node = config.node;
   EngineSettings& engine = config.engine;
   engine.name = read_name(table.require_value("name", "\"engine-7\" under [node]")).value_or("");
@@ -93,6 +95,10 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
   read_listeners(table, node);
 
   engine.relays_traffic = table.find_value("relay").get_boolean().value_or(engine.relays_traffic);
+  // A dashboard shows the health of every peer.
+  engine.idle_peer_count = table.find_value("idle_peers")
+                               .get_integer(kMinIdlePeerCount, kMaxIdlePeerCount)
+                               .value_or(node.dashboard ? kMaxIdlePeerCount : engine.idle_peer_count);
   engine.groups = read_groups(table.find_value("groups"));
   if (node.mtu < kMinIpv6Mtu &&
       std::ranges::any_of(engine.groups, [](const GroupSettings& group) { return group.address.is_ipv6; })) {
@@ -103,8 +109,6 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
   if (node.lan_interface == node.interface) {
     lan.report_error("is the tunnel's own interface; name the LAN's, like \"eth0\"");
   }
-  // Configuration files that have this key still open. It has no effect.
-  std::ignore = table.find_value("min_delay_fraction").get_number(0, 0.5);
   if (const auto error_ms = table.find_value("clock_error_ms").get_integer(1, 1000)) {
     engine.clock_error = *error_ms * 1ms;
   }
@@ -136,10 +140,13 @@ void check_file_directory(const TomlValue& value, const std::filesystem::path& d
 }
 
 void read_bulk(const TomlValue& value, Config& config) {
-  const TomlTable table(value, {"max_bytes", "lifetime_s", "outbox_directory", "inbox_directory"});
+  const TomlTable table(value, {"max_bytes", "lifetime_s", "outbox_directory", "inbox_directory", "keep_sent_s"});
   config.bulk.max_bytes = table.find_value("max_bytes").get_integer(1, INT64_MAX).value_or(config.bulk.max_bytes);
   if (const auto seconds = table.find_value("lifetime_s").get_number(1, kMaxLifetimeSeconds)) {
     config.bulk.lifetime = from_seconds(*seconds);
+  }
+  if (const auto seconds = table.find_value("keep_sent_s").get_number(0, kMaxLifetimeSeconds)) {
+    config.keep_sent_duration = from_seconds(*seconds);
   }
   const TomlValue inbox = table.find_value("inbox_directory");
   const std::optional<std::filesystem::path> inbox_path = inbox.get_path();

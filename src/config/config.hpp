@@ -75,8 +75,9 @@ struct Config {
   // Files placed here are sent without a client. Off (empty) by default, because whoever can write to the directory
   // can send. Set it where a logger only writes files; see journal/http-server.md.
   std::filesystem::path outbox_directory;
-  std::filesystem::path inbox_directory;  // Receives files. Never empty.
-  bool is_inbox_explicit = false;         // Otherwise it follows state_directory.
+  std::optional<Duration> keep_sent_duration;  // Of the files that the outbox has sent.
+  std::filesystem::path inbox_directory;       // Receives files. Never empty.
+  bool is_inbox_explicit = false;              // Otherwise it follows state_directory.
 };
 
 // Reads the file and the private key that it names. An error has one line for each problem, in the form

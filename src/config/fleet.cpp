@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "config/sections.hpp"
+#include "config/topology_checker.hpp"
 #include "config/values.hpp"
 #include "crypto/keys.hpp"
 
@@ -218,8 +219,14 @@ ConfigWriter write_config(const TomlTable& root, const std::vector<FleetNode>& n
 
 }  // namespace
 
-Result<std::vector<NodeConfigText>> generate_fleet(
-    const std::filesystem::path& path, const std::function<Result<Key>(const std::string&)>& get_public_key) {
+bool is_fleet_file(const std::filesystem::path& path) {
+  auto document = TomlDocument::load(path);
+  const toml::node* node = document ? TomlTable(document->get_root()).find_value("node").get_node() : nullptr;
+  return node != nullptr && node->is_array();
+}
+
+Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path,
+                                      const std::function<Result<Key>(const std::string&)>& get_public_key) {
   auto document = TomlDocument::load(path);
   if (!document) return tl::unexpected(document.error());
   const TomlTable root(document->get_root(), {"defaults", "link", "node", "rule", "class", "bulk"});
@@ -240,6 +247,7 @@ Result<std::vector<NodeConfigText>> generate_fleet(
   }
 
   std::vector<NodeConfigText> configs;
+  TopologyChecker checker;
   for (const FleetNode& node : nodes) {
     ConfigWriter writer = write_config(root, nodes, node);
     if (const auto result = document->check_errors(); !result) return tl::unexpected(result.error());
@@ -249,8 +257,9 @@ Result<std::vector<NodeConfigText>> generate_fleet(
         });
     if (!config) return make_error("{}\nin the configuration of node {:?}", config.error().message, node.name);
     configs.push_back({node.name, std::move(writer.text)});
+    checker.add_node(*config, node.public_key);
   }
-  return configs;
+  return GeneratedFleet{std::move(configs), checker.list_warnings()};
 }
 
 }  // namespace kestrel

@@ -20,8 +20,16 @@ struct NodeConfigText {
   std::string text;  // Valid for load_config.
 };
 
+struct GeneratedFleet {
+  std::vector<NodeConfigText> configs;
+  std::vector<std::string> warnings;  // See TopologyChecker.
+};
+
+// True if the file has a list of nodes, where a configuration has one table.
+bool is_fleet_file(const std::filesystem::path& path);
+
 // Calls `get_public_key` once for each node's name. Errors name lines of the fleet file.
-Result<std::vector<NodeConfigText>> generate_fleet(
-    const std::filesystem::path& path, const std::function<Result<Key>(const std::string&)>& get_public_key);
+Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path,
+                                      const std::function<Result<Key>(const std::string&)>& get_public_key);
 
 }  // namespace kestrel

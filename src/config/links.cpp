@@ -39,6 +39,7 @@ void read_udp_link(const TomlTable& table, LinkConfig& link, LinkSettings& setti
   settings.socket_name = fmt::format("{}:{}", link.interface, link.port);
 
   link.marks_dscp = table.find_value("dscp").get_boolean().value_or(link.marks_dscp);
+  settings.is_shared = table.find_value("shared").get_boolean();
 
   const TomlValue gateway = table.find_value("gateway");
   link.gateway = read_address(gateway);
@@ -57,7 +58,7 @@ void read_udp_link(const TomlTable& table, LinkConfig& link, LinkSettings& setti
 }
 
 void read_serial_link(const TomlTable& table, LinkConfig& link, LinkSettings& settings, LinkResources& resources) {
-  table.reject_keys({"interface", "port", "gateway", "broadcast", "dscp"},
+  table.reject_keys({"interface", "port", "gateway", "broadcast", "dscp", "shared"},
                     "applies only to a link with type = \"udp\"");
   const TomlValue device = table.require_value("device", "\"/dev/ttyUSB0\"");
   if (const auto path = device.get_path()) {
@@ -75,7 +76,7 @@ void read_links(const TomlValue& value, Config& config) {
   LinkResources resources;
   for (const TomlValue& item : value.list_items()) {
     const TomlTable table(item, {"name", "type", "rate_kbit", "metered", "interface", "port", "gateway", "broadcast",
-                                 "dscp", "device", "baud", "multipoint"});
+                                 "dscp", "shared", "device", "baud", "multipoint"});
     LinkConfig& link = config.links.emplace_back();
     LinkSettings& settings = config.engine.links.emplace_back();
     const TomlValue name = table.require_value("name", "\"mesh\"");

@@ -53,7 +53,10 @@ class BandwidthEstimator {
   [[nodiscard]] TimePoint get_drain_time() const { return drain_time_; }
   // The same for the first `cumulative_bytes`, if they keep the bottleneck busy from the last acknowledged frame on.
   [[nodiscard]] TimePoint predict_departure(std::uint64_t cumulative_bytes) const;
+  [[nodiscard]] std::uint64_t get_cumulative_bytes() const { return cumulative_bytes_; }
   [[nodiscard]] double get_bytes_in_flight() const;
+  // Returns when the newest frame left that bounded the rate from above.
+  [[nodiscard]] TimePoint get_backlog_time() const { return backlog_time_; }
   // Returns when a burst last left that was large enough to test the estimate.
   [[nodiscard]] TimePoint get_burst_time() const { return burst_time_; }
 

@@ -1,6 +1,6 @@
 find_package(OpenSSL 3.0 REQUIRED COMPONENTS Crypto)
 find_package(absl REQUIRED GLOBAL)
-add_kestrel_module(crypto kestrel_base OpenSSL::Crypto absl::flat_hash_map)
+add_kestrel_module(crypto kestrel_wire OpenSSL::Crypto absl::flat_hash_map)
 # The library exists only for x86-64.
 find_library(IPSEC_MB_LIBRARY IPSec_MB)
 if(IPSEC_MB_LIBRARY)

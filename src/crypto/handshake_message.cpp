@@ -7,7 +7,9 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kMaxPayloadSize = 64;
+// Leaves room for the extensions of later releases.
+constexpr std::size_t kMaxPayloadSize = 1024;
+constexpr std::uint8_t kFirstExtensibleVersion = 3;
 constexpr std::size_t kMacSize = sizeof(HandshakeMac::Tag);
 constexpr std::size_t kSipHashKeySize = 16;
 constexpr std::size_t kSipHashSize = 16;
@@ -20,28 +22,45 @@ constexpr Duration kMaxUptime = 60s;
 }  // namespace
 
 Bytes encode_handshake_payload(const HandshakePayload& payload) {
-  Bytes bytes(kMaxPayloadSize);
+  std::array<std::uint8_t, kMaxPayloadSize> bytes{};
   ByteWriter writer(bytes);
-  writer.write_byte(kProtocolVersion);
+  writer.write_byte(payload.versions.min_version);
   writer.write_integer(payload.incarnation, kIncarnationSize);
   writer.write_integer(payload.index, kSessionIndexSize);
   writer.write_varint(payload.clock.time_since_epoch().count());
   writer.write_varint(payload.generation);
   writer.write_integer(std::clamp(payload.uptime, 0us, kMaxUptime) / 1ms, kUptimeSize);
-  bytes.resize(writer.get_size());
-  return bytes;
+  ExtensionList extensions;
+  if (payload.versions.max_version != payload.versions.min_version) {
+    extensions.add_varint(ExtensionType::kMaxVersion, payload.versions.max_version);
+  }
+  if (payload.features.mask != 0) extensions.add_varint(ExtensionType::kFeatures, payload.features.mask);
+  writer.write_bytes(extensions.get_bytes());
+  return copy_bytes(writer.get_written_bytes());
 }
 
 std::optional<HandshakePayload> decode_handshake_payload(ByteView bytes) {
   ByteReader reader(bytes);
-  if (reader.read_byte() != kProtocolVersion) return std::nullopt;
-  HandshakePayload payload;
+  const std::uint8_t min_version = reader.read_byte();
+  HandshakePayload payload{.versions = {min_version, min_version}};
+  if (reader.is_valid() && min_version < kFirstExtensibleVersion) return payload;
   payload.incarnation = reader.read_integer(kIncarnationSize);
   payload.index = reader.read_integer(kSessionIndexSize);
   payload.clock = TimePoint(Duration(reader.read_varint(kMaxCounter)));
   payload.generation = reader.read_varint(kMaxCounter);
   payload.uptime = 1ms * static_cast<std::int64_t>(reader.read_integer(kUptimeSize));
-  if (!reader.is_valid()) return std::nullopt;
+  const ExtensionList extensions = ExtensionList::read_list(reader);
+  const auto read_varint = [&](ExtensionType type, std::uint64_t default_value, std::uint64_t max_value) {
+    const std::optional<ByteView> value = extensions.find_value(type);
+    if (!value) return default_value;
+    ByteReader value_reader(*value);
+    const std::uint64_t result = value_reader.read_varint(max_value);
+    if (!value_reader.is_valid()) reader.invalidate();
+    return result;
+  };
+  payload.versions.max_version = read_varint(ExtensionType::kMaxVersion, min_version, UINT8_MAX);
+  payload.features.mask = read_varint(ExtensionType::kFeatures, 0, UINT64_MAX);
+  if (!reader.is_valid() || payload.versions.max_version < min_version) return std::nullopt;
   return payload;
 }
 

@@ -3,14 +3,16 @@
 //   response:   type, the initiator's index (3 bytes), Noise message, MAC
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/time.hpp"
 #include "crypto/openssl.hpp"
+#include "wire/extensions.hpp"
 
 namespace kestrel {
 
-inline constexpr std::uint8_t kProtocolVersion = 2;
+inline constexpr std::uint8_t kProtocolVersion = 3;
 inline constexpr std::uint8_t kInitiationType = 0xf1;
 inline constexpr std::uint8_t kResponseType = 0xf2;
 inline constexpr std::size_t kSessionIndexSize = 3;
@@ -20,17 +22,30 @@ constexpr bool is_handshake_message(std::uint8_t first_byte) {
   return first_byte == kInitiationType || first_byte == kResponseType;
 }
 
-// The encrypted part of either message. A protocol version byte precedes it.
+// The protocol versions that a node implements. Two nodes use the highest one in both ranges.
+struct VersionRange {
+  std::uint8_t min_version = kProtocolVersion;
+  std::uint8_t max_version = kProtocolVersion;
+
+  // Returns kProtocolVersion if the range includes it.
+  [[nodiscard]] std::uint8_t get_nearest_version() const {
+    return std::clamp(kProtocolVersion, min_version, max_version);
+  }
+};
+
+// The encrypted part of either message. Its layout is the same in every version, and only extensions are added.
 struct HandshakePayload {
   std::uint64_t incarnation = 0;
   std::uint32_t index = 0;
   TimePoint clock;
   std::uint64_t generation = 0;  // See SessionRank. A response repeats the initiation's.
   Duration uptime{};             // The sender has run for at least this long.
+  VersionRange versions;
+  FeatureSet features;
 };
 
 Bytes encode_handshake_payload(const HandshakePayload& payload);
-// Returns nothing for another protocol version. Ignores trailing bytes, which are reserved for extensions.
+// Returns nothing if `bytes` is malformed. Of a version before the first with extensions, decodes only `versions`.
 std::optional<HandshakePayload> decode_handshake_payload(ByteView bytes);
 
 struct HandshakeMessage {

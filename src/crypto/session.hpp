@@ -4,6 +4,7 @@
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
 #include "crypto/aead.hpp"
+#include "wire/extensions.hpp"
 
 namespace kestrel {
 
@@ -35,6 +36,7 @@ struct SessionParameters {
   TimePoint creation_time;
   bool is_initiator = false;
   std::uint64_t max_frames_per_key = kMaxFramesPerKey;
+  FeatureSet features;
 };
 
 class Session {
@@ -55,6 +57,8 @@ class Session {
   [[nodiscard]] Duration get_clock_offset_hint() const { return parameters_.clock_offset_hint; }
   [[nodiscard]] TimePoint get_creation_time() const { return parameters_.creation_time; }
   [[nodiscard]] bool is_initiator() const { return parameters_.is_initiator; }
+  // True if both ends have named `feature` in the handshake.
+  [[nodiscard]] bool has_feature(Feature feature) const { return parameters_.features.has_feature(feature); }
   [[nodiscard]] std::uint64_t get_sealed_count() const { return sealed_counts_[0] + sealed_counts_[1]; }
 
   // See Aead::seal and Aead::open for the buffers. Once the key of `kind` has sealed max_frames_per_key frames, seal

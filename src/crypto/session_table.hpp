@@ -15,7 +15,7 @@ namespace kestrel {
 struct HandshakeResult {
   enum class Kind : std::uint8_t {
     kMalformed,     // Wrong size or type.
-    kOtherVersion,  // An authentic initiation of another protocol version. The message may be a replay.
+    kOtherVersion,  // An authentic initiation with no protocol version in common. The message may be a replay.
     kForged,        // Failed authentication, or came from a key that is not a peer.
     kRateLimited,   // The source's key agreement budget is exhausted.
     kIgnored,       // A duplicate or a superseded message.
@@ -62,6 +62,8 @@ class SessionTable {
   // functions require a `peer` that is in the table.
   void add_peer(PeerId peer, const Key& public_key);
   void remove_peer(PeerId peer);
+  // Sets what later handshakes with `peer` offer. The default is no feature.
+  void set_features(PeerId peer, FeatureSet features);
 
   // Starts or continues a handshake. The view is valid until the next non-const call. It is empty if the peer's public
   // key is a point of low order, with which no handshake is possible.

@@ -47,6 +47,15 @@ Config resolve_config(Config config, const DnsAddresses& dns_addresses) {
       return address.interface_name == interface_name && address.broadcast;
     });
     if (!broadcast && subnet != addresses.end()) broadcast = {*subnet->broadcast, link.port};
+    // The prefix of a point-to-point interface may cover a carrier's whole address pool.
+    for (const InterfaceAddress& address : addresses) {
+      const bool is_used = interface_name.empty() || address.interface_name == interface_name;
+      const bool has_broadcasts =
+          address.broadcast || (broadcast && address.prefix.contains_address(broadcast->address));
+      if (is_used && (has_broadcasts || (address.prefix.address.is_ipv6 && !interface_name.empty()))) {
+        config.engine.links[index].subnets.push_back({address.prefix.get_network_address(), address.prefix.length});
+      }
+    }
   }
   for (const DnsEndpoint& endpoint : config.dns_endpoints) {
     const auto entry = dns_addresses.find(endpoint.host);

@@ -9,6 +9,7 @@
 #include "daemon/config_update.hpp"
 #include "daemon/data_plane.hpp"
 #include "daemon/dns_resolver.hpp"
+#include "daemon/endpoint_file.hpp"
 #include "daemon/fleet_service.hpp"
 #include "daemon/lan_manager.hpp"
 #include "daemon/link_manager.hpp"
@@ -33,6 +34,7 @@ sigset_t get_control_signals() {
 
 FileSettings get_file_settings(const Config& config) {
   FileSettings settings{config.inbox_directory, config.outbox_directory};
+  settings.keep_duration = config.keep_sent_duration.value_or(FileSettings::kDefaultKeepDuration);
   for (const PeerSettings& peer : config.engine.peers) settings.peers.insert(peer.name);
   return settings;
 }
@@ -57,6 +59,7 @@ class Daemon {
   void publish_config(Config config);
   void update_tunnel(std::span<const IpPrefix> obsolete_addresses);
   void report_backlogs(TimePoint now);
+  void save_endpoints(TimePoint now);
   void notify_watchdog(TimePoint now);
 
   std::filesystem::path config_path_;
@@ -68,10 +71,11 @@ class Daemon {
   std::string tunnel_error_;
   bool is_reload_refused_ = false;
   SlowdownMarker slowdown_marker_{config_.node.state_directory};
+  EndpointFile endpoint_file_{config_.node.state_directory};
   DataPlane data_plane_;
   LinkManager link_manager_;
   LanManager lan_manager_{loop_, std::bind_front(&DataPlane::set_lan_device, &data_plane_)};
-  FleetService fleet_{std::bind_front(&DataPlane::request_fleet_sample, &data_plane_)};
+  FleetService fleet_{std::bind_front(&DataPlane::request_fleet_sample, &data_plane_), config_.node.state_directory};
   DnsResolver dns_resolver_;
   DnsAddresses dns_addresses_;
   std::shared_ptr<const Config> published_config_;
@@ -81,6 +85,7 @@ class Daemon {
   std::unique_ptr<ApiServer> api_;
   TimePoint network_update_time_ = kNever;
   TimePoint backlog_report_time_ = kDistantPast;
+  TimePoint endpoint_save_time_ = kDistantPast;
   TimePoint watchdog_time_ = kDistantPast;
   std::optional<Result<>> exit_result_;
 };
@@ -115,10 +120,11 @@ Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr
         loop_.post_task([this, host, addresses] { handle_dns_addresses(host, addresses); });
       }}) {}
 
-// The store stops first, which ends the API requests that wait for it.
+// The store stops before the API server, which ends the requests that wait for it.
 Daemon::~Daemon() {
   data_plane_.stop();
   fleet_.stop();
+  endpoint_file_.stop();  // A later change of the state directory would void the store's record of a clean stop.
   if (bulk_) bulk_->stop();
 }
 
@@ -138,8 +144,8 @@ Result<> Daemon::start() {
   if (Result<> result = start_bulk_service(); !result) return result;
   published_config_ = std::make_shared<const Config>(resolve_config(config_, dns_addresses_));
   data_plane_.start(*published_config_, *bulk_, file_channel_);
+  endpoint_file_.start(std::bind_front(&DataPlane::restore_endpoints, &data_plane_));
   publish_daemon_status();
-  fleet_.start();
   link_manager_.update_config(config_);
   link_manager_.refresh_links();
   lan_manager_.update_config(config_);
@@ -147,6 +153,7 @@ Result<> Daemon::start() {
 
   files_.emplace(file_channel_, *bulk_, get_file_settings(config_),
                  [](std::string_view text) { spdlog::info("files: {}", text); });
+  fleet_.start(*bulk_, std::bind_front(&FileService::list_problems, &*files_));
   auto api = ApiServer::start(
       {config_.node.control_socket, config_.node.dashboard,
        std::bind_front(&FileService::handle_readable_stream, &*files_), config_.node.state_directory,
@@ -175,13 +182,14 @@ Result<> Daemon::start_bulk_service() {
 
 Result<> Daemon::run_loop() {
   while (!exit_result_) {
-    loop_.dispatch_events(
-        std::min({link_manager_.get_next_timeout(), network_update_time_, backlog_report_time_, watchdog_time_}),
-        read_clock());
+    loop_.dispatch_events(std::min({link_manager_.get_next_timeout(), network_update_time_, backlog_report_time_,
+                                    endpoint_save_time_, watchdog_time_}),
+                          read_clock());
     const TimePoint now = read_clock();
     if (now >= link_manager_.get_next_timeout()) link_manager_.refresh_links();
     if (now >= network_update_time_) update_network();
     if (now >= backlog_report_time_) report_backlogs(now);
+    if (now >= endpoint_save_time_) save_endpoints(now);
     if (now >= watchdog_time_) notify_watchdog(now);
   }
   return *exit_result_;
@@ -200,6 +208,8 @@ void Daemon::handle_signal() {
   const Result<> result = reload_config();
   is_reload_refused_ = !result;
   publish_daemon_status();
+  fleet_.get_event_log().add_event(EventKind::kAction, Topic::kDaemon,
+                                   result ? "the configuration was reloaded" : "a reload was refused");
   if (result) {
     spdlog::info("reloaded {}", config_path_.native());
   } else {
@@ -307,10 +317,21 @@ void Daemon::update_tunnel(std::span<const IpPrefix> obsolete_addresses) {
 void Daemon::report_backlogs(TimePoint now) {
   backlog_report_time_ = now + kBacklogReportInterval;
   std::set<std::string> peers = files_->list_waiting_peers();
+  std::set<std::string> peers_with_data = files_->list_peers_with_kept_files();
   for (const BulkPeerStatus& peer : bulk_->get_status().peers) {
+    peers_with_data.insert(peer.name);
     if (peer.usage.stored.count > 0) peers.insert(peer.name);
   }
   for (const std::string& peer : peers) data_plane_.notify_channel_backlog(peer);
+  if (!peers_with_data.empty()) data_plane_.keep_connections(peers_with_data);
+}
+
+void Daemon::save_endpoints(TimePoint now) {
+  endpoint_save_time_ = now + kEndpointSaveInterval;
+  data_plane_.request_endpoints([this](std::size_t shard, std::vector<LearnedEndpoint> endpoints) {
+    loop_.post_task(
+        [this, shard, endpoints = std::move(endpoints)] { endpoint_file_.update_endpoints(shard, endpoints); });
+  });
 }
 
 // The notification passes through the data plane, so it stops if any thread hangs.

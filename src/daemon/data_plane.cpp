@@ -51,6 +51,17 @@ void DataPlane::set_loop_filter(const LoopFilter& filter) {
   get_primary().post_task([filter](Shard& shard) { shard.set_loop_filter(filter); });
 }
 
+void DataPlane::request_endpoints(const std::function<void(std::size_t, std::vector<LearnedEndpoint>)>& callback) {
+  for (std::size_t index = 0; index < get_shard_count(); ++index) {
+    shared_.shards[index]->post_task(
+        [=](Shard& shard) { callback(index, shard.get_engine().list_learned_endpoints()); });
+  }
+}
+
+void DataPlane::restore_endpoints(const std::vector<LearnedEndpoint>& endpoints) {
+  shared_.post_to_all([endpoints](Shard& shard) { shard.get_engine().restore_endpoints(endpoints, read_clock()); });
+}
+
 void DataPlane::notify_channel_readable(PeerId peer) {
   get_owner(peer).post_task([peer](Shard& shard) { shard.get_engine().notify_channel_readable(peer, read_clock()); });
 }
@@ -58,6 +69,15 @@ void DataPlane::notify_channel_readable(PeerId peer) {
 void DataPlane::notify_channel_backlog(const std::string& peer_name) {
   post_to_peer(peer_name, [](Engine& engine, std::optional<PeerId> peer) {
     if (peer) engine.notify_channel_backlog(*peer, read_clock());
+  });
+}
+
+void DataPlane::keep_connections(const std::set<std::string>& peer_names) {
+  shared_.post_to_all([peer_names](Shard& shard) {
+    const TimePoint now = read_clock();
+    for (const std::string& name : peer_names) {
+      if (const auto peer = shard.get_engine().find_peer(name)) shard.get_engine().keep_connection(*peer, now);
+    }
   });
 }
 
@@ -75,7 +95,9 @@ void DataPlane::check_progress(const EventLoop::Callback& callback, std::size_t 
 }
 
 void DataPlane::collect_status(std::size_t shard_index, const std::shared_ptr<StatusRequest>& request) {
-  if (shard_index == get_shard_count()) return request->complete_request(get_host_drops());
+  if (shard_index == get_shard_count()) {
+    return request->complete_request(get_host_drops(), shared_.tun->get_drop_counter().get_late_write_count());
+  }
   shared_.shards[shard_index]->post_task([=, this](Shard& shard) {
     shard.collect_status(*request, [=, this] { collect_status(shard_index + 1, request); });
   });

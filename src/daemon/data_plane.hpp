@@ -24,8 +24,12 @@ class DataPlane final : public NodeBackend {
   void set_link_state(const std::string& link_name, const LinkState& state);
   void set_lan_device(const std::shared_ptr<LinkDevice>& device);
   void set_loop_filter(const LoopFilter& filter);
+  // Calls `callback` on the thread of each shard.
+  void request_endpoints(const std::function<void(std::size_t shard, std::vector<LearnedEndpoint>)>& callback);
+  void restore_endpoints(const std::vector<LearnedEndpoint>& endpoints);
   void notify_channel_readable(PeerId peer);
   void notify_channel_backlog(const std::string& peer_name);
+  void keep_connections(const std::set<std::string>& peer_names);
   void request_fleet_sample(std::function<void(FleetSample)> callback);
   // Calls `callback` once every shard from `first_shard` on has run a task.
   void check_progress(const EventLoop::Callback& callback, std::size_t first_shard = 0);

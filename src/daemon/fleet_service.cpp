@@ -2,6 +2,8 @@
 
 #include <sys/prctl.h>
 
+#include "api/snapshot.hpp"
+#include "bulk/service.hpp"
 #include "platform/clock.hpp"
 
 namespace kestrel {
@@ -13,10 +15,20 @@ constexpr Duration kSampleIntervalPerPeer = 1ms;
 
 }  // namespace
 
+void FleetService::start(BulkService& bulk, ProblemSource list_other_problems) {
+  bulk_ = &bulk;
+  list_other_problems_ = std::move(list_other_problems);
+  events_.emplace(EventLogSettings{event_path_});
+  events_->add_event(EventKind::kDaemon, Topic::kDaemon, "the daemon started");
+  thread_ = std::thread(&FleetService::run_loop, this);
+}
+
 void FleetService::stop() {
   if (!thread_.joinable()) return;
   loop_.post_task([this] { is_stopping_ = true; });
   thread_.join();
+  for (const Event& event : history_.flush_events()) events_->add_event(event);
+  events_->add_event(EventKind::kDaemon, Topic::kDaemon, "the daemon stopped");
 }
 
 void FleetService::run_loop() {
@@ -31,14 +43,26 @@ void FleetService::request_sample() {
   sample_time_ = kNever;
   request_sample_([this](FleetSample sample) {
     sample.time = read_clock();
-    loop_.post_task([this, sample = std::move(sample)] { handle_sample(sample); });
+    loop_.post_task([this, sample = std::move(sample)]() mutable { handle_sample(std::move(sample)); });
   });
 }
 
-void FleetService::handle_sample(const FleetSample& sample) {
+void FleetService::handle_sample(FleetSample sample) {
   const auto peer_count = static_cast<Duration::rep>(sample.engine.peers.size());
   sample_time_ = sample.time + std::max(kMinSampleInterval, peer_count * kSampleIntervalPerPeer);
-  auto status = std::make_shared<const FleetStatus>(monitor_.add_sample(sample));
+  const auto new_status = std::make_shared<FleetStatus>(monitor_.add_sample(sample));
+
+  Snapshot snapshot(std::move(sample.engine), new_status);
+  snapshot.bulk = bulk_->get_status();
+  snapshot.daemon = get_daemon_status();
+  std::ranges::move(list_other_problems_(), std::back_inserter(snapshot.daemon.problems));
+  for (const Event& event : history_.add_sample(list_problems(snapshot), read_clock(), read_event_time())) {
+    events_->add_event(event);
+  }
+  const auto now = std::chrono::steady_clock::now();
+  for (const auto& [key, duration] : history_.list_durations()) new_status->problem_start_times[key] = now - duration;
+
+  std::shared_ptr<const FleetStatus> status = new_status;
   const std::lock_guard lock(status_mutex_);
   status_.swap(status);
 }

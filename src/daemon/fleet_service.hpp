@@ -1,9 +1,12 @@
-// Runs the FleetMonitor on a thread of its own, so that its samples delay no packet.
+// Runs the FleetMonitor and logs the changes of the alerts, on a thread of its own so that the samples delay no packet.
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <thread>
 
+#include "api/alert_history.hpp"
+#include "api/event_log.hpp"
 #include "api/server.hpp"
 #include "fleet/fleet_monitor.hpp"
 #include "platform/event_loop.hpp"
@@ -15,24 +18,35 @@ class FleetService final : public FleetBackend {
   // It must not block. Its callback may run on any thread, and sets the sample's time.
   using SampleRequester = std::function<void(std::function<void(FleetSample)>)>;
 
-  explicit FleetService(SampleRequester request_sample) : request_sample_(std::move(request_sample)) {}
+  using ProblemSource = std::function<std::vector<Problem>()>;
+
+  FleetService(SampleRequester request_sample, const std::filesystem::path& state_directory)
+      : request_sample_(std::move(request_sample)), event_path_(state_directory / "events.jsonl") {}
   ~FleetService() override { stop(); }
 
-  void start() { thread_ = std::thread(&FleetService::run_loop, this); }
+  // `list_other_problems` must not block. It and `bulk` are used until stop returns.
+  void start(BulkService& bulk, ProblemSource list_other_problems);
   void stop();
 
   std::shared_ptr<const FleetStatus> get_fleet_status() override;
   DaemonStatus get_daemon_status() override;
+  EventLog& get_event_log() override { return events_.value(); }
   void set_daemon_status(DaemonStatus status);
 
  private:
   void run_loop();
   void request_sample();
-  void handle_sample(const FleetSample& sample);
+  void handle_sample(FleetSample sample);
 
   SampleRequester request_sample_;
+  BulkService* bulk_ = nullptr;
+  ProblemSource list_other_problems_;
+  std::filesystem::path event_path_;
+  // From start on. Its file must not be created before the store has read its record of a clean stop.
+  std::optional<EventLog> events_;
   EventLoop loop_;
   FleetMonitor monitor_;
+  AlertHistory history_;
   TimePoint sample_time_ = kDistantPast;
   bool is_stopping_ = false;
   std::mutex status_mutex_;

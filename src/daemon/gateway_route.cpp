@@ -14,6 +14,24 @@ std::uint32_t get_table_number(const std::string& name) {
   return 0x4000'0000U | (std::hash<std::string>()(name) & 0x3fff'ffffU);
 }
 
+bool is_outside_subnets(const IpAddress& gateway, const std::string& interface_name,
+                        std::span<const InterfaceAddress> addresses) {
+  const std::string primary_name = get_primary_interface_name(interface_name);
+  bool has_address = false;
+  for (const InterfaceAddress& address : addresses) {
+    if (address.interface_name != primary_name || address.prefix.address.is_ipv6 != gateway.is_ipv6) continue;
+    if (address.prefix.contains_address(gateway)) return false;
+    has_address = true;
+  }
+  return has_address;
+}
+
+Result<> add_gateway_route(RouteSocket& route_socket, Route& route, bool is_gateway_on_link) {
+  if (route.is_gateway_on_link != is_gateway_on_link) route_socket.change_route(Change::kRemove, route);
+  route.is_gateway_on_link = is_gateway_on_link;
+  return route_socket.change_route(Change::kAdd, route);
+}
+
 GatewayRoute::GatewayRoute(RouteSocket& route_socket, const std::string& interface_name, const IpAddress& gateway)
     : route_socket_(route_socket),
       interface_name_(interface_name),
@@ -41,7 +59,9 @@ Result<> GatewayRoute::install_route(int interface_index, std::span<const Interf
       rules.push_back({"", address.prefix.address, is_ipv6, route_.table, kRulePriority});
     }
   }
-  return set_rules(rules).and_then([&] { return route_socket_.change_route(Change::kAdd, route_); });
+  return set_rules(rules).and_then([&] {
+    return add_gateway_route(route_socket_, route_, is_outside_subnets(*route_.gateway, interface_name_, addresses));
+  });
 }
 
 Result<> GatewayRoute::set_rules(const std::vector<RoutingRule>& rules) {

@@ -103,7 +103,7 @@ Result<> LinkManager::install_routes(Link& link) {
     link.port_route.emplace(route_socket_, link.config.interface, link.config.port, *link.config.gateway);
   }
   return link.gateway_route->install_route(link.interface_index, addresses_).and_then([&] {
-    return link.port_route ? link.port_route->install_route(link.interface_index) : Result<>();
+    return link.port_route ? link.port_route->install_route(link.interface_index, addresses_) : Result<>();
   });
 }
 
@@ -130,6 +130,10 @@ std::string LinkManager::refresh_udp_link(Link& link, LinkState& state) {
     if (const Result<> result = install_routes(link); !result) {
       schedule_retry();
       return fmt::format("up, but the gateway is not usable: {}", result.error().message);
+    }
+    if (is_outside_subnets(*link.config.gateway, name, addresses_)) {
+      return fmt::format("up, MTU {}; the gateway {} is outside the subnets of {}, and is assumed to be on-link",
+                         interface.mtu, format_address(*link.config.gateway), name);
     }
   }
   return fmt::format("up, MTU {}", interface.mtu);

@@ -250,7 +250,7 @@ Result<> OverlayFilter::update_rules(const Config& config) {
     add_forward_chains(config, roles, table);
     add_sink_chain(table);
   }
-  if (table == table_ && socket_->has_table(table)) return {};
+  if (table == table_ && socket_->is_table_unchanged()) return {};
   return socket_->replace_table(table).map([&] { table_ = std::move(table); });
 }
 

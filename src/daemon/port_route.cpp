@@ -6,7 +6,6 @@
 
 #include "daemon/gateway_route.hpp"
 #include "engine/settings.hpp"
-#include "platform/interface_monitor.hpp"
 
 namespace kestrel {
 namespace {
@@ -44,7 +43,7 @@ PortRoute::~PortRoute() {
   route_socket_.change_route(Change::kRemove, route_);
 }
 
-Result<> PortRoute::install_route(int interface_index) {
+Result<> PortRoute::install_route(int interface_index, std::span<const InterfaceAddress> addresses) {
   route_.interface_index = interface_index;
   const std::string primary_name = get_primary_interface_name(interface_name_);
   const bool is_ipv6 = route_.gateway->is_ipv6;
@@ -59,7 +58,7 @@ Result<> PortRoute::install_route(int interface_index) {
   for (const RoutingRule& rule : rules_) {
     if (Result<> result = route_socket_.change_rule(Change::kAdd, rule); !result) return result;
   }
-  return route_socket_.change_route(Change::kAdd, route_);
+  return add_gateway_route(route_socket_, route_, is_outside_subnets(*route_.gateway, interface_name_, addresses));
 }
 
 }  // namespace kestrel

@@ -1,6 +1,7 @@
 // The default route of one link whose interface has another link with another next hop.
 #pragma once
 
+#include "platform/interface_monitor.hpp"
 #include "platform/route_socket.hpp"
 
 namespace kestrel {
@@ -17,7 +18,7 @@ class PortRoute {
   static void remove_leftover_routes(RouteSocket& route_socket, const std::string& interface_name, std::uint16_t port);
 
   // Must be repeated after each change of the host's network, as for a GatewayRoute.
-  Result<> install_route(int interface_index);
+  Result<> install_route(int interface_index, std::span<const InterfaceAddress> addresses);
 
  private:
   RouteSocket& route_socket_;

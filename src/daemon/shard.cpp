@@ -254,7 +254,7 @@ void Shard::log_dropped_packets(TimePoint now) {
 
 void Shard::deliver_packet(ByteView packet, TimePoint expiry_time) {
   tun_writer_.write_packet(packet, expiry_time);
-  if (lan_device_) lan_device_->lan_socket->send_packet(packet, expiry_time);
+  if (lan_device_) tun_.get_drop_counter().add_late_writes(lan_device_->lan_socket->send_packet(packet, expiry_time));
 }
 
 void Shard::send_datagram(LinkId link, const Endpoint& destination, ByteView datagram, TrafficClass traffic_class) {
@@ -407,7 +407,8 @@ void Shard::set_lan_device(const std::shared_ptr<LinkDevice>& device) {
   lan_device_ = device;
   if (!device || !is_primary()) return;
   loop_.watch_descriptor(device->lan_socket->get_descriptor(), [this] {
-    lan_device_->lan_socket->receive_packets(std::bind_front(&Engine::handle_host_packet, &*engine_));
+    tun_.get_drop_counter().add_late_writes(
+        lan_device_->lan_socket->receive_packets(std::bind_front(&Engine::handle_host_packet, &*engine_)));
   });
 }
 

@@ -16,10 +16,10 @@ void StatusRequest::add_shard(EngineStatus status, Duration command_deadline) {
   command_deadline_ = command_deadline;
 }
 
-void StatusRequest::complete_request(const HostDropCounts& host_drops) {
+void StatusRequest::complete_request(const HostDropCounts& host_drops, std::uint64_t late_write_count) {
   status_->peers.reserve(peers_.size());
   for (auto& [id, peer] : peers_) status_->peers.push_back(std::move(peer));
-  callback_({std::move(*status_), host_drops, command_deadline_});
+  callback_({std::move(*status_), host_drops, late_write_count, command_deadline_});
 }
 
 void StatusCollector::add_request(const Engine& engine, StatusRequest& result, Callback callback) {

@@ -17,7 +17,7 @@ class StatusRequest {
 
   void add_shard(EngineStatus status, Duration command_deadline);
   void add_peer(PeerId peer, PeerStatus status) { peers_.emplace(peer, std::move(status)); }
-  void complete_request(const HostDropCounts& host_drops);
+  void complete_request(const HostDropCounts& host_drops, std::uint64_t late_write_count);
 
  private:
   std::function<void(FleetSample)> callback_;

@@ -19,6 +19,7 @@ struct PathDelay {
   Duration reference{};  // Raw delay plus jitter.
   bool is_confirmed = false;
   bool is_serial = false;
+  std::uint8_t path_id = 0;  // Only set for an inbound path.
 };
 
 struct AgeLimit {

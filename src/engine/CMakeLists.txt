@@ -1,6 +1,6 @@
-add_kestrel_module(engine kestrel_crypto kestrel_fec kestrel_traffic kestrel_path kestrel_bulk absl::flat_hash_map
-                   absl::btree absl::inlined_vector)
+add_kestrel_module(engine kestrel_crypto kestrel_fec kestrel_traffic kestrel_link kestrel_path kestrel_bulk
+                   absl::flat_hash_map absl::btree absl::inlined_vector)
 
 # The excluded tests require one group key or one copy for a node, and each shard has its own.
-add_sharded_tests(engine "RelayTest.*:MulticastTest.*:LifecycleTest.*:*EitherSideTest.*:NodeMemoryTest.*-\
+add_sharded_tests(engine "RelayTest.*:MulticastTest.*:LifecycleTest.*:*EitherSideTest.*:NodeMemoryTest.*:*ToAnIdleTarget-\
 *ByBroadcastAlone:*InOneCopy:*ToUnicastAndBack:*KeyWhenAPeerIsRevoked")

@@ -16,6 +16,13 @@ void Engine::update_settings(const EngineSettings& settings, TimePoint now) {
   node_->apply_settings(settings);
 }
 
+std::vector<LearnedEndpoint> Engine::list_learned_endpoints() const { return node_->list_learned_endpoints(); }
+
+void Engine::restore_endpoints(std::span<const LearnedEndpoint> endpoints, TimePoint now) {
+  node_->advance_time(now);
+  for (const LearnedEndpoint& entry : endpoints) node_->restore_endpoint(entry);
+}
+
 std::optional<LinkId> Engine::find_link(std::string_view name) const {
   const Link* link = node_->find_link(name);
   return link != nullptr ? std::optional(link->get_id()) : std::nullopt;
@@ -69,6 +76,14 @@ void Engine::notify_channel_readable(PeerId peer, TimePoint now) {
 void Engine::notify_channel_backlog(PeerId peer, TimePoint now) {
   node_->advance_time(now);
   if (Peer* target = node_->find_peer(peer)) target->handle_backlog();
+}
+
+void Engine::keep_connection(PeerId peer, TimePoint now) {
+  node_->advance_time(now);
+  Peer* target = node_->find_peer(peer);
+  if (target == nullptr || target->is_pinned()) return;
+  target->mark_used();
+  if (target->get_connection() == nullptr) target->schedule_pass();
 }
 
 bool Engine::send_ping(PeerId peer, TrafficClass traffic_class, std::optional<LinkId> link, std::uint64_t request_id,

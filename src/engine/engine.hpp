@@ -14,15 +14,27 @@
 #include "congestion/host_capacity_estimator.hpp"
 #include "engine/settings.hpp"
 #include "engine/status.hpp"
+#include "link/frame_output.hpp"
 
 namespace kestrel {
 
 inline constexpr Duration kBacklogReportInterval = 1s;
+inline constexpr Duration kEndpointSaveInterval = 2s;
 
 struct PingReply {
   std::uint64_t request_id = 0;
   Duration round_trip{};
   std::string link_name;  // The link on which the reply arrived.
+};
+
+// Where a peer was last reached on a UDP link, if that is not its configured endpoint.
+struct LearnedEndpoint {
+  Key public_key{};
+  std::string link_name;
+  Endpoint endpoint;
+  bool is_on_alternate_port = false;  // Of this node. The peer's NAT passes datagrams only from that port.
+
+  bool operator==(const LearnedEndpoint&) const = default;
 };
 
 struct ShardComponents;
@@ -35,25 +47,8 @@ struct ShardTask {
 };
 
 // Each view is valid only during the call. No method may block or call the engine.
-class EngineOutput {
+class EngineOutput : public FrameOutput {
  public:
-  virtual ~EngineOutput() = default;
-
-  // The driver may batch datagrams until process_timeouts returns. A datagram that cannot be sent is dropped.
-  // `traffic_class` selects the outer DSCP.
-  virtual void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram,
-                             TrafficClass traffic_class) = 0;
-  // Sends from the link's alternate port.
-  virtual void send_alternate_datagram(LinkId /*link*/, const Endpoint& /*destination*/, ByteView /*datagram*/,
-                                       TrafficClass /*traffic_class*/) {}
-
-  // True while the driver holds datagrams that the link's interface has no room for. Video, default and bulk traffic
-  // then waits in the engine, which asks again every millisecond.
-  [[nodiscard]] virtual bool is_link_busy(LinkId /*link*/) const { return false; }
-
-  // Writes one whole frame. Returns false, having written nothing, if the port has not drained the earlier ones.
-  virtual bool send_serial_frame(LinkId link, ByteView frame) = 0;
-
   // Writes an IP packet to the host. The driver reads the clock immediately before the write, and drops the packet
   // if `expiry_time` has passed. It is kNever for traffic without a deadline.
   virtual void deliver_packet(ByteView packet, TimePoint expiry_time) = 0;
@@ -101,6 +96,12 @@ class Engine {
   // those that remain keep their identifiers and sessions. A new private key replaces every peer.
   void update_settings(const EngineSettings& settings, TimePoint now);
 
+  // Of this shard's peers. The driver saves them once in each kEndpointSaveInterval.
+  [[nodiscard]] std::vector<LearnedEndpoint> list_learned_endpoints() const;
+  // Starts handshakes at the endpoints that the previous run saved, since an idle peer behind NAT takes long to notice
+  // a restart. Ignores those of unknown links, and of peers that are unknown, connected or on another shard.
+  void restore_endpoints(std::span<const LearnedEndpoint> endpoints, TimePoint now);
+
   [[nodiscard]] std::optional<LinkId> find_link(std::string_view name) const;
   // Also finds the peers of other shards.
   [[nodiscard]] std::optional<PeerId> find_peer(std::string_view name) const;
@@ -124,9 +125,12 @@ class Engine {
   // Call once in each kBacklogReportInterval while messages or files wait for `peer`, also without a channel. The
   // search for a route to it then includes metered hops.
   void notify_channel_backlog(PeerId peer, TimePoint now);
+  // Call as often while the node holds any message or kept file for `peer`. Even a delivered one needs the channel, for
+  // its acknowledgement and to learn that the peer has lost it. Ignores the peers of other shards.
+  void keep_connection(PeerId peer, TimePoint now);
 
   // Sends an echo request in `traffic_class`, on one link if `link` is set. EngineOutput::handle_ping_reply reports
-  // the answer, if one comes. Returns false if there is no session or no such path.
+  // the answer, if one comes. Returns false if there is no such path, or no session with a pinned peer.
   bool send_ping(PeerId peer, TrafficClass traffic_class, std::optional<LinkId> link, std::uint64_t request_id,
                  TimePoint now);
 

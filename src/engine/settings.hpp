@@ -9,6 +9,7 @@
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
 #include "traffic/rule.hpp"
+#include "wire/extensions.hpp"
 
 namespace kestrel {
 
@@ -33,6 +34,10 @@ struct LinkSettings {
   bool is_multipoint = false;  // Serial only: several nodes hear each frame. Set alike on all of them.
   // UDP only: a datagram to this endpoint reaches every node in range.
   std::optional<Endpoint> broadcast_endpoint;
+  // UDP only: whether other nodes' frames wait in this link's queue. If unset, that is detected.
+  std::optional<bool> is_shared;
+  // UDP only: the networks whose hosts are on the same medium as this node.
+  std::vector<IpPrefix> subnets;
   std::string socket_name;  // UDP only: "INTERFACE:PORT", which identifies the link when a reload renames it.
 
   bool operator==(const LinkSettings&) const = default;
@@ -87,7 +92,10 @@ struct EngineSettings {
       {Policy::kStripe},
   }};
   bool relays_traffic = true;  // Forward frames between other peers.
+  // A node with more peers connects to this many without traffic, and to the others on demand.
+  std::size_t idle_peer_count = 64;
   Duration rekey_interval = 600s;
+  FeatureSet features = kSupportedFeatures;  // A test removes one to run a node of an earlier release.
   // For experiments only. False gives the naive policy of the load sweep: redundancy follows total loss, and no rate
   // is controlled. It gains nothing and collapses under load; see journal/congestion-control.md.
   bool controls_congestion = true;

@@ -64,6 +64,7 @@ struct PathStatus {
   std::string endpoint;                // Empty unless the link is UDP.
   PathState state = PathState::kDead;  // Of the direction toward the peer.
   bool is_receiving = false;           // Of the direction from the peer.
+  std::optional<Duration> answer_age;  // Of the newest acknowledged frame, and so of the figures below.
   std::optional<Duration> min_round_trip;
   Duration queue_delay{};
   double radio_loss = 0;
@@ -73,6 +74,7 @@ struct PathStatus {
   std::size_t mtu = 0;
   // Why each class avoids this path; empty if the class may use it.
   std::array<std::string_view, kClassCount> avoidance_reasons;
+  bool is_relayed = false;
 };
 
 // One outgoing flow whose policy is kFec.
@@ -89,6 +91,28 @@ struct StreamStatus {
   Protection protection = Protection::kNone;
   bool meets_minimum_protection = true;
   Duration keyframe_allowance{};  // Added to the deadline of its class.
+};
+
+// A slower flow on a video port is RTCP or a stray packet.
+inline constexpr double kMinStreamRateKbit = 32;
+// A stream that has had no packet for this long has ended.
+inline constexpr Duration kStreamLifetime = 600s;
+
+// The video from one peer to one destination. The rates and the ratio are of the last few seconds.
+struct IncomingStreamStatus {
+  std::string destination;  // "address:port"
+  double rate_kbit = 0;
+  std::optional<double> frame_rate;  // Of complete frames. Absent if the format shows no frames.
+  double frozen_ratio = 0;           // The share of the time between complete frames in which others were missing.
+  Duration frame_age{};              // Since the last complete frame, or the last packet if the format shows no frames.
+  Duration packet_age{};
+};
+
+// Of the packets that were delivered to the host. A delay runs from the sender's TUN device to the receiver's, and
+// assumes that the quickest round trip takes equally long each way.
+struct DelayTotals {
+  std::uint64_t packet_count = 0;
+  Duration delay_sum{};
 };
 
 // kUnused unless both nodes set clock_error.
@@ -110,7 +134,11 @@ struct PeerStatus {
   std::vector<PathStatus> paths;
   std::vector<StreamStatus> streams;
   std::array<ClassCounters, kClassCount> classes{};
+  bool is_idle = false;                       // It is connected on demand, and has no traffic and no session.
   std::optional<int> other_protocol_version;  // Of its recent handshakes, if that is not this node's.
+  bool is_unanswered = false;                 // A path has failed, and the peer has not been heard since on another.
+  std::array<DelayTotals, kRealTimeClassCount> received_delays{};
+  std::vector<IncomingStreamStatus> incoming_streams;
 };
 
 struct LinkStatus {

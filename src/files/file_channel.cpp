@@ -79,6 +79,12 @@ class FileChannel::Transport final : public FileTransport {
     });
   }
 
+  [[nodiscard]] std::uint64_t get_channel_generation() const override {
+    const std::lock_guard lock(channel_.mutex_);
+    const auto entry = channel_.peer_ids_.find(peer_);
+    return entry == channel_.peer_ids_.end() ? 0 : channel_.peers_.at(entry->second).stream.generation;
+  }
+
  private:
   // Adds the session to its peer, unless it is there.
   BulkResult<PeerId> admit_session() {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdio>
 #include <memory>
 #include <thread>
 
@@ -83,6 +84,12 @@ struct stat read_file_status(const FileDescriptor& file) {
   return status;
 }
 
+struct statvfs read_file_system_status(const FileDescriptor& file) {
+  struct statvfs status{};
+  check_file_operation(fstatvfs(file.get_number(), &status), "read the free space");
+  return status;
+}
+
 std::int64_t read_birth_time_ns(const FileDescriptor& file) {
   struct statx status{};
   check_file_operation(statx(file.get_number(), "", AT_EMPTY_PATH, STATX_BTIME, &status), "read a file's status");
@@ -125,6 +132,13 @@ void remove_entry(const FileDescriptor& directory, const std::string& name) {
   if (result < 0 && errno != ENOENT) check_file_operation(result, "delete the file");
 }
 
+void rename_private_entry(const FileDescriptor& directory, const std::string& name, const FileDescriptor& new_directory,
+                          const std::string& new_name) {
+  if (find_entry(new_directory, new_name)) throw FileError(fmt::format("{:?} exists", new_name), EEXIST);
+  check_file_operation(renameat2(directory.get_number(), name.c_str(), new_directory.get_number(), new_name.c_str(), 0),
+                       "rename the file");
+}
+
 void visit_entries(const FileDescriptor& directory, const std::function<bool(const std::string&)>& visitor) {
   // fdopendir takes the descriptor, which must have a position of its own.
   const int number = openat(directory.get_number(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -145,6 +159,10 @@ std::pair<std::string, std::string> split_last_component(std::string_view name) 
   const std::size_t separator = name.rfind('/');
   if (separator == std::string_view::npos) return {"", std::string(name)};
   return {std::string(name.substr(0, separator)), std::string(name.substr(separator + 1))};
+}
+
+std::string replace_last_component(const std::string& name, const std::string& component) {
+  return name.substr(0, name.rfind('/') + 1) + component;
 }
 
 bool read_range(const FileDescriptor& file, std::uint64_t offset, MutableByteView output) {

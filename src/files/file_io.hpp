@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <filesystem>
 #include <functional>
@@ -44,6 +45,7 @@ inline std::uint64_t get_allocated_bytes(const struct stat& status) {
   return static_cast<std::uint64_t>(status.st_blocks) * S_BLKSIZE;
 }
 struct stat read_file_status(const FileDescriptor& file);
+struct statvfs read_file_system_status(const FileDescriptor& file);
 // Returns 0 if the file system does not record it.
 std::int64_t read_birth_time_ns(const FileDescriptor& file);
 // Does not follow a symbolic link. Returns nothing if the entry does not exist.
@@ -61,11 +63,16 @@ FileDescriptor create_root_directory(const std::filesystem::path& path);
 FileDescriptor open_entry(const FileDescriptor& directory, const std::string& name, int flags);
 // Succeeds if the entry does not exist.
 void remove_entry(const FileDescriptor& directory, const std::string& name);
+// For a `new_name` that no other process creates. It fails if that exists, and needs no RENAME_NOREPLACE, which many
+// FUSE file systems lack.
+void rename_private_entry(const FileDescriptor& directory, const std::string& name, const FileDescriptor& new_directory,
+                          const std::string& new_name);
 // Calls `visitor` with each name other than "." and "..", until it returns false.
 void visit_entries(const FileDescriptor& directory, const std::function<bool(const std::string&)>& visitor);
 
 // Splits "a/b/c" into "a/b" and "c", and "c" into "" and "c".
 std::pair<std::string, std::string> split_last_component(std::string_view name);
+std::string replace_last_component(const std::string& name, const std::string& component);
 
 // Returns false if the file ends before `output` is full.
 [[nodiscard]] bool read_range(const FileDescriptor& file, std::uint64_t offset, MutableByteView output);

@@ -12,10 +12,12 @@ constexpr Duration kDeferralLifetime = 6min;
 
 }  // namespace
 
-InboxWorker::InboxWorker(FileChannel& channel, FileSettings settings, FileLogger log_event)
+InboxWorker::InboxWorker(FileChannel& channel, FileSettings settings, FileLogger log_event,
+                         FileReceiver::SpaceRequester request_space)
     : channel_(channel),
       settings_(std::move(settings)),
       log_event_(std::move(log_event)),
+      request_space_(std::move(request_space)),
       thread_(start_worker_thread("kestrel-inbox", loop_, std::bind_front(&InboxWorker::run_step, this))) {
   channel_.set_request_listener([this] { loop_.post_task([] {}); });
   loop_.post_task([] {});  // For a request that came before the listener.
@@ -44,7 +46,7 @@ std::future<void> InboxWorker::submit_stored_request(StoredRequest request) {
 void InboxWorker::update_receiver(const std::stop_token& stop_token) {
   const auto peers = channel_.get_peers();
   if (receiver_ && peers == peers_) return;
-  if (!receiver_) receiver_.emplace(settings_.inbox_directory, stop_token);
+  if (!receiver_) receiver_.emplace(settings_.inbox_directory, stop_token, request_space_);
   peers_ = peers;
   receiver_->set_peers(*peers_);
 }
@@ -90,11 +92,13 @@ void InboxWorker::serve_requests(const FileChannel::Requester& requester) {
 void InboxWorker::log_results(const std::string& peer, std::span<const FileRecord> records,
                               std::span<const RecordResult> results) {
   std::size_t complete_count = 0;
+  std::size_t repeat_count = 0;
   std::string_view last_name;
   for (std::size_t index = 0; index < results.size(); ++index) {
     const RecordResult& result = results[index];
     if (result.status == RecordStatus::kComplete) {
       ++complete_count;
+      if (records[index].is_possible_repeat) ++repeat_count;
       last_name = records[index].name;
     } else if (result.status >= RecordStatus::kHashMismatch && result.status <= RecordStatus::kRefused) {
       log_problem(fmt::format("did not accept a file from {}: {}", peer,
@@ -102,13 +106,22 @@ void InboxWorker::log_results(const std::string& peer, std::span<const FileRecor
     }
   }
   if (complete_count == 0) return;
-  log_event_(fmt::format("received {:?}{} from {}", last_name,
-                         complete_count == 1 ? "" : fmt::format(" and {} more", complete_count - 1), peer));
+  log_event_(fmt::format("received {:?}{} from {}{}", last_name,
+                         complete_count == 1 ? "" : fmt::format(" and {} more", complete_count - 1), peer,
+                         repeat_count == 0 ? "" : fmt::format("; possible repeats: {}", repeat_count)));
+  if (repeat_count == 0) return;
+  const std::lock_guard lock(status_mutex_);
+  possible_repeat_counts_[peer] += repeat_count;
+}
+
+std::map<std::string, std::uint64_t> InboxWorker::count_possible_repeats() const {
+  const std::lock_guard lock(status_mutex_);
+  return possible_repeat_counts_;
 }
 
 void InboxWorker::track_deferrals(const std::string& peer, std::span<const FileRecord> records,
                                   std::span<const RecordResult> results) {
-  const std::lock_guard lock(deferral_mutex_);
+  const std::lock_guard lock(status_mutex_);
   for (std::size_t index = 0; index < results.size(); ++index) {
     if (results[index].status == RecordStatus::kDeferred) {
       deferrals_[peer] = {records[index].id, results[index].text, read_clock()};
@@ -120,7 +133,7 @@ void InboxWorker::track_deferrals(const std::string& peer, std::span<const FileR
 }
 
 std::string InboxWorker::get_problem() const {
-  const std::lock_guard lock(deferral_mutex_);
+  const std::lock_guard lock(status_mutex_);
   for (const auto& [peer, deferral] : deferrals_) {
     if (read_clock() - deferral.time > kDeferralLifetime) continue;
     return fmt::format("the inbox did not accept a file from {:?}: {:?}", peer, deferral.reason);

@@ -8,7 +8,8 @@ namespace kestrel {
 
 class InboxWorker {
  public:
-  InboxWorker(FileChannel& channel, FileSettings settings, FileLogger log_event);
+  InboxWorker(FileChannel& channel, FileSettings settings, FileLogger log_event,
+              FileReceiver::SpaceRequester request_space);
   ~InboxWorker();
 
   // Thread-safe, and does not block.
@@ -17,6 +18,8 @@ class InboxWorker {
   std::future<void> submit_stored_request(StoredRequest request);
   // Likewise. Describes a file that waits for the inbox's space or permissions, or returns an empty string.
   [[nodiscard]] std::string get_problem() const;
+  // Likewise. By peer, the files that have arrived as possible repeats.
+  [[nodiscard]] std::map<std::string, std::uint64_t> count_possible_repeats() const;
 
  private:
   struct Deferral {
@@ -36,12 +39,14 @@ class InboxWorker {
   FileChannel& channel_;
   FileSettings settings_;
   FileLogger log_event_;
+  FileReceiver::SpaceRequester request_space_;
   EventLoop loop_;
   std::optional<FileReceiver> receiver_;
   std::shared_ptr<const std::vector<BulkPeer>> peers_;  // Those that `receiver_` has.
   TimePoint problem_log_time_ = kDistantPast;
-  mutable std::mutex deferral_mutex_;
+  mutable std::mutex status_mutex_;
   std::map<std::string, Deferral> deferrals_;  // The newest of each peer, until that file is accepted.
+  std::map<std::string, std::uint64_t> possible_repeat_counts_;
   std::jthread thread_;
 };
 

@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "bulk/peer_names.hpp"
+#include "crypto/keys.hpp"
 
 namespace kestrel {
 namespace {
 
 // The statements at index N lead from format version N to the next.
-constexpr std::array<const char*, 3> kMigrations = {
+constexpr std::array<const char*, 4> kMigrations = {
     "CREATE TABLE files (peer TEXT, id BLOB, sequence INTEGER, hash BLOB, PRIMARY KEY (peer, id)) WITHOUT ROWID;"
     "CREATE INDEX files_by_age ON files (peer, sequence)",
     "CREATE TABLE partial_files (peer TEXT, id BLOB, size INTEGER, PRIMARY KEY (peer, id)) WITHOUT ROWID;"
@@ -17,8 +18,11 @@ constexpr std::array<const char*, 3> kMigrations = {
     "INTEGER);"
     "CREATE TABLE name_copies (key INTEGER PRIMARY KEY, storage_name TEXT, name TEXT, public_key BLOB, checksum "
     "INTEGER);"
-    "ALTER TABLE files ADD COLUMN is_copied INTEGER"};
+    "ALTER TABLE files ADD COLUMN is_copied INTEGER",
+    "CREATE TABLE runs (number INTEGER PRIMARY KEY, id BLOB UNIQUE, release_count INTEGER)"};
 constexpr std::uint64_t kFormatVersion = kMigrations.size();
+// A sender that asks for an older run queries its files one by one.
+constexpr std::uint64_t kMaxRunCount = 65536;
 
 }  // namespace
 
@@ -43,6 +47,7 @@ FileLedger::FileLedger(const std::string& path, const std::function<PartialSizes
     database_.execute_script(fmt::format("PRAGMA user_version = {}; COMMIT", kFormatVersion));
   }
   database_.flush_log();
+  SystemRandom().fill_bytes(position_.run_id);
 }
 
 std::map<std::string, std::string> FileLedger::bind_peers(const std::vector<BulkPeer>& peers) {
@@ -109,14 +114,24 @@ void FileLedger::record_progress(std::string_view peer, std::span<const LedgerEn
   database_.execute_statement("COMMIT");
 }
 
-void FileLedger::change_ids(std::string_view peer, std::span<const std::pair<FileId, FileId>> ids) {
+void FileLedger::release_entries(std::string_view peer, std::span<const std::pair<FileId, FileId>> ids) {
   if (ids.empty()) return;
   database_.execute_statement("BEGIN");
   for (const auto& [old_id, new_id] : ids) {
     database_.execute_statement("UPDATE OR REPLACE files SET id = ? WHERE peer = ? AND id = ?", ByteView(new_id), peer,
                                 ByteView(old_id));
   }
+  database_.execute_statement(
+      "INSERT INTO runs (id, release_count) VALUES (?1, ?2) ON CONFLICT (id) DO UPDATE SET release_count = ?2",
+      ByteView(position_.run_id), position_.release_count + 1);
+  database_.execute_statement("DELETE FROM runs WHERE number <= (SELECT max(number) FROM runs) - ?", kMaxRunCount);
   database_.execute_statement("COMMIT");
+  ++position_.release_count;
+}
+
+std::uint64_t FileLedger::find_release_count(const FileId& run_id) {
+  Query query = database_.start_query("SELECT release_count FROM runs WHERE id = ?", ByteView(run_id));
+  return query.fetch_row() ? query.get_integer(0) : 0;
 }
 
 void FileLedger::reset_file(std::string_view peer, const FileId& id, std::uint64_t partial_size) {

@@ -40,8 +40,11 @@ class FileLedger {
   std::uint64_t find_partial_size(std::string_view peer, const FileId& id);
   // Replaces the partial sizes of `entries` by them, and deletes the peer's oldest entries beyond the limit.
   void record_progress(std::string_view peer, std::span<const LedgerEntry> entries, const PartialSizes& sizes = {});
-  // Moves each entry from the first id to the second. An unknown id is ignored.
-  void change_ids(std::string_view peer, std::span<const std::pair<FileId, FileId>> ids);
+  // Moves each entry from the first id to the second, and advances the position. An unknown id is ignored.
+  void release_entries(std::string_view peer, std::span<const std::pair<FileId, FileId>> ids);
+  [[nodiscard]] const LedgerPosition& get_position() const { return position_; }
+  // Returns 0 for an unknown run.
+  std::uint64_t find_release_count(const FileId& run_id);
   // Deletes the file's entry, and sets its partial size.
   void reset_file(std::string_view peer, const FileId& id, std::uint64_t partial_size);
 
@@ -50,6 +53,7 @@ class FileLedger {
 
   Database database_;
   std::uint64_t max_entries_per_peer_;
+  LedgerPosition position_;
 };
 
 }  // namespace kestrel

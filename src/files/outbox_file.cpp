@@ -27,11 +27,6 @@ std::string hash_file_identity(const struct stat& status) {
   return format_hexadecimal(ByteView(compute_hash(to_bytes(identity))).first(kStagingHashBytes));
 }
 
-int rename_entry(const FileDescriptor& directory, const std::string& old_name, const std::string& new_name) {
-  return renameat2(directory.get_number(), old_name.c_str(), directory.get_number(), new_name.c_str(),
-                   RENAME_NOREPLACE);
-}
-
 std::string format_short_hash(const FileHash& hash) { return format_hexadecimal(ByteView(hash).first(sizeof(FileId))); }
 
 // Ignores the change time, which a rename updates.
@@ -39,22 +34,18 @@ bool is_same_file(const struct stat& status, const FileVersion& version) {
   return status.st_ino == version.inode && get_file_version(status).has_same_size_and_modification_time(version);
 }
 
-bool has_sent_content(const FileDescriptor& file, const std::string& staged_name, const SentFile& sent,
-                      const std::stop_token& stop_token) {
+// Reads the file, and completes `sent` if it has the contents that were sent.
+bool verify_contents(const FileDescriptor& file, const std::string& staged_name, SentFile& sent,
+                     const std::stop_token& stop_token) {
   const struct stat status = read_file_status(file);
   if (!parse_staged_name(staged_name) && !staged_name.starts_with(kReleasedFilePrefix)) {
     return staged_name.ends_with(hash_file_identity(status));
   }
-  return (sent.version && is_same_file(status, *sent.version)) ||
-         staged_name.ends_with(format_short_hash(compute_file_hash(file, status.st_size, stop_token)));
-}
-
-void restore_staged_file(const FileDescriptor& directory, const std::string& staged_name, const std::string& name,
-                         const struct stat& status) {
-  if (name.empty() || rename_entry(directory, staged_name, name) < 0) {
-    check_file_operation(rename_entry(directory, staged_name, "recovered-" + hash_file_identity(status)),
-                         "restore the changed file");
-  }
+  const FileHash hash = compute_file_hash(file, status.st_size, stop_token);
+  if (!staged_name.ends_with(format_short_hash(hash))) return false;
+  sent.version = get_file_version(status);
+  sent.hash = hash;
+  return true;
 }
 
 }  // namespace
@@ -137,20 +128,30 @@ void check_addressee(const FileDescriptor& root, const FileDescriptor& directory
   fsetxattr(directory.get_number(), kPeerAttribute, current.data(), current.size(), 0);  // FAT has no attributes.
 }
 
-std::string format_staged_name(const FileIds& ids, const FileHash& hash) {
-  return fmt::format("{}{}{}{}", kStagedFilePrefix, format_hexadecimal(ids.id), format_hexadecimal(ids.version_id),
-                     format_short_hash(hash));
+std::string format_staged_name(const FileDescriptor& directory, const FileIds& ids, const FileHash& hash,
+                               const std::string& name) {
+  const auto max_size = std::min<std::int64_t>(fpathconf(directory.get_number(), _PC_NAME_MAX), kMaxNameComponentBytes);
+  const bool has_space = std::cmp_less_equal(kReleasedFilePrefix.size() + 3 * kIdDigitCount + name.size(), max_size);
+  return fmt::format("{}{}{}{}{}", kStagedFilePrefix, format_hexadecimal(ids.id), format_hexadecimal(ids.version_id),
+                     has_space ? name : "", format_short_hash(hash));
 }
 
-std::optional<FileIds> parse_staged_name(std::string_view staged_name) {
-  if (staged_name.size() != kStagedFilePrefix.size() + 3 * kIdDigitCount) return std::nullopt;
+std::optional<StagedName> parse_staged_name(std::string_view staged_name) {
+  if (staged_name.size() < kStagedFilePrefix.size() + 3 * kIdDigitCount ||
+      staged_name.starts_with(kReleasedFilePrefix)) {
+    return std::nullopt;
+  }
   staged_name.remove_prefix(kStagedFilePrefix.size());
-  return FileIds{parse_file_id(staged_name), parse_file_id(staged_name.substr(kIdDigitCount))};
+  return StagedName{{parse_file_id(staged_name), parse_file_id(staged_name.substr(kIdDigitCount))},
+                    std::string(staged_name.substr(2 * kIdDigitCount, staged_name.size() - 3 * kIdDigitCount))};
 }
 
-std::string mark_released_file(const FileDescriptor& directory, const std::string& staged_name) {
-  const std::string name = std::string(kReleasedFilePrefix) + staged_name.substr(kStagedFilePrefix.size());
-  return rename_entry(directory, staged_name, name) == 0 ? name : staged_name;
+std::string mark_released_file(const FileDescriptor& directory, const std::string& staged_name) try {
+  std::string name = std::string(kReleasedFilePrefix) + staged_name.substr(kStagedFilePrefix.size());
+  rename_private_entry(directory, staged_name, directory, name);
+  return name;
+} catch (const FileError&) {
+  return staged_name;
 }
 
 bool stage_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version,
@@ -158,9 +159,11 @@ bool stage_sent_file(const FileDescriptor& directory, const std::string& name, c
   const FileDescriptor file = open_entry(directory, name, O_RDONLY);
   if (!try_acquire_read_lease(file) || get_file_version(read_file_status(file)) != version) return false;
   // unlink cannot be made conditional, and another process can open or replace `name` at any time.
-  if (rename_entry(directory, name, staged_name) < 0) {
+  try {
+    rename_private_entry(directory, name, directory, staged_name);
+  } catch (const FileError& error) {
     // Only a deletion frees the space.
-    if (errno != ENOSPC && errno != EDQUOT) check_file_operation(-1, "delete the file");
+    if (error.error_number != ENOSPC && error.error_number != EDQUOT) throw;
     const auto status = find_entry(directory, name);
     if (!status || get_file_version(*status) != version || fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) {
       return false;
@@ -172,42 +175,79 @@ bool stage_sent_file(const FileDescriptor& directory, const std::string& name, c
   if (!status) return true;
   // A writer's open has begun to break the lease if its type has changed.
   if (!is_same_file(*status, version) || fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) {
-    restore_staged_file(directory, staged_name, name, *status);
+    restore_sent_file(directory, staged_name, directory, name);
     return false;
   }
   return true;
 }
 
-bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, SentFile& sent,
-                    ReferenceTracker& tracker, const std::stop_token& stop_token) {
+std::optional<struct stat> verify_staged_file(const FileDescriptor& directory, const std::string& staged_name,
+                                              SentFile& sent, const std::stop_token& stop_token) {
   const auto status = find_entry(directory, staged_name);
-  if (!status) return true;
+  if (!status || !S_ISREG(status->st_mode)) return std::nullopt;
+  const bool is_sent = sent.version
+                           ? is_same_file(*status, *sent.version)
+                           : verify_contents(open_outbox_file(directory, staged_name), staged_name, sent, stop_token);
+  return is_sent ? status : std::nullopt;
+}
+
+std::string make_recovered_name(const struct stat& status) { return "recovered-" + hash_file_identity(status); }
+
+std::string restore_sent_file(const FileDescriptor& directory, const std::string& entry_name,
+                              const FileDescriptor& target, const std::string& name) {
+  // A user can create `name` at any time, so only this flag makes the rename safe.
+  if (!name.empty() && !name.starts_with('.') &&
+      renameat2(directory.get_number(), entry_name.c_str(), target.get_number(), name.c_str(), RENAME_NOREPLACE) == 0) {
+    return name;
+  }
+  const auto status = find_entry(directory, entry_name);
+  if (!status) throw FileError("the sent file has been deleted", ENOENT);
+  std::string recovered_name = make_recovered_name(*status);
+  rename_private_entry(directory, entry_name, target, recovered_name);
+  return recovered_name;
+}
+
+Deletion try_delete_file(const FileDescriptor& directory, const std::string& name, const struct stat& status,
+                         bool has_other_link, ReferenceTracker& tracker,
+                         const std::function<bool(const FileDescriptor& file, bool is_referenced)>& is_unchanged) {
+  if (!S_ISREG(status.st_mode)) return Deletion::kChanged;
+  const bool was_referenced = tracker.is_referenced(status);
+  if (has_other_link || !was_referenced) tracker.track_entry(directory, name, status);
   // A change belongs to the other link, where it stays. If that is a sent file too, it waits for these references.
-  const bool has_other_link = sent.version && status->st_ino == sent.version->inode && status->st_nlink > 1;
-  const bool was_referenced = tracker.is_referenced(*status);
-  if (S_ISREG(status->st_mode) && (has_other_link || !was_referenced)) {
-    tracker.track_entry(directory, staged_name, *status);
+  if (has_other_link) {
+    remove_entry(directory, name);
+    return Deletion::kDeleted;
   }
   // A reference that ends after this has become a writer or made a change, which the later checks show.
-  const bool is_referenced = was_referenced || tracker.is_referenced(*status);
-  if (has_other_link) {
-    remove_entry(directory, staged_name);
-    return true;
-  }
-  if (S_ISREG(status->st_mode) &&
-      (!sent.version || get_file_version(*status).has_same_size_and_modification_time(*sent.version))) {
-    const FileDescriptor file = open_outbox_file(directory, staged_name);
-    if (!try_acquire_read_lease(file)) return false;
-    if (has_sent_content(file, staged_name, sent, stop_token)) {
-      if (fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) return false;
-      if (!sent.version) sent.version = get_file_version(read_file_status(file));
-      if (is_referenced) return false;
-      remove_entry(directory, staged_name);
-      return true;
-    }
-  }
-  restore_staged_file(directory, staged_name, sent.name, *status);
-  return false;
+  const bool is_referenced = was_referenced || tracker.is_referenced(status);
+  const FileDescriptor file = open_outbox_file(directory, name);
+  if (!try_acquire_read_lease(file)) return Deletion::kInUse;
+  if (!is_unchanged(file, is_referenced)) return Deletion::kChanged;
+  if (is_referenced || fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) return Deletion::kInUse;
+  remove_entry(directory, name);
+  return Deletion::kDeleted;
+}
+
+bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, SentFile& sent,
+                    ReferenceTracker& tracker, const std::stop_token& stop_token,
+                    const std::function<std::uint64_t(const struct stat&)>& count_kept_links) {
+  const auto status = find_entry(directory, staged_name);
+  if (!status) return true;
+  const auto has_sent_version = [&](const struct stat& current) {
+    return !sent.version || get_file_version(current).has_same_size_and_modification_time(*sent.version);
+  };
+  const bool has_other_link = sent.version && status->st_ino == sent.version->inode &&
+                              status->st_nlink > 1 + (count_kept_links ? count_kept_links(*status) : 0);
+  const auto is_unchanged = [&](const FileDescriptor& file, bool is_referenced) {
+    return has_sent_version(read_file_status(file)) &&
+           ((is_referenced && sent.version) || verify_contents(file, staged_name, sent, stop_token));
+  };
+  const Deletion deletion =
+      has_other_link || has_sent_version(*status)
+          ? try_delete_file(directory, staged_name, *status, has_other_link, tracker, is_unchanged)
+          : Deletion::kChanged;
+  if (deletion == Deletion::kChanged) restore_sent_file(directory, staged_name, directory, sent.name);
+  return deletion == Deletion::kDeleted;
 }
 
 }  // namespace kestrel

@@ -40,10 +40,18 @@ std::string find_regular_file(const FileDescriptor& directory, const std::string
 void check_addressee(const FileDescriptor& root, const FileDescriptor& directory, const std::string& peer,
                      const std::vector<BulkPeer>& peers);
 
-// The name holds all that the deletion needs after a restart.
-std::string format_staged_name(const FileIds& ids, const FileHash& hash);
+// The name holds all that the deletion needs after a restart, and the file's own `name` if `directory` allows that
+// length.
+std::string format_staged_name(const FileDescriptor& directory, const FileIds& ids, const FileHash& hash,
+                               const std::string& name);
+
+struct StagedName {
+  FileIds ids;
+  std::string name;  // Empty if it was too long, or an earlier version has staged the file.
+};
+
 // Returns nothing for a name of version 0.1, or of a released file.
-std::optional<FileIds> parse_staged_name(std::string_view staged_name);
+std::optional<StagedName> parse_staged_name(std::string_view staged_name);
 
 // Records in the entry's name that the receiver has released the file, if the disk allows. Returns its name.
 std::string mark_released_file(const FileDescriptor& directory, const std::string& staged_name);
@@ -53,16 +61,36 @@ std::string mark_released_file(const FileDescriptor& directory, const std::strin
 bool stage_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version,
                      const std::string& staged_name);
 
-// A staged file as it was sent. Both are empty after a restart.
+// A staged file as it was sent.
 struct SentFile {
-  std::string name;
+  std::string name;  // The last component, or empty if it is unknown.
+  // Both are missing after a restart, until the contents have been compared with the hash in the staged name.
   std::optional<FileVersion> version;
+  FileHash hash{};
 };
 
-// Deletes the staged entry if it has another link, or is the sent file and has neither a writer nor, for `tracker`, a
-// reference. If it has changed, renames it to `sent.name`, or to recovered-HASH if that name is empty or in use.
-// Returns false if the file still exists. Sets a missing `sent.version` once it has verified the contents.
+// Returns the entry's status if it is the sent file, and completes `sent`.
+std::optional<struct stat> verify_staged_file(const FileDescriptor& directory, const std::string& staged_name,
+                                              SentFile& sent, const std::stop_token& stop_token);
+
+// For a file whose own name is unknown or in use.
+std::string make_recovered_name(const struct stat& status);
+// Renames the entry to `name` in `target`, or else to its recovered name. Returns the new name.
+std::string restore_sent_file(const FileDescriptor& directory, const std::string& entry_name,
+                              const FileDescriptor& target, const std::string& name);
+
+enum class Deletion : std::uint8_t { kDeleted, kInUse, kChanged };
+
+// Deletes the entry if it has another link, or if it has no writer, passes `is_unchanged`, and has no reference for
+// `tracker`. A file with a reference stays whatever `is_unchanged` returns, so that need not read it.
+Deletion try_delete_file(const FileDescriptor& directory, const std::string& name, const struct stat& status,
+                         bool has_other_link, ReferenceTracker& tracker,
+                         const std::function<bool(const FileDescriptor& file, bool is_referenced)>& is_unchanged);
+
+// Deletes the staged entry as try_delete_file does, and restores it if it has changed. Returns false if the file still
+// exists. `count_kept_links` gives the links that do not count as another, because they would not keep a change.
 bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, SentFile& sent,
-                    ReferenceTracker& tracker, const std::stop_token& stop_token = {});
+                    ReferenceTracker& tracker, const std::stop_token& stop_token = {},
+                    const std::function<std::uint64_t(const struct stat&)>& count_kept_links = {});
 
 }  // namespace kestrel

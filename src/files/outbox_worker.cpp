@@ -43,6 +43,10 @@ void OutboxWorker::request_status(std::function<void(const OutboxStatus&)> callb
   loop_.post_task([this, callback = std::move(callback)] { status_callbacks_.push_back(callback); });
 }
 
+void OutboxWorker::request_space(dev_t device, std::uint64_t size) {
+  loop_.post_task([this, device, size] { space_requests_[device] = size; });
+}
+
 OutboxStatus OutboxWorker::get_status() const {
   const std::lock_guard lock(status_mutex_);
   return status_;
@@ -61,6 +65,7 @@ std::unique_ptr<FileTransport> OutboxWorker::open_transport(const std::string& p
 void OutboxWorker::update_peers() {
   const auto previous = std::exchange(context_.peers, channel_.get_peers());
   if (previous == context_.peers) return;
+  if (kept_files_) kept_files_->update_owners();
   std::erase_if(outboxes_, [&](const auto& entry) {
     return find_key(*previous, entry.first) != find_key(*context_.peers, entry.first);
   });
@@ -69,10 +74,12 @@ void OutboxWorker::update_peers() {
 
 TimePoint OutboxWorker::run_step(const std::stop_token& stop_token) {
   context_.stop_token = stop_token;
+  context_.keep_duration = settings_.keep_duration;
   update_peers();
   if (read_clock() >= scan_time_ || !status_callbacks_.empty()) scan_peers();
   const TimePoint timeout = run_outboxes();
   if (!status_callbacks_.empty()) {
+    if (kept_files_) kept_files_->restore_written_files();
     for (auto& [peer, outbox] : outboxes_) outbox.refresh_status();
     publish_status();
     return kDistantPast;
@@ -84,6 +91,13 @@ TimePoint OutboxWorker::run_step(const std::stop_token& stop_token) {
 
 void OutboxWorker::publish_status() {
   OutboxStatus status{error_, unknown_names_, unaddressed_file_};
+  if (kept_files_) {
+    const DiskUsage usage = kept_files_->get_usage();
+    status.kept_count = usage.inode_count;
+    status.kept_bytes = usage.size;
+    status.kept_peers = kept_files_->list_peers();
+    if (status.unaddressed_file.empty()) status.unaddressed_file = kept_files_->find_unaddressed_segment();
+  }
   for (const auto& [peer, outbox] : outboxes_) {
     PeerOutboxStatus peer_status = outbox.get_status();
     if (peer_status.file_count + peer_status.problem_count > 0 || !peer_status.wait_reason.empty()) {
@@ -105,7 +119,9 @@ TimePoint OutboxWorker::run_outboxes() {
     timeout = std::min(timeout, outbox.run_step());
     busy_count += outbox.has_files() ? 1 : 0;
   }
-  return timeout;
+  if (!kept_files_) return timeout;
+  for (const auto& [device, size] : std::exchange(space_requests_, {})) kept_files_->free_space(device, size);
+  return std::min(timeout, kept_files_->run_step());
 }
 
 void OutboxWorker::open_outbox() {
@@ -119,11 +135,13 @@ void OutboxWorker::open_outbox() {
   parent_watch_ = inotify_add_watch(inotify_.get_number(), path.parent_path().c_str(), IN_CREATE | IN_MOVED_TO);
   loop_.watch_descriptor(inotify_.get_number(), [this] { read_events(); });
   root_ = std::move(root);
+  kept_files_.emplace(context_);
 }
 
 void OutboxWorker::close_outbox() {
   if (root_.is_open()) loop_.unwatch_descriptor(inotify_.get_number());
   outboxes_.clear();
+  kept_files_.reset();
   watched_peers_.clear();
   inotify_ = {};
   root_ = {};
@@ -138,13 +156,25 @@ void OutboxWorker::scan_peers() {
   if (settings_.outbox_directory.empty()) return;
   try {
     if (root_.is_open() && !root_.is_file_at(settings_.outbox_directory.c_str())) close_outbox();
-    if (!root_.is_open()) open_outbox();
+    const bool is_new_root = !root_.is_open();
+    if (is_new_root) open_outbox();
+    const auto request_scan = [&](const std::string& peer) {
+      outboxes_.try_emplace(peer, context_, *kept_files_, peer).first->second.request_scan(kDistantPast);
+    };
+    // A peer with kept files needs no directory.
+    kept_files_->load_directory(kKeepDirectoryName);
+    for (const std::string& peer : kept_files_->list_peers()) {
+      if (settings_.peers.contains(peer)) request_scan(peer);
+    }
     visit_entries(root_, [&](const std::string& name) {
       if (settings_.peers.contains(name)) {
-        outboxes_.try_emplace(name, context_, name).first->second.request_scan(kDistantPast);
+        request_scan(name);
       } else if (!name.starts_with('.') && name != "lost+found") {
         if (unknown_names_.size() < kMaxUnknownNameCount) unknown_names_.push_back(name);
         if (unaddressed_file_.empty()) unaddressed_file_ = find_regular_file(root_, name);
+        if (is_new_root || std::ranges::find(previous_names, name) == previous_names.end()) {
+          kept_files_->load_tree(name);
+        }
       }
       return true;
     });

@@ -14,6 +14,8 @@ class OutboxWorker {
   void update_settings(FileSettings settings);
   // Likewise. `callback` runs on the worker's thread after a scan that began after this call, if ever.
   void request_status(std::function<void(const OutboxStatus&)> callback);
+  // Likewise. Evicts kept files if that lets an inbox on `device` take `size` bytes.
+  void request_space(dev_t device, std::uint64_t size);
   // Likewise. The status is up to a second old.
   [[nodiscard]] OutboxStatus get_status() const;
 
@@ -37,6 +39,8 @@ class OutboxWorker {
   std::string root_name_;
   int parent_watch_ = -1;
   OutboxContext context_;
+  std::optional<KeptFiles> kept_files_;  // While root_ is open.
+  std::map<dev_t, std::uint64_t> space_requests_;
   std::map<int, std::string> watched_peers_;  // By watch descriptor. The name is empty for the root.
   std::map<std::string, PeerOutbox> outboxes_;
   std::string error_;

@@ -18,20 +18,18 @@ bool is_entry_error(const FileError& error) {
   return std::set{EACCES, ELOOP, ENOENT, ENOTDIR, EWOULDBLOCK}.contains(error.error_number);
 }
 
-std::string replace_last_component(const std::string& name, const std::string& component) {
-  return name.substr(0, name.rfind('/') + 1) + component;
-}
-
 }  // namespace
 
-PeerOutbox::PeerOutbox(const OutboxContext& context, std::string peer)
+PeerOutbox::PeerOutbox(const OutboxContext& context, KeptFiles& kept_files, std::string peer)
     : context_(context),
+      kept_files_(kept_files),
       peer_(std::move(peer)),
       transport_(context.open_transport(peer_)),
       sender_(*transport_, {.open_file = std::bind_front(&PeerOutbox::open_source_file, this),
                             .report_outcome = std::bind_front(&PeerOutbox::handle_outcome, this),
-                            .report_release = [this](const FileIds& ids) { released_ids_.push_back(ids); },
-                            .stop_token = context.stop_token}) {}
+                            .report_release = std::bind_front(&PeerOutbox::handle_release, this),
+                            .stop_token = context.stop_token}),
+      repeat_sender_(context, kept_files, peer_) {}
 
 TimePoint PeerOutbox::run_step() {
   if (context_.read_time() >= retry_time_) retry_failures();
@@ -43,11 +41,11 @@ TimePoint PeerOutbox::run_step() {
     if (!reason.empty()) log_problem(fmt::format("files for {} are waiting: {:?}", peer_, reason));
   }
   release_staged_files();
-  unlink_staged_files();
+  remove_released_files();
   if (context_.read_time() >= retained_check_time_) unlink_retained_files();
   if (is_scan_truncated_ && sender_.can_add_file(context_.max_file_count / 2)) request_scan(kDistantPast);
   const TimePoint unlink_time = released_ids_.empty() ? kNever : removals_.at(released_ids_.front()).unlink_time;
-  return std::min({scan_time_, send_time_, retry_time_, unlink_time, retained_check_time_,
+  return std::min({scan_time_, send_time_, retry_time_, unlink_time, retained_check_time_, repeat_sender_.run_step(),
                    unsynced_ids_.empty() ? kNever : sync_time_});
 }
 
@@ -55,6 +53,7 @@ void PeerOutbox::refresh_status() {
   if (get_status().file_count > 0) return;
   unlink_retained_files();
   scan_files();
+  repeat_sender_.run_step();
 }
 
 PeerOutboxStatus PeerOutbox::get_status() const {
@@ -63,20 +62,16 @@ PeerOutboxStatus PeerOutbox::get_status() const {
                           .wait_reason = names_.empty() ? writer_reason_ : sender_.get_progress().wait_reason,
                           .problem_count = failures_.size() + sender_.get_deferred_count()};
   if (!sync_error_.empty()) status.wait_reason = sync_error_;
-  const auto add_problem = [&](const std::string& name, const std::string& reason) {
-    if (status.problems.size() == PeerOutboxStatus::kMaxListedProblemCount) return false;
-    status.problems.push_back({name, reason});
-    return true;
-  };
   sender_.visit_deferred_files(
-      [&](const OutgoingFile& file, const std::string& reason) { return add_problem(file.name, reason); });
+      [&](const OutgoingFile& file, const std::string& reason) { return status.add_problem(file.name, reason); });
   for (const auto& [name, failure] : failures_) {
-    add_problem(name, failure.reason);
+    status.add_problem(name, failure.reason);
     if (!failure.is_file || names_.contains(name)) continue;
     ++status.file_count;
     if (status.wait_reason.empty()) status.wait_reason = fmt::format("{:?} failed: {}", name, failure.reason);
   }
   if (is_scan_truncated_) status.file_count = std::max<std::uint64_t>(status.file_count, 1);
+  repeat_sender_.extend_status(status);
   return status;
 }
 
@@ -88,6 +83,7 @@ void PeerOutbox::scan_files() {
   unsettled_count_ = 0;
   writer_reason_.clear();
   scan_entry(context_.root, peer_, "");
+  repeat_sender_.request_step();
   min_scan_time_ = context_.read_time() + kScanPauseFactor * (context_.read_time() - start_time);
   request_scan(std::exchange(scan_time_, kNever));
   if (is_scan_truncated_) return;
@@ -99,6 +95,7 @@ void PeerOutbox::scan_files() {
 void PeerOutbox::scan_directory(const FileDescriptor& directory, const std::string& prefix) {
   visit_entries(directory, [&](const std::string& entry_name) {
     if (context_.stop_token.stop_requested()) throw OperationStopped();
+    if (entry_name == kKeepDirectoryName) kept_files_.load_directory(fmt::format("{}/{}{}", peer_, prefix, entry_name));
     if (entry_name.starts_with('.') && !entry_name.starts_with(kStagedFilePrefix)) return true;
     const std::string name = prefix + entry_name;
     if (!names_.contains(name) && !retained_files_.contains(name)) {
@@ -198,7 +195,8 @@ void PeerOutbox::scan_file(const FileDescriptor& directory, const std::string& e
   OutgoingFile outgoing{.name = name,
                         .birth_time_ns = read_birth_time_ns(file),
                         .is_moved = true,
-                        .was_possibly_sent = has_initial_files_};
+                        .was_possibly_sent = has_initial_files_,
+                        .is_possible_repeat = repeated_names_.erase(name) > 0};
   outgoing.set_status(read_file_status(file));
   sender_.add_file(std::move(outgoing));
   send_time_ = kDistantPast;
@@ -207,19 +205,19 @@ void PeerOutbox::scan_file(const FileDescriptor& directory, const std::string& e
 // A restart or a writer has interrupted the removal. A restored file causes another scan.
 void PeerOutbox::recover_removal(const FileDescriptor& directory, const std::string& entry_name,
                                  const std::string& name) {
-  const std::optional<FileIds> ids = parse_staged_name(entry_name);
+  const std::optional<StagedName> staged = parse_staged_name(entry_name);
   if (entry_name.starts_with(kReleasedFilePrefix)) {
     retain_file(name, {});
-  } else if (!ids) {
+  } else if (!staged) {
     SentFile sent;
     if (!finish_removal(directory, entry_name, sent, context_.reference_tracker, context_.stop_token)) {
       ++unsettled_count_;
     }
-  } else if (removals_.contains(*ids)) {
+  } else if (removals_.contains(staged->ids)) {
     ++unsettled_count_;
     request_scan(context_.read_time() + kRetryInterval);
   } else {
-    start_removal(*ids, {.staged_name = name});
+    start_removal(staged->ids, {.staged_name = name, .sent = {staged->name}, .is_recovered = true});
   }
 }
 
@@ -247,14 +245,16 @@ void PeerOutbox::handle_outcome(const FileOutcome& outcome) try {
   names_.erase(name);
   if (outcome.state == FileState::kFailed) throw FileError(outcome.error);
   const std::string entry_name = split_last_component(name).second;
-  const std::string staged_name = format_staged_name(outcome.ids, outcome.content.hash);
+  const FileDescriptor directory = open_parent_directory(name);
+  const std::string staged_name = format_staged_name(directory, outcome.ids, outcome.content.hash, entry_name);
   if (outcome.state == FileState::kChanged || removals_.contains(outcome.ids) ||
-      !stage_sent_file(open_parent_directory(name), entry_name, outcome.content.version, staged_name)) {
+      !stage_sent_file(directory, entry_name, outcome.content.version, staged_name)) {
     log_problem(fmt::format("{:?} changed while it was being sent to {}", name, peer_));
     request_scan(kDistantPast);
   } else {
     names_.insert(name);
-    start_removal(outcome.ids, {replace_last_component(name, staged_name), {entry_name, outcome.content.version}});
+    start_removal(outcome.ids, {replace_last_component(name, staged_name),
+                                {entry_name, outcome.content.version, outcome.content.hash}});
   }
   failures_.erase(name);
 } catch (const FileError& error) {
@@ -263,7 +263,7 @@ void PeerOutbox::handle_outcome(const FileOutcome& outcome) try {
 
 void PeerOutbox::start_removal(const FileIds& ids, Removal removal) {
   removal.unlink_time = context_.read_time() + kRemovalDelay;
-  if (removal.sent.name.empty()) ++recovered_count_;
+  if (removal.is_recovered) ++recovered_count_;
   names_.insert(removal.staged_name);
   removals_.emplace(ids, std::move(removal));
   unsynced_ids_.push_back(ids);
@@ -295,15 +295,42 @@ void PeerOutbox::release_staged_files() try {
   log_problem(fmt::format("files that {} has received stay in the outbox: {:?}", peer_, sync_error_));
 }
 
-void PeerOutbox::unlink_staged_files() {
-  while (!released_ids_.empty() && removals_.at(released_ids_.front()).unlink_time <= context_.read_time()) {
+void PeerOutbox::handle_release(const FileIds& ids, const LedgerPosition& position) {
+  removals_.at(ids).position = position;
+  released_ids_.push_back(ids);
+}
+
+void PeerOutbox::remove_released_files() {
+  std::vector<ReleasedFile> files;
+  for (const FileIds& ids : released_ids_) {
+    const Removal& removal = removals_.at(ids);
+    if (removal.unlink_time > context_.read_time()) break;
+    files.push_back({removal.staged_name, removal.sent, ids.version_id, removal.position});
+  }
+  if (files.empty()) return;
+  kept_files_.keep_files(peer_, files);
+  repeat_sender_.request_step();
+  for (std::size_t count = files.size(); count > 0; --count) {
     const FileIds ids = released_ids_.front();
     released_ids_.pop_front();
-    if (Removal& removal = removals_.at(ids); !try_finish_removal(removal.staged_name, removal.sent)) {
+    // Only a file that was not kept still has its staged name.
+    if (Removal& removal = removals_.at(ids); removal.position.release_count == 0) {
+      restore_lost_file(removal);
+    } else if (!try_finish_removal(removal.staged_name, removal.sent)) {
       retain_file(removal.staged_name, removal.sent);
     }
     end_removal(ids);
   }
+}
+
+// The peer has lost the file between its confirmation and its release.
+void PeerOutbox::restore_lost_file(const Removal& removal) try {
+  const FileDescriptor directory = open_parent_directory(removal.staged_name);
+  const std::string entry_name = split_last_component(removal.staged_name).second;
+  const std::string name = restore_sent_file(directory, entry_name, directory, removal.sent.name);
+  repeated_names_.insert(replace_last_component(removal.staged_name, name));
+} catch (const FileError& error) {
+  skip_until_retry(removal.staged_name, error);
 }
 
 // After a restart, a file without the mark would count as undelivered until the peer has released it again.
@@ -335,7 +362,8 @@ void PeerOutbox::unlink_retained_files() {
 bool PeerOutbox::try_finish_removal(const std::string& staged_name, SentFile& sent) try {
   const FileDescriptor directory = open_parent_directory(staged_name);
   const std::string entry_name = split_last_component(staged_name).second;
-  const bool is_deleted = finish_removal(directory, entry_name, sent, context_.reference_tracker, context_.stop_token);
+  const bool is_deleted = finish_removal(directory, entry_name, sent, context_.reference_tracker, context_.stop_token,
+                                         std::bind_front(&KeptFiles::count_kept_links, &kept_files_));
   failures_.erase(staged_name);
   return is_deleted || !find_entry(directory, entry_name);
 } catch (const FileError& error) {
@@ -346,7 +374,7 @@ bool PeerOutbox::try_finish_removal(const std::string& staged_name, SentFile& se
 void PeerOutbox::end_removal(const FileIds& ids) {
   const Removal removal = std::move(removals_.extract(ids).mapped());
   names_.erase(removal.staged_name);
-  if (removal.sent.name.empty()) {
+  if (removal.is_recovered) {
     --recovered_count_;
   } else {
     names_.erase(replace_last_component(removal.staged_name, removal.sent.name));

@@ -1,31 +1,13 @@
-// Sends the files in OUTBOX/PEER, and deletes each one that the peer has confirmed.
+// Sends the files in OUTBOX/PEER, and removes each one that the peer has confirmed.
 //
-// A confirmed file is renamed to a staged name, synced, released at the receiver, and then unlinked. Until its release
-// the receiver recognizes it whatever has happened to its links, and afterwards takes an equal file for a new one.
+// A confirmed file is renamed to a staged name, synced, released at the receiver, and then kept or unlinked. Until its
+// release the receiver recognizes it whatever has happened to its links, and afterwards takes an equal file for a new
+// one.
 #pragma once
 
-#include "files/outbox_file.hpp"
-#include "files/outbox_status.hpp"
-#include "files/worker.hpp"
+#include "files/repeat_sender.hpp"
 
 namespace kestrel {
-
-struct OutboxContext {
-  // Arranges a call of handle_transport_change when the transport's state changes.
-  std::function<std::unique_ptr<FileTransport>(const std::string& peer)> open_transport;
-  const FileDescriptor& root;
-  const std::filesystem::path& inbox_directory;
-  FileLogger log_event;
-  // Arranges, if it can, a call of request_scan when `directory` changes.
-  std::function<void(const std::string& peer, const FileDescriptor& directory)> watch_directory;
-  std::function<TimePoint()> read_time = read_clock;
-  std::function<WallTime()> read_wall_time = std::chrono::system_clock::now;
-  std::stop_token stop_token;
-  std::size_t max_file_count = FileSender::kMaxFileCount;  // For each peer.
-  WallTime start_time = read_wall_time();
-  std::shared_ptr<const std::vector<BulkPeer>> peers = std::make_shared<std::vector<BulkPeer>>();
-  mutable ReferenceTracker reference_tracker;  // One for all peers, whose files may be links of each other.
-};
 
 class PeerOutbox {
  public:
@@ -34,10 +16,13 @@ class PeerOutbox {
   static constexpr Duration kRemovalDelay = 1s;
   static constexpr Duration kRetryInterval = 60s;
 
-  PeerOutbox(const OutboxContext& context, std::string peer);
+  PeerOutbox(const OutboxContext& context, KeptFiles& kept_files, std::string peer);
 
   void request_scan(TimePoint time) { scan_time_ = std::min(scan_time_, std::max(time, min_scan_time_)); }
-  void handle_transport_change() { send_time_ = kDistantPast; }
+  void handle_transport_change() {
+    send_time_ = kDistantPast;
+    repeat_sender_.request_step();
+  }
 
   // Returns when to call it again.
   TimePoint run_step();
@@ -59,7 +44,9 @@ class PeerOutbox {
   struct Removal {
     std::string staged_name;  // With its directory.
     SentFile sent;
+    bool is_recovered = false;  // A scan has found the staged file, so its name may have been sent again.
     TimePoint unlink_time;
+    LedgerPosition position;  // Of its release.
   };
 
   void scan_files();
@@ -76,7 +63,9 @@ class PeerOutbox {
   void handle_outcome(const FileOutcome& outcome);
   void start_removal(const FileIds& ids, Removal removal);
   void release_staged_files();
-  void unlink_staged_files();
+  void handle_release(const FileIds& ids, const LedgerPosition& position);
+  void remove_released_files();
+  void restore_lost_file(const Removal& removal);
   void retain_file(std::string staged_name, SentFile sent);
   void unlink_retained_files();
   [[nodiscard]] bool try_finish_removal(const std::string& staged_name, SentFile& sent);
@@ -87,19 +76,22 @@ class PeerOutbox {
   void log_problem(std::string message);
 
   const OutboxContext& context_;
+  KeptFiles& kept_files_;
   std::string peer_;
   std::unique_ptr<FileTransport> transport_;
   FileSender sender_;
+  RepeatSender repeat_sender_;
   std::set<std::string> names_;  // Of the sender's files, and both names of each removal.
   std::map<std::string, Failure> failures_;
-  bool is_retrying_ = false;  // No scan has reached the end since the last retry began.
+  std::set<std::string> repeated_names_;  // Of restored files that the peer has confirmed and lost.
+  bool is_retrying_ = false;              // No scan has reached the end since the last retry began.
 
   std::map<FileIds, Removal> removals_;
   std::vector<FileIds> unsynced_ids_;
   TimePoint sync_time_ = kDistantPast;  // Of the next attempt.
   std::string sync_error_;
   std::deque<FileIds> released_ids_;
-  std::size_t recovered_count_ = 0;  // Of the removals whose original name is unknown.
+  std::size_t recovered_count_ = 0;  // Of the removals.
   // By staged name, the released files that another process still uses. They are not counted, and their names are free.
   std::map<std::string, SentFile> retained_files_;
   TimePoint retained_check_time_ = kNever;

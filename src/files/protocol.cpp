@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/identifiers.hpp"
-#include "base/strings.hpp"
+#include "files/encoding.hpp"
 
 namespace kestrel {
 namespace {
@@ -18,27 +18,8 @@ constexpr std::size_t kMaxBodyBytes = kMaxPayloadBytes - kTrailerBytes;
 // A NameChange has 16 digits, a slash and a component.
 constexpr std::size_t kMaxTextBytes = 17 + kMaxNameComponentBytes;
 
-void append_bytes(Bytes& output, ByteView bytes) { output.insert(output.end(), bytes.begin(), bytes.end()); }
-
-void append_varint(Bytes& output, std::uint64_t value) {
-  std::array<std::uint8_t, get_varint_size(UINT64_MAX)> buffer{};
-  ByteWriter writer(buffer);
-  writer.write_varint(value);
-  append_bytes(output, writer.get_written_bytes());
-}
-
-void append_text(Bytes& output, std::string_view text) {
-  append_varint(output, text.size());
-  output.insert(output.end(), text.begin(), text.end());
-}
-
-std::string_view read_text(ByteReader& reader, std::size_t max_size) {
-  return to_text(reader.read_bytes(reader.read_varint(max_size)));
-}
-
-void read_array(ByteReader& reader, MutableByteView output) {
-  std::ranges::copy(reader.read_bytes(output.size()), output.begin());
-}
+// The values of a data record's origin.
+enum class Origin : std::uint8_t { kCopied, kMoved, kPossibleRepeat };
 
 bool has_version_id(RecordType type) { return type == RecordType::kQuery || type == RecordType::kRelease; }
 bool has_name(RecordType type) { return type <= RecordType::kDirectory; }
@@ -46,7 +27,7 @@ bool has_name(RecordType type) { return type <= RecordType::kDirectory; }
 FileRecord read_record(ByteReader& reader, std::uint8_t version) {
   const bool is_current = version == kFormatVersion;
   FileRecord record{.type = static_cast<RecordType>(
-                        reader.read_varint(to_index(is_current ? RecordType::kRelease : RecordType::kDiscard)))};
+                        reader.read_varint(to_index(is_current ? RecordType::kRunQuery : RecordType::kDiscard)))};
   if (record.type != RecordType::kDirectory) read_array(reader, record.id);
   if (is_current && has_version_id(record.type)) read_array(reader, record.version_id);
   if (record.type == RecordType::kQuery || record.type == RecordType::kData) {
@@ -59,7 +40,9 @@ FileRecord read_record(ByteReader& reader, std::uint8_t version) {
   if (is_current && record.type == RecordType::kQuery) record.was_possibly_sent = reader.read_varint(1) != 0;
   if (record.type != RecordType::kData) return record;
   record.modification_time_ns = static_cast<std::int64_t>(reader.read_varint());
-  record.is_moved = is_current && reader.read_varint(1) == 1;
+  const auto origin = static_cast<Origin>(is_current ? reader.read_varint(to_index(Origin::kPossibleRepeat)) : 0);
+  record.is_moved = origin != Origin::kCopied;
+  record.is_possible_repeat = origin == Origin::kPossibleRepeat;
   record.offset = reader.read_varint(record.size);
   record.data = reader.read_bytes(reader.read_varint(record.size - record.offset));
   if (record.is_last()) read_array(reader, record.hash);
@@ -118,7 +101,8 @@ void append_record(Bytes& body, const FileRecord& record) {
   if (record.type == RecordType::kQuery) append_varint(body, record.was_possibly_sent ? 1 : 0);
   if (record.type != RecordType::kData) return;
   append_varint(body, static_cast<std::uint64_t>(record.modification_time_ns));
-  append_varint(body, record.is_moved ? 1 : 0);
+  const Origin moved_origin = record.is_possible_repeat ? Origin::kPossibleRepeat : Origin::kMoved;
+  append_varint(body, to_index(record.is_moved ? moved_origin : Origin::kCopied));
   append_varint(body, record.offset);
   append_varint(body, record.data.size());
   append_bytes(body, record.data);
@@ -138,6 +122,11 @@ Bytes encode_reply(const FileReply& reply) {
       append_varint(body, result.offset);
       continue;
     }
+    if (result.status == RecordStatus::kReleased) {
+      append_bytes(body, result.position.run_id);
+      append_varint(body, result.position.release_count);
+      continue;
+    }
     if (has_hash(result.status)) append_bytes(body, result.hash);
     append_text(body, std::string_view(result.text).substr(0, kMaxTextBytes));
   }
@@ -150,9 +139,14 @@ Result<FileReply> decode_reply(ByteView body) {
   while (reader.get_remaining_size() > 0) {
     if (reply.results.size() == kMaxRecordCount) return make_error("more than {} results", kMaxRecordCount);
     RecordResult& result = reply.results.emplace_back();
-    result.status = static_cast<RecordStatus>(reader.read_varint(to_index(RecordStatus::kUseVersionId)));
+    result.status = static_cast<RecordStatus>(reader.read_varint(to_index(RecordStatus::kReleased)));
     if (result.status == RecordStatus::kPartial) {
       result.offset = reader.read_varint();
+      continue;
+    }
+    if (result.status == RecordStatus::kReleased) {
+      read_array(reader, result.position.run_id);
+      result.position.release_count = reader.read_varint();
       continue;
     }
     if (has_hash(result.status)) read_array(reader, result.hash);

@@ -35,12 +35,21 @@ using FileHash = std::array<std::uint8_t, 32>;  // SHA-256
 // A valid name is a relative path with no empty, "." or ".." component.
 Result<> check_file_name(std::string_view name);
 
-enum class RecordType : std::uint8_t { kQuery, kData, kDirectory, kDiscard, kRelease };
+enum class RecordType : std::uint8_t { kQuery, kData, kDirectory, kDiscard, kRelease, kRunQuery };
+
+// A point in the history of a receiver's ledger. A run lasts from the opening of the ledger to its close. A ledger that
+// was wiped, or restored from an earlier copy, has a lower count for that run from then on.
+struct LedgerPosition {
+  FileId run_id{};
+  std::uint64_t release_count = 0;  // Of the run's commits that have released files.
+
+  bool operator==(const LedgerPosition&) const = default;
+};
 
 // Views refer to the encoded body.
 struct FileRecord {
   RecordType type{};
-  FileId id{};  // Not kDirectory.
+  FileId id{};  // Not kDirectory. kRunQuery: the run's.
   // kQuery and kRelease. It depends on the change time, and differs from `id` only for a moved file.
   FileId version_id{};
   std::string_view name;  // kData and kDirectory. kQuery: its directory part, which may be empty. Not validated.
@@ -53,7 +62,8 @@ struct FileRecord {
   bool is_moved = false;  // The sender deletes the file once it has arrived.
   std::uint64_t offset = 0;
   ByteView data;
-  FileHash hash{};  // Only if is_last().
+  FileHash hash{};                  // Only if is_last().
+  bool is_possible_repeat = false;  // Only of a moved file: the receiver has confirmed it before.
 
   [[nodiscard]] bool is_last() const { return offset + data.size() == size; }
 };
@@ -64,13 +74,14 @@ struct FileRequest {
 };
 
 enum class RecordStatus : std::uint8_t {
-  kPartial,       // The receiver has the first `offset` bytes.
+  kPartial,       // The receiver has the first `offset` bytes. For kRunQuery, that is the run's release count.
   kComplete,      // This record completed the file, which is in the inbox with `hash`.
   kDuplicate,     // The file was complete before this record, with `hash`.
   kHashMismatch,  // The receiver has discarded its bytes.
   kDeferred,      // The record may succeed later.
   kRefused,
   kUseVersionId,  // The receiver knows the file only by the query's `version_id`.
+  kReleased,      // The file is in the ledger as of `position`.
 };
 
 struct RecordResult {
@@ -80,6 +91,7 @@ struct RecordResult {
   // kDeferred and kRefused: the reason.
   // kComplete and kDuplicate: the text of a NameChange.
   std::string text;
+  LedgerPosition position;
 
   bool operator==(const RecordResult&) const = default;
 };

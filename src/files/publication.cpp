@@ -1,6 +1,7 @@
 #include "files/publication.hpp"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 
 #include <charconv>
 #include <cstdio>
@@ -21,19 +22,6 @@ std::string insert_tag(std::string_view name, std::string_view tag) {
   return std::string(name.substr(0, std::min(dot, kMaxNameComponentBytes - suffix.size()))) + suffix;
 }
 
-bool is_same_file(const VerifiedFile& file, const FileDescriptor& directory, const std::string& name,
-                  const std::stop_token& stop_token) try {
-  const auto source = find_entry(file.directory, file.name);
-  const auto target = find_entry(directory, name);
-  if (!source || !target || !S_ISREG(target->st_mode) || source->st_size != target->st_size) return false;
-  if (get_file_version(*source).modification_time_ns != get_file_version(*target).modification_time_ns) return false;
-  const FileDescriptor existing = open_entry(directory, name, O_RDONLY);
-  // Another program may have written the existing file without a sync.
-  return compute_file_hash(existing, source->st_size, stop_token) == file.hash && fsync(existing.get_number()) == 0;
-} catch (const FileError&) {
-  return false;
-}
-
 // It depends only on `name`, so that the files of one directory stay together.
 std::string make_alternative_directory_name(std::string_view name) {
   return make_alternative_name(name, compute_hash(to_bytes(name)), false);
@@ -41,15 +29,50 @@ std::string make_alternative_directory_name(std::string_view name) {
 
 }  // namespace
 
-bool try_publish_file(const VerifiedFile& file, const FileDescriptor& directory, const std::string& name,
-                      const std::stop_token& stop_token) {
+void mark_possible_repeat(const FileDescriptor& file) {
+  fsetxattr(file.get_number(), kPossibleRepeatAttribute, "1", 1, 0);
+}
+
+std::optional<VerifiedFile> VerifiedFile::verify_file(const FileDescriptor& directory, std::string name,
+                                                      const FileDescriptor& file, FileHasher hasher,
+                                                      const FileRecord& record) {
+  const FileVersion version = get_file_version(read_file_status(file));
+  if (version.size != record.size || hasher.get_size() != record.size || hasher.finish_hash() != record.hash) {
+    return std::nullopt;
+  }
+  return VerifiedFile(directory, std::move(name), version, record);
+}
+
+bool VerifiedFile::try_publish_file(const FileDescriptor& directory, const std::string& name,
+                                    const std::stop_token& stop_token) const {
+  if (const auto status = find_entry(directory_, name_);
+      !status || !get_file_version(*status).has_same_size_and_modification_time(version_)) {
+    throw FileError("the unfinished file was changed or deleted after its verification", EAGAIN);
+  }
   const int result =
-      renameat2(file.directory.get_number(), file.name.c_str(), directory.get_number(), name.c_str(), RENAME_NOREPLACE);
+      renameat2(directory_.get_number(), name_.c_str(), directory.get_number(), name.c_str(), RENAME_NOREPLACE);
   if (result == 0) return true;
   if (errno != EEXIST) check_file_operation(result, "move the file into the inbox");
-  if (file.is_moved || !is_same_file(file, directory, name, stop_token)) return false;
-  remove_entry(file.directory, file.name);
+  if ((is_moved_ && !is_possible_repeat_) || !is_same_file(directory, name, stop_token)) return false;
+  remove_entry(directory_, name_);
   return true;
+}
+
+bool VerifiedFile::is_same_file(const FileDescriptor& directory, const std::string& name,
+                                const std::stop_token& stop_token) const try {
+  const auto target = find_entry(directory, name);
+  if (!target || !S_ISREG(target->st_mode)) return false;
+  if (!get_file_version(*target).has_same_size_and_modification_time(version_)) return false;
+  const FileDescriptor existing = open_entry(directory, name, O_RDONLY);
+  // An outbox can send equal files, so one possible repeat does not stand for another.
+  if (is_possible_repeat_ &&
+      (fgetxattr(existing.get_number(), kPossibleRepeatAttribute, nullptr, 0) >= 0 || errno != ENODATA)) {
+    return false;
+  }
+  // Another program may have written the existing file without a sync.
+  return compute_file_hash(existing, version_.size, stop_token) == hash_ && fsync(existing.get_number()) == 0;
+} catch (const FileError&) {
+  return false;
 }
 
 // A counter would need one attempt for each earlier file with this name and hash.

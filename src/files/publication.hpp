@@ -5,17 +5,45 @@
 
 namespace kestrel {
 
-struct VerifiedFile {
-  const FileDescriptor& directory;
-  std::string name;
-  FileHash hash{};
-  bool is_moved = false;  // The sender deletes its source, so an equal file in the inbox is a different file.
-};
+inline constexpr const char* kPossibleRepeatAttribute = "user.kestrel.possible_repeat";
 
-// Renames `file` to `name` in `directory`, or returns false if that name is taken. Unless `file.is_moved`, an entry
-// with the same content and modification time is the same file, and `file` is deleted.
-bool try_publish_file(const VerifiedFile& file, const FileDescriptor& directory, const std::string& name,
-                      const std::stop_token& stop_token);
+// Sets kPossibleRepeatAttribute, if the file system has extended attributes.
+void mark_possible_repeat(const FileDescriptor& file);
+
+// An entry that had the expected size and hash. The inbox gets a file only through try_publish_file.
+class VerifiedFile {
+ public:
+  // `file` is the entry `name` of `directory`, which must outlive the result, and `hasher` has read its contents.
+  // Returns nothing unless they have the size and the hash of `record`.
+  static std::optional<VerifiedFile> verify_file(const FileDescriptor& directory, std::string name,
+                                                 const FileDescriptor& file, FileHasher hasher,
+                                                 const FileRecord& record);
+
+  // Renames the file to `name` in `directory`, or returns false if that name is taken. For a command's file or a
+  // possible repeat, an entry with the same content and modification time is the same file, and this one is deleted.
+  // Throws FileError if the file has changed since its verification.
+  [[nodiscard]] bool try_publish_file(const FileDescriptor& directory, const std::string& name,
+                                      const std::stop_token& stop_token) const;
+
+ private:
+  VerifiedFile(const FileDescriptor& directory, std::string name, const FileVersion& version, const FileRecord& record)
+      : directory_(directory),
+        name_(std::move(name)),
+        version_(version),
+        hash_(record.hash),
+        is_moved_(record.is_moved),
+        is_possible_repeat_(record.is_possible_repeat) {}
+
+  [[nodiscard]] bool is_same_file(const FileDescriptor& directory, const std::string& name,
+                                  const std::stop_token& stop_token) const;
+
+  const FileDescriptor& directory_;
+  std::string name_;
+  FileVersion version_;
+  FileHash hash_;
+  bool is_moved_;
+  bool is_possible_repeat_;
+};
 
 // Inserts a part of `hash` before the extension of `name`, and with `is_random` a random part too.
 std::string make_alternative_name(std::string_view name, const FileHash& hash, bool is_random);

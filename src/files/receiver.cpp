@@ -1,7 +1,7 @@
 // A file grows in INBOX/.kestrel/PEER/ID, where PEER is the storage name. When its hash is right it is synced, entered
-// in the ledger, and renamed, in that order. So a ledger entry with a partial file means "verified", and one without
-// means "published". After a power loss a partial file can end with bytes that were never synced, so the ledger also
-// has its synced size.
+// in the ledger, and renamed, in that order. So a ledger entry means "published" only without a partial file, and a
+// partial file is published only by the batch that has verified it. After a power loss a partial file can end with
+// bytes that were never synced, so the ledger also has its synced size.
 #include "files/receiver.hpp"
 
 #include <fcntl.h>
@@ -33,9 +33,7 @@ FileDescriptor create_work_directory(const FileDescriptor& root) {
 }
 
 SpaceBudget read_space_budget(const FileDescriptor& directory, PeerUsage& usage, TimePoint now) {
-  struct statvfs status{};
-  check_file_operation(fstatvfs(directory.get_number(), &status), "read the inbox's free space");
-  return {status, usage, now};
+  return {read_file_system_status(directory), usage, now};
 }
 
 RecordResult describe_failure(const FileError& error) {
@@ -141,6 +139,9 @@ class FileReceiver::Batch {
       }
     }
     apply_releases();
+    for (RecordResult& result : results) {
+      if (result.status == RecordStatus::kReleased) result.position = inbox_.ledger.get_position();
+    }
     sync_partial_files();
     inbox_.ledger.record_progress(storage_name_, verified_entries_, written_sizes_);
     publish_records(records, results);
@@ -150,6 +151,9 @@ class FileReceiver::Batch {
     }
     return results;
   }
+
+  // The size of the largest file that did not fit, or 0.
+  [[nodiscard]] std::uint64_t get_missing_bytes() const { return missing_bytes_; }
 
  private:
   RecordResult apply_record(const FileRecord& record) {
@@ -165,24 +169,23 @@ class FileReceiver::Batch {
       return {.status = RecordStatus::kComplete, .text = change.format_text()};
     }
     // A further record could change a file between its verification and its publication.
-    if (completed_ids_.contains(record.id)) throw FileError("the file is being published", EAGAIN);
+    if (verified_files_.contains(record.id)) throw FileError("the file is being published", EAGAIN);
     if (record.type == RecordType::kDiscard) {
       discard_partial_file(record.id);
       return {RecordStatus::kPartial};
     }
     if (record.type == RecordType::kRelease) {
-      // The entry still recognizes the source on a disk that was restored from an image.
-      released_ids_.emplace_back(record.id, record.version_id);
-      return {RecordStatus::kPartial};
+      return {queue_release(record) ? RecordStatus::kReleased : RecordStatus::kPartial};
+    }
+    if (record.type == RecordType::kRunQuery) {
+      return {RecordStatus::kPartial, inbox_.ledger.find_release_count(record.id)};
     }
 
     const auto partial = find_entry(partial_directory_, format_hexadecimal(record.id));
     if (const std::optional<LedgerEntry> entry = inbox_.ledger.find_entry(storage_name_, record.id)) {
       if (!partial) return {.status = RecordStatus::kDuplicate, .hash = entry->hash, .text = entry->name};
-      if (record.type == RecordType::kQuery) return {RecordStatus::kPartial, record.size};
-      completed_ids_.insert(record.id);
-      policy_.record_write(record.id);
-      return {.status = RecordStatus::kComplete, .hash = entry->hash, .text = entry->name};
+      // The rename was interrupted. The sender's last record causes another verification.
+      inbox_.ledger.reset_file(storage_name_, record.id, partial->st_size);
     }
     if (record.type == RecordType::kQuery) {
       if (!partial && record.version_id != record.id && is_known_outbox_file(record)) {
@@ -209,7 +212,25 @@ class FileReceiver::Batch {
     return write_record(record, partial_size);
   }
 
-  void apply_releases() { inbox_.ledger.change_ids(storage_name_, std::exchange(released_ids_, {})); }
+  // The entry still recognizes the source on a disk that was restored from an image. It also answers a command that is
+  // sending the same version, whose partial file is then useless. Returns false if the file has not been published.
+  bool queue_release(const FileRecord& record) {
+    const auto has_partial_file = [&](const FileId& id) {
+      return find_entry(partial_directory_, format_hexadecimal(id)).has_value();
+    };
+    // The entry has the version id if the release is repeated.
+    const bool has_entry = inbox_.ledger.find_entry(storage_name_, record.id).has_value();
+    if (!has_entry && !inbox_.ledger.find_entry(storage_name_, record.version_id)) return false;
+    if (has_partial_file(has_entry ? record.id : record.version_id)) return false;
+    if (has_entry && !verified_files_.contains(record.version_id) && has_partial_file(record.version_id)) {
+      discard_partial_file(record.version_id);
+      sync_batch_.add_file(partial_directory_);
+    }
+    released_ids_.emplace_back(record.id, record.version_id);
+    return true;
+  }
+
+  void apply_releases() { inbox_.ledger.release_entries(storage_name_, std::exchange(released_ids_, {})); }
 
   // The entry of a command does not stand for an outbox file, whose source is deleted.
   bool is_known_outbox_file(const FileRecord& query) {
@@ -222,7 +243,10 @@ class FileReceiver::Batch {
     space_->check_space(size, 1);
   } catch (const FileError&) {
     const std::vector<FileId> ids = policy_.select_files_for_space(partial_directory_, id, size, *space_);
-    if (ids.empty()) throw;
+    if (ids.empty()) {
+      missing_bytes_ = std::max(missing_bytes_, size);
+      throw;
+    }
     for (const FileId& idle_id : ids) discard_partial_file(idle_id);
     inbox_.get_usage(peer_).invalidate_count();
     space_.emplace(read_space_budget(inbox_.root, inbox_.get_usage(peer_), now_));
@@ -268,13 +292,16 @@ class FileReceiver::Batch {
                              std::pair(std::move(hasher), get_file_version(read_file_status(file))));
       return {RecordStatus::kPartial, offset};
     }
-    if (hasher.finish_hash() != record.hash) {
+    if (record.is_possible_repeat) mark_possible_repeat(file);
+    fchmod(file.get_number(), file_mode_);  // Fails where there are no modes.
+    set_modification_time(file, record.modification_time_ns);
+    std::optional<VerifiedFile> verified =
+        VerifiedFile::verify_file(partial_directory_, format_hexadecimal(record.id), file, std::move(hasher), record);
+    if (!verified) {
       discard_partial_file(record.id);
       return {RecordStatus::kHashMismatch};
     }
-    fchmod(file.get_number(), file_mode_);  // Fails where there are no modes.
-    set_modification_time(file, record.modification_time_ns);
-    completed_ids_.insert(record.id);
+    verified_files_.emplace(record.id, std::move(*verified));
     verified_entries_.push_back({.id = record.id, .hash = record.hash, .is_moved = record.is_moved});
     return {.status = RecordStatus::kComplete, .hash = record.hash};
   }
@@ -330,8 +357,7 @@ class FileReceiver::Batch {
     const FileDescriptor& directory = open_destination(path);
     sync_batch_.add_file(directory);
     sync_batch_.add_file(partial_directory_);
-    if (!try_publish_file({partial_directory_, format_hexadecimal(record.id), result.hash, record.is_moved}, directory,
-                          name, stop_token_)) {
+    if (!verified_files_.at(record.id).try_publish_file(directory, name, stop_token_)) {
       change.last_component = make_alternative_name(sent_name, result.hash, !change.last_component.empty());
       result.text = change.format_text();
       return false;
@@ -372,15 +398,19 @@ class FileReceiver::Batch {
   std::uint64_t directory_mask_ = 0;  // Of mask_path_.
   std::string destination_path_;
   FileDescriptor destination_;
-  std::set<FileId> completed_ids_;
+  std::map<FileId, VerifiedFile> verified_files_;
   std::set<FileId> new_partial_ids_;
   std::vector<std::pair<FileId, FileId>> released_ids_;
   PartialSizes written_sizes_;
+  std::uint64_t missing_bytes_ = 0;
   std::vector<LedgerEntry> verified_entries_;
 };
 
-FileReceiver::FileReceiver(std::filesystem::path inbox_directory, std::stop_token stop_token)
-    : inbox_directory_(std::move(inbox_directory)), stop_token_(std::move(stop_token)) {}
+FileReceiver::FileReceiver(std::filesystem::path inbox_directory, std::stop_token stop_token,
+                           SpaceRequester request_space)
+    : inbox_directory_(std::move(inbox_directory)),
+      stop_token_(std::move(stop_token)),
+      request_space_(std::move(request_space)) {}
 
 FileReceiver::~FileReceiver() = default;
 
@@ -408,7 +438,12 @@ std::vector<RecordResult> FileReceiver::apply_records(const std::string& peer, s
       inbox_.reset();
       inbox_ = std::make_unique<OpenInbox>(inbox_directory_, peers_);
     }
-    return Batch(*inbox_, peer, stop_token_, now).apply_records(records);
+    Batch batch(*inbox_, peer, stop_token_, now);
+    std::vector<RecordResult> results = batch.apply_records(records);
+    if (batch.get_missing_bytes() > 0 && request_space_) {
+      request_space_(read_file_status(inbox_->root).st_dev, batch.get_missing_bytes());
+    }
+    return results;
   } catch (const std::runtime_error& error) {
     inbox_.reset();
     return fail_records(RecordStatus::kDeferred,

@@ -16,8 +16,12 @@ class FileReceiver {
  public:
   static constexpr std::size_t kMaxPartialsPerPeer = PartialFilePolicy::kMaxFileCount;
 
+  // A file waits for `size` bytes on `device`.
+  using SpaceRequester = std::function<void(dev_t device, std::uint64_t size)>;
+
   // Creates the directory only when a request arrives.
-  explicit FileReceiver(std::filesystem::path inbox_directory, std::stop_token stop_token = {});
+  explicit FileReceiver(std::filesystem::path inbox_directory, std::stop_token stop_token = {},
+                        SpaceRequester request_space = {});
   ~FileReceiver();
 
   // A peer's ledger entries and unfinished files follow its public key to a new name.
@@ -34,6 +38,7 @@ class FileReceiver {
 
   std::filesystem::path inbox_directory_;
   std::stop_token stop_token_;
+  SpaceRequester request_space_;
   std::vector<BulkPeer> peers_;
   std::unique_ptr<OpenInbox> inbox_;
 };

@@ -4,13 +4,15 @@
 #include <sys/inotify.h>
 
 #include <algorithm>
-#include <cstdio>
 
 namespace kestrel {
 namespace {
 
-int move_entry(const FileDescriptor& source, const FileDescriptor& target, const std::string& name) {
-  return renameat2(source.get_number(), name.c_str(), target.get_number(), name.c_str(), RENAME_NOREPLACE);
+bool try_move_entry(const FileDescriptor& source, const FileDescriptor& target, const std::string& name) try {
+  rename_private_entry(source, name, target, name);
+  return true;
+} catch (const FileError&) {
+  return false;
 }
 
 }  // namespace
@@ -21,7 +23,7 @@ void ReferenceTracker::track_entry(const FileDescriptor& directory, const std::s
   if (!inotify_.is_open() || mkdirat(directory.get_number(), kDirectoryName, 0700) < 0) return;
   int watch = -1;
   if (const FileDescriptor child = open_entry(directory, kDirectoryName, O_RDONLY | O_DIRECTORY);
-      move_entry(directory, child, name) == 0 &&
+      try_move_entry(directory, child, name) &&
       linkat(child.get_number(), name.c_str(), directory.get_number(), name.c_str(), 0) == 0) {
     const std::string path = fmt::format("/proc/self/fd/{}", child.get_number());
     watch = inotify_add_watch(inotify_.get_number(), path.c_str(), IN_DELETE_SELF);
@@ -45,7 +47,7 @@ void ReferenceTracker::remove_directory(const FileDescriptor& directory) {
     if (status && link_status && status->st_ino == link_status->st_ino) {
       remove_entry(child, name);
     } else {
-      check_file_operation(move_entry(child, directory, name), "restore a sent file");
+      rename_private_entry(child, name, directory, name);
     }
     return true;
   });

@@ -29,6 +29,7 @@ FileId derive_file_id(ByteView identity) {
 // The version id must stay as in version 0.1. A moved file's id has the birth time in place of the change time, which
 // the deletion of each other hard link sets.
 FileIds make_file_ids(const OutgoingFile& file, std::uint64_t salt) {
+  if (file.earlier_transfer) return {file.earlier_transfer->version_id, file.earlier_transfer->version_id};
   const auto derive_id = [&](std::int64_t time_ns) {
     return derive_file_id(to_bytes(
         fmt::format("{} {} {} {} {}", salt, file.version.size, file.version.modification_time_ns, time_ns, file.name)));
@@ -64,7 +65,7 @@ void FileSender::add_file(OutgoingFile file) {
 }
 
 bool FileSender::is_idle() const {
-  return transfers_.empty() && discarded_ids_.empty() && release_ids_.empty() && deferred_release_ids_.empty() &&
+  return transfers_.empty() && discarded_ids_.empty() && ledger_records_.empty() && deferred_releases_.empty() &&
          requests_.empty();
 }
 
@@ -81,7 +82,7 @@ Result<TimePoint> FileSender::advance_transfers(TimePoint now) {
   if (now >= deferral_end_time_) {
     deferral_end_time_ = kNever;
     while (!deferred_keys_.empty()) queue_query(*deferred_keys_.begin());
-    std::ranges::copy(std::exchange(deferred_release_ids_, {}), std::back_inserter(release_ids_));
+    std::ranges::copy(std::exchange(deferred_releases_, {}), std::back_inserter(ledger_records_));
   }
   if (now >= deferred_check_time_) check_deferred_files(now);
   if (now < retry_time_) return retry_time_;
@@ -109,13 +110,13 @@ BulkResult<> FileSender::receive_replies(TimePoint now) {
     }
     while (requests_.size() > state.pending_count) abandon_oldest_request();
     queued_bytes_ = state.queued_bytes;
-    is_reachable_ = state.is_reachable;
+    progress_.is_reachable = state.is_reachable;
     if (std::exchange(sent_bytes_, state.sent_bytes) != state.sent_bytes) silence_start_time_ = now;
   });
 }
 
 std::string FileSender::get_wait_reason(TimePoint now) const {
-  if (!is_idle() && !is_reachable_) return "the peer is unreachable";
+  if (!is_idle() && !progress_.is_reachable) return "the peer is unreachable";
   if (!requests_.empty() && now >= silence_start_time_ + kSilenceReportDelay) return "the peer has not answered";
   return deferred_count_ > 0 || has_deferred_records() ? deferral_reason_ : "";
 }
@@ -131,18 +132,22 @@ void FileSender::handle_reply(const FileReply& reply, TimePoint now) {
   window_.record_reply(request.size, reply.window_bytes, now);
   silence_start_time_ = now;
   for (std::size_t index = 0; index < reply.results.size(); ++index) {
-    if (index < request.release_ids.size()) {
-      handle_release_result(request.release_ids[index], reply.results[index], now);
+    if (index < request.ledger_records.size()) {
+      handle_ledger_result(request.ledger_records[index], reply.results[index], now);
     } else {
       handle_result(request.records[index], reply.results[index], now);
     }
   }
 }
 
-void FileSender::handle_release_result(const FileIds& ids, const RecordResult& result, TimePoint now) {
-  if (result.status != RecordStatus::kDeferred) return options_.report_release(ids);
+void FileSender::handle_ledger_result(const LedgerRecord& record, const RecordResult& result, TimePoint now) {
+  if (record.type == RecordType::kRunQuery) {
+    const bool has_count = result.status == RecordStatus::kPartial;
+    return options_.report_release_count(record.ids.id, has_count ? std::optional(result.offset) : std::nullopt);
+  }
+  if (result.status != RecordStatus::kDeferred) return options_.report_release(record.ids, result.position);
   start_deferral(result, now);
-  deferred_release_ids_.push_back(ids);
+  deferred_releases_.push_back(record);
 }
 
 void FileSender::start_deferral(const RecordResult& result, TimePoint now) {
@@ -208,6 +213,7 @@ void FileSender::handle_result(const SentRecord& record, const RecordResult& res
       }
       return queue_query(record.key);
     case RecordStatus::kRefused:
+    case RecordStatus::kReleased:
       return finish_transfer(record.key, {.state = FileState::kFailed, .error = "at the receiver, " + result.text});
   }
 }
@@ -254,14 +260,14 @@ void FileSender::abandon_oldest_request() {
   for (const SentRecord& record : requests_.front().records) {
     if (find_transfer(record) != nullptr) queue_query(record.key);
   }
-  std::ranges::copy(requests_.front().release_ids, std::back_inserter(release_ids_));
+  std::ranges::copy(requests_.front().ledger_records, std::back_inserter(ledger_records_));
   window_.record_loss();
   request_bytes_ -= requests_.front().size;
   requests_.pop_front();
 }
 
 bool FileSender::can_post_request() const {
-  if (release_ids_.empty() && discarded_ids_.empty() && query_keys_.empty() && data_keys_[0].empty() &&
+  if (ledger_records_.empty() && discarded_ids_.empty() && query_keys_.empty() && data_keys_[0].empty() &&
       data_keys_[1].empty()) {
     return false;
   }
@@ -282,7 +288,7 @@ BulkResult<> FileSender::post_request(TimePoint now) {
       transfer->next_offset = record.offset;
       (record.type == RecordType::kQuery ? query_keys_ : get_data_queue(record.key)).insert(record.key);
     }
-    std::ranges::copy(request.release_ids, std::back_inserter(release_ids_));
+    std::ranges::copy(request.ledger_records, std::back_inserter(ledger_records_));
     return result;
   }
   if (requests_.empty()) silence_start_time_ = now;
@@ -298,10 +304,10 @@ Bytes FileSender::build_request(SentRequest& request) {
   Bytes body = begin_request_body(request.id);
   body.reserve(max_size + kMaxRecordHeaderBytes);
   const auto has_space = [&] { return body.size() < max_size && request.records.size() < kMaxRecordCount; };
-  for (; has_space() && !release_ids_.empty(); release_ids_.pop_back()) {
-    const FileIds& ids = request.release_ids.emplace_back(release_ids_.back());
-    append_record(body, {RecordType::kRelease, ids.id, ids.version_id});
-    request.records.push_back({RecordType::kRelease});
+  for (; has_space() && !ledger_records_.empty(); ledger_records_.pop_back()) {
+    const LedgerRecord& record = request.ledger_records.emplace_back(ledger_records_.back());
+    append_record(body, {record.type, record.ids.id, record.ids.version_id});
+    request.records.push_back({record.type});
   }
   for (; has_space() && !discarded_ids_.empty(); discarded_ids_.pop_back()) {
     append_record(body, {.type = RecordType::kDiscard, .id = discarded_ids_.back()});
@@ -342,6 +348,7 @@ void FileSender::append_data_record(TransferKey key, std::uint64_t max_size, Byt
                     file.is_moved,
                     transfer.next_offset,
                     data};
+  record.is_possible_repeat = file.is_possible_repeat;
   if (!file.is_directory) transfer.reader.read_bytes(record.offset, data);
   if (record.is_last()) {
     record.hash = transfer.reader.get_hash().value_or(FileHash{});

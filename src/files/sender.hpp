@@ -37,12 +37,16 @@ struct SendProgress {
   std::uint64_t transferred_bytes = 0;  // Of data records that were answered, so without a resumed prefix.
   std::uint64_t posted_bytes = 0;       // After compression.
   std::string wait_reason;              // Empty if nothing is known to delay the transfer.
+  bool is_reachable = false;
 };
 
 struct FileSenderOptions {
   FileOpener open_file;
   std::function<void(const FileOutcome&)> report_outcome;  // Must not call the sender.
-  std::function<void(const FileIds&)> report_release;      // Likewise.
+  // Likewise. The position's count is 0 if the receiver no longer has the file.
+  std::function<void(const FileIds&, const LedgerPosition&)> report_release;
+  // Likewise. The count is missing if the receiver cannot read its ledger.
+  std::function<void(const FileId& run_id, std::optional<std::uint64_t> release_count)> report_release_count;
   std::uint64_t id_salt = 0;  // Files with different salts are different files to the receiver.
   std::stop_token stop_token;
 };
@@ -56,11 +60,14 @@ class FileSender {
 
   FileSender(FileTransport& transport, FileSenderOptions options);
 
-  // No two unfinished files may have the same name. May report the outcome at once.
+  // No two unfinished files may have the same name, unless they have an earlier_transfer. May report the outcome at
+  // once.
   void add_file(OutgoingFile file);
   // Tells the receiver that a moved file is durably deleted, so that an equal file that follows is a new one. No file
   // with its name may be added before report_release.
-  void release_file(const FileIds& ids) { release_ids_.push_back(ids); }
+  void release_file(const FileIds& ids) { ledger_records_.push_back({RecordType::kRelease, ids}); }
+  // Asks for the release count of a run of the receiver's ledger.
+  void query_run(const FileId& run_id) { ledger_records_.push_back({RecordType::kRunQuery, {run_id}}); }
 
   // Handles replies and posts requests. Call it again at the returned time, when the transport's state changes, and
   // after add_file. Fails only if the transport will never accept requests. Throws OperationStopped.
@@ -97,22 +104,28 @@ class FileSender {
     std::uint64_t end_offset = 0;
   };
 
+  // A release, or the query of a run. It belongs to no transfer, and is repeated if it is lost.
+  struct LedgerRecord {
+    RecordType type{};
+    FileIds ids;
+  };
+
   struct SentRequest {
     std::uint64_t id = 0;
     std::uint64_t size = 0;
     std::vector<SentRecord> records;
-    std::vector<FileIds> release_ids;  // Of the first records.
+    std::vector<LedgerRecord> ledger_records;  // The first records.
   };
 
   BulkResult<> receive_replies(TimePoint now);
   [[nodiscard]] std::string get_wait_reason(TimePoint now) const;
   void handle_reply(const FileReply& reply, TimePoint now);
   void handle_result(const SentRecord& record, const RecordResult& result, TimePoint now);
-  void handle_release_result(const FileIds& ids, const RecordResult& result, TimePoint now);
+  void handle_ledger_result(const LedgerRecord& record, const RecordResult& result, TimePoint now);
   void start_deferral(const RecordResult& result, TimePoint now);
   void check_deferred_files(TimePoint now);
   void set_deferral_reason(Transfer& transfer, std::string reason);
-  [[nodiscard]] bool has_deferred_records() const { return !deferred_keys_.empty() || !deferred_release_ids_.empty(); }
+  [[nodiscard]] bool has_deferred_records() const { return !deferred_keys_.empty() || !deferred_releases_.empty(); }
   void handle_completion(TransferKey key, const RecordResult& result);
   void handle_mismatch(TransferKey key);
   void abandon_oldest_request();
@@ -146,15 +159,14 @@ class FileSender {
   std::set<TransferKey> deferred_keys_;
   std::size_t deferred_count_ = 0;  // Of the transfers with a deferral_reason.
   std::vector<FileId> discarded_ids_;
-  std::vector<FileIds> release_ids_;
-  std::vector<FileIds> deferred_release_ids_;
+  std::vector<LedgerRecord> ledger_records_;
+  std::vector<LedgerRecord> deferred_releases_;
 
   std::deque<SentRequest> requests_;  // Unanswered.
   std::uint64_t request_bytes_ = 0;
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t next_request_id_ = 0;
-  bool is_reachable_ = false;
 
   TimePoint silence_start_time_ = kNever;  // Of the last reply or sent byte.
   TimePoint retry_time_ = kDistantPast;

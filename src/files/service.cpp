@@ -12,7 +12,8 @@ constexpr Duration kReconnectionTime = 2s;
 
 Json encode_optional_reason(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
-Json encode_file_status(OutboxStatus outbox, std::map<std::string, std::size_t> command_counts, bool is_starting) {
+Json encode_file_status(OutboxStatus outbox, std::map<std::string, std::size_t> command_counts,
+                        const std::map<std::string, std::uint64_t>& possible_repeat_counts, bool is_starting) {
   for (const auto& [peer, count] : command_counts) {
     if (std::ranges::find(outbox.peers, peer, &PeerOutboxStatus::peer) == outbox.peers.end()) {
       outbox.peers.push_back({peer});
@@ -35,6 +36,9 @@ Json encode_file_status(OutboxStatus outbox, std::map<std::string, std::size_t> 
           {"outbox_error", encode_optional_reason(outbox.error)},
           {"unknown_names", outbox.unknown_names},
           {"unaddressed_file", encode_optional_reason(outbox.unaddressed_file)},
+          {"kept_count", outbox.kept_count},
+          {"kept_bytes", outbox.kept_bytes},
+          {"possible_repeats", possible_repeat_counts},
           {"peers", std::move(peers)}};
 }
 
@@ -84,12 +88,14 @@ void FileService::add_routes(Router& router, const std::shared_ptr<TaskQueue>& t
     }
   }
   router.add_route("GET", "/v1/files", [this, task_queue](const RouteRequest& request) {
-    outbox_worker_.request_status([this, task_queue,
+    // The callback runs on the outbox's thread, which outlives inbox_worker_.
+    outbox_worker_.request_status([this, task_queue, repeat_counts = inbox_worker_.count_possible_repeats(),
                                    exchange = std::weak_ptr(request.exchange)](const OutboxStatus& outbox) {
       const bool is_starting = read_clock() < start_time_ + kReconnectionTime;
-      task_queue->post_task([exchange, status = encode_file_status(outbox, channel_.count_commands(), is_starting)] {
-        send_response(exchange, make_json_response(200, status));
-      });
+      task_queue->post_task(
+          [exchange, status = encode_file_status(outbox, channel_.count_commands(), repeat_counts, is_starting)] {
+            send_response(exchange, make_json_response(200, status));
+          });
     });
   });
 }

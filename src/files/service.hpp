@@ -16,8 +16,8 @@ class FileService {
  public:
   FileService(FileChannel& channel, BulkService& bulk, const FileSettings& settings, const FileLogger& log_event)
       : channel_(channel),
-        inbox_worker_(channel, settings, log_event),
         outbox_worker_(channel, settings, log_event),
+        inbox_worker_(channel, settings, log_event, std::bind_front(&OutboxWorker::request_space, &outbox_worker_)),
         migration_(bulk, std::bind_front(&InboxWorker::submit_stored_request, &inbox_worker_)) {}
 
   void update_settings(const FileSettings& settings) {
@@ -38,6 +38,11 @@ class FileService {
     return peers;
   }
 
+  // Only a connection shows that such a peer has lost its files.
+  [[nodiscard]] std::set<std::string> list_peers_with_kept_files() const {
+    return outbox_worker_.get_status().kept_peers;
+  }
+
   // For ApiSettings::add_routes. The service must outlive the server, and its routes must precede those of the store.
   void add_routes(Router& router, const std::shared_ptr<TaskQueue>& task_queue);
   // For ApiSettings::list_problems.
@@ -46,8 +51,8 @@ class FileService {
  private:
   FileChannel& channel_;
   TimePoint start_time_ = read_clock();
-  InboxWorker inbox_worker_;
   OutboxWorker outbox_worker_;
+  InboxWorker inbox_worker_;
   StoreMigration migration_;
 };
 

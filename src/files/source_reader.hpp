@@ -5,16 +5,24 @@
 
 namespace kestrel {
 
+// A file as the receiver has confirmed it.
+struct EarlierTransfer {
+  FileId version_id{};
+  FileHash hash{};
+};
+
 struct OutgoingFile {
   std::string path;  // Only the FileOpener interprets it.
   std::string name;  // At the receiver.
   FileVersion version;
   std::uint64_t hole_size = 0;
-  std::int64_t birth_time_ns = 0;  // Only of a moved file.
-  bool is_directory = false;       // An empty one, with size 0.
-  bool is_moved = false;           // It is deleted once it has arrived.
-  bool was_possibly_sent = false;  // Only of a moved file: the outbox of an earlier version may have sent it.
-  std::optional<Bytes> snapshot;   // If set, the contents, and the file is not opened.
+  std::int64_t birth_time_ns = 0;   // Only of a moved file.
+  bool is_directory = false;        // An empty one, with size 0.
+  bool is_moved = false;            // It is deleted once it has arrived.
+  bool was_possibly_sent = false;   // Only of a moved file: the outbox of an earlier version may have sent it.
+  bool is_possible_repeat = false;  // Only of a moved file.
+  std::optional<EarlierTransfer> earlier_transfer;  // If set, it gives the id, and other contents count as changed.
+  std::optional<Bytes> snapshot;                    // If set, the contents, and the file is not opened.
 
   void set_status(const struct stat& status);
 };
@@ -41,7 +49,9 @@ void take_snapshot_if_generated(OutgoingFile& file, const FileOpener& open_file)
 class SourceReader {
  public:
   SourceReader(OutgoingFile file, const FileOpener& open_file, const std::stop_token& stop_token)
-      : file_(std::move(file)), open_file_(open_file), stop_token_(stop_token) {}
+      : file_(std::move(file)), open_file_(open_file), stop_token_(stop_token) {
+    if (file_.earlier_transfer) require_hash(file_.earlier_transfer->hash);
+  }
 
   [[nodiscard]] const OutgoingFile& get_file() const { return file_; }
 

@@ -13,8 +13,8 @@ constexpr Duration kCountLifetimePerEntry = 1ms;
 
 // Bytes or inodes.
 struct Resource {
-  Resource(std::uint64_t available, std::uint64_t total, std::uint64_t max_reserve)
-      : reserve(std::min(total / 20, max_reserve)), free(subtract_saturating(available, reserve)) {}
+  Resource(std::uint64_t available, std::uint64_t reserved)
+      : reserve(reserved), free(subtract_saturating(available, reserved)) {}
 
   [[nodiscard]] std::uint64_t get_allowance(std::uint64_t used) const {
     return std::max(subtract_saturating(free, reserve), subtract_saturating(free, used) / 2);
@@ -28,10 +28,10 @@ struct Resource {
 
 // What the peer could write after the deletion of `freed`.
 DiskUsage compute_allowance(const struct statvfs& status, PeerUsage& usage, const DiskUsage& freed, TimePoint now) {
-  const Resource bytes(status.f_bavail * status.f_frsize + freed.size, status.f_blocks * status.f_frsize, 1U << 30);
+  const DiskUsage reserve = compute_reserve(status);
+  const Resource bytes(status.f_bavail * status.f_frsize + freed.size, reserve.size);
   // A file system that allocates inodes on demand reports none.
-  const Resource inodes(status.f_files == 0 ? UINT64_MAX : status.f_favail + freed.inode_count, status.f_files,
-                        1U << 16);
+  const Resource inodes(status.f_files == 0 ? UINT64_MAX : status.f_favail + freed.inode_count, reserve.inode_count);
   const DiskUsage used =
       usage.estimate_usage({bytes.get_usage_limit() + freed.size, inodes.get_usage_limit() + freed.inode_count}, now);
   return {bytes.get_allowance(subtract_saturating(used.size, freed.size)),
@@ -39,6 +39,11 @@ DiskUsage compute_allowance(const struct statvfs& status, PeerUsage& usage, cons
 }
 
 }  // namespace
+
+DiskUsage compute_reserve(const struct statvfs& status) {
+  return {std::min<std::uint64_t>(status.f_blocks * status.f_frsize / 20, 1U << 30),
+          std::min<std::uint64_t>(status.f_files / 20, 1U << 16)};
+}
 
 DiskUsage PeerUsage::estimate_usage(const DiskUsage& limit, TimePoint now) {
   const auto is_below_limit = [&](const DiskUsage& usage) {
@@ -60,11 +65,6 @@ DiskUsage PeerUsage::estimate_usage(const DiskUsage& limit, TimePoint now) {
   }
   next_count_time_ = now + kCountLifetimePerEntry * static_cast<std::int64_t>(usage_.inode_count);
   return usage_;
-}
-
-void PeerUsage::add_usage(const DiskUsage& usage) {
-  usage_.size += usage.size;
-  usage_.inode_count += usage.inode_count;
 }
 
 SpaceBudget::SpaceBudget(const struct statvfs& status, PeerUsage& usage, TimePoint now)

@@ -14,7 +14,13 @@ namespace kestrel {
 struct DiskUsage {
   std::uint64_t size = 0;
   std::uint64_t inode_count = 0;
+
+  DiskUsage& operator+=(const DiskUsage& other) { return *this = {size + other.size, inode_count + other.inode_count}; }
+  DiskUsage& operator-=(const DiskUsage& other) { return *this = {size - other.size, inode_count - other.inode_count}; }
 };
+
+// What an inbox leaves free: 5% of the file system, or 1 GiB and 65,536 inodes if that is less.
+DiskUsage compute_reserve(const struct statvfs& status);
 
 // What one peer's files use: the last count of its directories, plus what it has written since. Users remove files at
 // any time, so the count is repeated, but takes only a fixed share of the time however many files there are.
@@ -24,7 +30,7 @@ class PeerUsage {
 
   // A count stops when both fields have reached `limit`.
   DiskUsage estimate_usage(const DiskUsage& limit, TimePoint now);
-  void add_usage(const DiskUsage& usage);
+  void add_usage(const DiskUsage& usage) { usage_ += usage; }
   // After a deletion.
   void invalidate_count() { next_count_time_ = kDistantPast; }
 
@@ -34,7 +40,7 @@ class PeerUsage {
   TimePoint next_count_time_ = kDistantPast;
 };
 
-// The space and the inodes that are free beyond a reserve of 5%, or of 1 GiB and 65,536 inodes if that is less.
+// The space and the inodes that are free beyond the reserve.
 class SpaceBudget {
  public:
   // The peer must leave as much free as it uses, up to the size of a second reserve. `usage` is estimated only if the

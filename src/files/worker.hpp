@@ -14,9 +14,12 @@
 namespace kestrel {
 
 struct FileSettings {
+  static constexpr Duration kDefaultKeepDuration = 1h;
+
   std::filesystem::path inbox_directory;
   std::filesystem::path outbox_directory;  // Empty: there is no outbox.
   std::set<std::string> peers;
+  Duration keep_duration = kDefaultKeepDuration;  // Of the files that the outbox has sent.
 };
 
 // Called on the workers' threads.

@@ -38,7 +38,7 @@ FleetStatus FleetMonitor::add_sample(const FleetSample& sample) {
     status.nodes.push_back({peer.name, peer.is_connected,
                             classify_contact(peer, sample.time - monitors.disconnect_time),
                             monitors.commands.add_sample(peer, sample.command_deadline, sample.time),
-                            monitors.streams.list_outgoing_streams(), monitors.streams.get_incoming_video()});
+                            monitors.streams.list_outgoing_streams()});
   }
   status.host_drops = sample.host_drops;
   for (std::size_t index = 0; index < host_drops_.size(); ++index) {
@@ -47,8 +47,11 @@ FleetStatus FleetMonitor::add_sample(const FleetSample& sample) {
         sample.time - host_drops_[index].time <
         (is_command_drop(static_cast<HostDrop>(index)) ? kCommandDropAlertTime : kDropAlertTime);
   }
+  status.late_write_count = sample.late_write_count;
+  late_writes_.add_sample(sample.late_write_count, sample.time);
+  status.has_recent_late_writes = sample.time - late_writes_.time < kDropAlertTime;
   tracker_.start_sample(sample.time);
-  report_problems(status, tracker_);
+  report_problems(sample.engine, status, tracker_);
   status.problems = tracker_.finish_sample();
   return status;
 }

@@ -8,7 +8,8 @@ namespace kestrel {
 struct FleetSample {
   EngineStatus engine;  // With its peers.
   HostDropCounts host_drops{};
-  Duration command_deadline = 80ms;  // The configured one.
+  std::uint64_t late_write_count = 0;  // As in FleetStatus.
+  Duration command_deadline = 80ms;    // The configured one.
   TimePoint time;
 };
 
@@ -27,6 +28,7 @@ class FleetMonitor {
   ProblemTracker tracker_;
   std::map<std::string, PeerMonitors> peers_;
   std::array<CounterActivity, kHostDropNames.size()> host_drops_;
+  CounterActivity late_writes_;
 };
 
 }  // namespace kestrel

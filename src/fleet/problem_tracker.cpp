@@ -3,7 +3,7 @@
 namespace kestrel {
 
 void ProblemTracker::report_problem(Problem problem, const ProblemTiming& timing) {
-  Entry& entry = entries_[{problem.topic, problem.node, problem.subject}];
+  Entry& entry = entries_[problem.get_key()];
   entry = {std::move(problem), timing, std::min(entry.start_time, now_), now_};
 }
 
@@ -14,7 +14,9 @@ std::vector<Problem> ProblemTracker::finish_sample() {
   });
   std::vector<Problem> problems;
   for (const auto& [key, entry] : entries_) {
-    if (entry.is_raised()) problems.push_back(entry.problem);
+    if (!entry.is_raised()) continue;
+    Problem& problem = problems.emplace_back(entry.problem);
+    problem.min_duration = std::max(problem.min_duration, now_ - entry.start_time);
   }
   return problems;
 }

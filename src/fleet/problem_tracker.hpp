@@ -31,7 +31,7 @@ class ProblemTracker {
   };
 
   TimePoint now_;
-  std::map<std::tuple<Topic, std::string, std::string>, Entry> entries_;
+  std::map<ProblemKey, Entry> entries_;
 };
 
 }  // namespace kestrel

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <set>
+
 #include "fleet/stream_monitor.hpp"
 
 namespace kestrel {
@@ -9,6 +12,13 @@ namespace {
 
 constexpr ProblemTiming kStoppedStreamTiming = {.raise_delay = 400ms};
 constexpr ProblemTiming kDegradedStreamTiming = {.raise_delay = 900ms, .clear_delay = 2s};
+constexpr ProblemTiming kDeadPathTiming = {.raise_delay = 900ms};
+constexpr std::string_view kLostPeerRemedy = "check the peer's power, its daemon and its radio coverage";
+
+// Relayed routes come and go, and a path that has never answered may be out of range by design.
+bool has_failed(const PathStatus& path) {
+  return path.state == PathState::kDead && path.answer_age && !path.is_relayed;
+}
 
 // The other kinds of drop are how the daemon slows a sender or finds a dead link.
 void report_host_drops(const FleetStatus& status, ProblemTracker& tracker) {
@@ -28,7 +38,7 @@ void report_host_drops(const FleetStatus& status, ProblemTracker& tracker) {
                "set `interface` on each link, or keep the peers' endpoints out of `allowed_ips`");
 }
 
-void report_streams(const NodeView& node, ProblemTracker& tracker) {
+void report_outgoing_streams(const NodeView& node, ProblemTracker& tracker) {
   for (const StreamSummary& stream : node.streams) {
     const StreamAdvice advice = get_stream_advice(stream.cause);
     if (stream.is_stopped) {
@@ -41,10 +51,67 @@ void report_streams(const NodeView& node, ProblemTracker& tracker) {
                              kDegradedStreamTiming);
     }
   }
-  if (!node.incoming_video || !node.incoming_video->is_stopped) return;
-  tracker.report_problem({Topic::kVideo, node.name, "", Severity::kWarning, "video from it has stopped",
-                          "run `kestrel status` on that node to see why"},
-                         kStoppedStreamTiming);
+}
+
+std::string_view get_incoming_stream_remedy(const PeerStatus& peer, const IncomingStreamStatus& stream) {
+  const auto can_carry_video = [](const PathStatus& path) {
+    return path.state == PathState::kAlive && path.avoidance_reasons[to_index(TrafficClass::kVideo)].empty();
+  };
+  if (std::ranges::any_of(peer.paths, has_failed) || std::ranges::none_of(peer.paths, can_carry_video)) {
+    return "restore a link to it that can carry video, or lower its encoder's bit rate";
+  }
+  if (judge_incoming_stream(stream) == VideoState::kDegraded || has_recent_packets(stream)) {
+    return "lower its encoder's bit rate, or give the stream a higher priority";
+  }
+  return "its links work, so check its camera and encoder; `kestrel status` there says whether it sheds the stream";
+}
+
+void report_incoming_streams(const PeerStatus& peer, ProblemTracker& tracker) {
+  for (const IncomingStreamStatus& stream : peer.incoming_streams) {
+    const VideoState state = judge_incoming_stream(stream);
+    if (state == VideoState::kFlowing) continue;
+    const char* message = state == VideoState::kDegraded ? "video from it is often frozen, because frames are missing"
+                          : has_recent_packets(stream)   ? "video from it has stopped: only incomplete frames arrive"
+                                                         : "video from it has stopped";
+    tracker.report_problem(
+        {Topic::kVideo, peer.name, "from " + stream.destination, Severity::kWarning, message,
+         peer.is_connected ? get_incoming_stream_remedy(peer, stream) : kLostPeerRemedy, "", "", stream.frame_age},
+        state == VideoState::kStopped ? kStoppedStreamTiming : kDegradedStreamTiming);
+  }
+}
+
+// A hub has a serial link for each peer. They share one name here, so that equal problems are one alert.
+using LinkLabels = std::map<std::string_view, std::string_view>;
+
+LinkLabels list_link_labels(const std::vector<LinkStatus>& links) {
+  const bool has_several_radios = std::ranges::count(links, LinkType::kSerial, &LinkStatus::type) > 1;
+  LinkLabels labels;
+  for (const LinkStatus& link : links) {
+    labels[link.name] = link.type == LinkType::kSerial && has_several_radios ? std::string_view("serial") : link.name;
+  }
+  return labels;
+}
+
+void report_dead_paths(const PeerStatus& peer, const LinkLabels& labels, ProblemTracker& tracker) {
+  if (!peer.is_connected || peer.is_unanswered) return;
+  std::set<std::string_view> dead_links;
+  std::set<std::string_view> live_links;
+  std::set<std::string_view> command_links;
+  for (const PathStatus& path : peer.paths) {
+    const auto label = labels.find(path.link_name);
+    const std::string_view name = label != labels.end() ? label->second : "a relay";
+    if (has_failed(path)) dead_links.insert(name);
+    if (path.state != PathState::kAlive) continue;
+    live_links.insert(name);
+    if (path.avoidance_reasons[to_index(TrafficClass::kCommand)].empty()) command_links.insert(name);
+  }
+  std::erase_if(dead_links, [&](std::string_view name) { return live_links.contains(name); });
+  if (dead_links.empty()) return;
+  tracker.report_problem({Topic::kLink, peer.name, "paths", Severity::kWarning,
+                          fmt::format("no answer on {}; commands use {}", fmt::join(dead_links, ", "),
+                                      fmt::join(command_links.empty() ? live_links : command_links, ", ")),
+                          "check the coverage, the antennas and the modems of those links at both ends"},
+                         kDeadPathTiming);
 }
 
 }  // namespace
@@ -52,10 +119,10 @@ void report_streams(const NodeView& node, ProblemTracker& tracker) {
 Problem describe_lost_contact(const std::string& peer_name, Contact contact) {
   Problem problem{Topic::kPeer,
                   peer_name,
-                  "",
+                  "contact",
                   Severity::kFailing,
                   contact == Contact::kLost ? "contact lost on every link" : "stopped answering",
-                  "check the peer's power, its daemon and its radio coverage"};
+                  kLostPeerRemedy};
   if (contact == Contact::kOneWay) {
     problem.message = "one-way contact: its packets arrive, but it does not answer this node's";
     problem.remedy = "check this node's transmitters and the peer's receivers, and any firewall between them";
@@ -74,8 +141,13 @@ Problem describe_lost_contact(const std::string& peer_name, Contact contact) {
   return problem;
 }
 
-void report_problems(const FleetStatus& status, ProblemTracker& tracker) {
-  for (const NodeView& node : status.nodes) report_streams(node, tracker);
+void report_problems(const EngineStatus& engine, const FleetStatus& status, ProblemTracker& tracker) {
+  const LinkLabels labels = list_link_labels(engine.links);
+  for (const PeerStatus& peer : engine.peers) {
+    report_dead_paths(peer, labels, tracker);
+    report_incoming_streams(peer, tracker);
+  }
+  for (const NodeView& node : status.nodes) report_outgoing_streams(node, tracker);
   report_host_drops(status, tracker);
 }
 

@@ -5,6 +5,7 @@
 
 namespace kestrel {
 
-void report_problems(const FleetStatus& status, ProblemTracker& tracker);
+// `status` is derived from `engine`.
+void report_problems(const EngineStatus& engine, const FleetStatus& status, ProblemTracker& tracker);
 
 }  // namespace kestrel

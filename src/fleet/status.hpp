@@ -14,13 +14,21 @@ inline constexpr std::array<std::string_view, 6> kTopicNames = {"peer", "command
 enum class Severity : std::uint8_t { kFailing, kWarning };
 inline constexpr std::array<std::string_view, 2> kSeverityNames = {"failing", "warning"};
 
+// Identifies a problem from one sample to the next.
+using ProblemKey = std::tuple<Topic, std::string, std::string, std::string>;
+
 struct Problem {
   Topic topic{};
-  std::string node;  // The peer concerned, or empty.
-  std::string subject;
+  std::string node;     // The peer concerned, or empty.
+  std::string subject;  // Tells the problems of one node and topic apart. If it is empty, the message does.
   Severity severity = Severity::kWarning;
   std::string message;  // Names neither the node nor any figure, so that equal problems of many nodes are one alert.
   std::string_view remedy;
+  std::string detail;       // The figures.
+  std::string link;         // The local link concerned, or empty.
+  Duration min_duration{};  // It is known to have lasted this long already.
+
+  [[nodiscard]] ProblemKey get_key() const { return {topic, node, link, subject.empty() ? message : subject}; }
 };
 
 // kUnanswered lasts until the peer's packets show whether one direction has failed, or both.
@@ -31,10 +39,11 @@ enum class Contact : std::uint8_t {
   kLost,
   kNeverHeard,
   kOlderProtocol,
-  kNewerProtocol
+  kNewerProtocol,
+  kIdle  // It is connected on demand, so its state is unknown.
 };
-inline constexpr std::array<std::string_view, 7> kContactNames = {
-    "connected", "unanswered", "one_way", "lost", "never_heard", "older_protocol", "newer_protocol"};
+inline constexpr std::array<std::string_view, 8> kContactNames = {
+    "connected", "unanswered", "one_way", "lost", "never_heard", "older_protocol", "newer_protocol", "idle"};
 
 struct NodeView {
   std::string name;
@@ -42,14 +51,17 @@ struct NodeView {
   Contact contact = Contact::kConnected;
   CommandVerdict commands;             // From this node to that one.
   std::vector<StreamSummary> streams;  // The same.
-  std::optional<IncomingVideo> incoming_video;
 };
 
 struct FleetStatus {
   std::vector<NodeView> nodes;  // The peers.
   std::vector<Problem> problems;
+  // Of every problem of the node, and not only of those above.
+  std::map<ProblemKey, std::chrono::steady_clock::time_point> problem_start_times;
   HostDropCounts host_drops{};
   std::array<bool, kHostDropNames.size()> has_recent_host_drops{};
+  std::uint64_t late_write_count = 0;  // Real-time packets whose write to the host ended after their deadline.
+  bool has_recent_late_writes = false;
 };
 
 // What the daemon's control thread knows.
@@ -58,7 +70,7 @@ struct DaemonStatus {
   std::vector<Problem> problems;
 };
 
-// `contact` is not kConnected.
+// `contact` is neither kConnected nor kIdle.
 Problem describe_lost_contact(const std::string& peer_name, Contact contact);
 
 }  // namespace kestrel

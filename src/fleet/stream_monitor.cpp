@@ -1,16 +1,16 @@
 #include "fleet/stream_monitor.hpp"
 
-#include <cmath>
+#include <algorithm>
 
 namespace kestrel {
 namespace {
 
 // Longer than the gap between the frames of a camera at 1 Hz.
 constexpr Duration kStopTimeout = 1400ms;
-// A slower flow on a video port is RTCP or a stray packet.
-constexpr double kMinStreamRateKbit = 32;
+// A sender that sheds all but keyframes completes a frame at least this often.
+constexpr Duration kMaxKeyframeInterval = 5s;
+constexpr double kMinDegradedRatio = 0.3;
 constexpr double kStoppedRateKbit = 1;
-constexpr Duration kRateTimeConstant = 2s;
 constexpr std::size_t kMaxStreamCount = 16;
 
 StreamCause get_stream_cause(const StreamStatus& stream) {
@@ -43,27 +43,25 @@ StreamAdvice get_stream_advice(StreamCause cause) {
   return kAdvice[to_index(cause)];
 }
 
-void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
-  const ClassCounters& counters = peer.classes[to_index(TrafficClass::kVideo)];
-  if (now_ && now > *now_ && counters.delivered_bytes >= received_.count) {
-    const double seconds = to_seconds(now - *now_);
-    const double rate_kbit = static_cast<double>(counters.delivered_bytes - received_.count) / 125 / seconds;
-    // The first interval of a stream gives its rate at once.
-    const double weight =
-        now - received_.time > kStopTimeout ? 1 : -std::expm1(-seconds / to_seconds(kRateTimeConstant));
-    received_rate_kbit_ += weight * (rate_kbit - received_rate_kbit_);
-  }
-  now_ = now;
-  offered_.add_sample(counters.offered_packets, now);
-  acknowledged_.add_sample(counters.acknowledged_packets, now);
-  received_.add_sample(counters.delivered_bytes, now);
-  has_incoming_stream_ =
-      (has_incoming_stream_ || received_rate_kbit_ >= kMinStreamRateKbit) && now - received_.time < kStreamLifetime;
-  update_outgoing_streams(peer);
+VideoState judge_incoming_stream(const IncomingStreamStatus& stream) {
+  const bool is_degraded = stream.frozen_ratio >= kMinDegradedRatio;
+  if (stream.frame_age >= (is_degraded ? kMaxKeyframeInterval : kStopTimeout)) return VideoState::kStopped;
+  return is_degraded ? VideoState::kDegraded : VideoState::kFlowing;
 }
 
-void StreamMonitor::update_outgoing_streams(const PeerStatus& peer) {
-  const TimePoint now = *now_;
+std::optional<VideoState> judge_incoming_video(const PeerStatus& peer) {
+  if (peer.incoming_streams.empty()) return std::nullopt;
+  return judge_incoming_stream(std::ranges::max(peer.incoming_streams, {}, judge_incoming_stream));
+}
+
+bool has_recent_packets(const IncomingStreamStatus& stream) {
+  return stream.packet_age < std::min(stream.frame_age - kStopTimeout / 2, kMaxKeyframeInterval);
+}
+
+void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
+  const ClassCounters& counters = peer.classes[to_index(TrafficClass::kVideo)];
+  offered_.add_sample(counters.offered_packets, now);
+  acknowledged_.add_sample(counters.acknowledged_packets, now);
   for (auto& [destination, stream] : outgoing_streams_) stream.summary.cause = StreamCause::kNone;
   for (const StreamStatus& status : peer.streams) {
     const std::string destination = status.flow.substr(status.flow.rfind(' ') + 1);
@@ -71,14 +69,25 @@ void StreamMonitor::update_outgoing_streams(const PeerStatus& peer) {
     if (status.offered_rate_kbit < (is_known ? kStoppedRateKbit : kMinStreamRateKbit)) continue;
     if (!is_known && outgoing_streams_.size() == kMaxStreamCount) continue;
     OutgoingStream& stream = outgoing_streams_.try_emplace(destination, StreamSummary{destination}).first->second;
+    if (!is_known) {
+      const auto source = parse_endpoint(std::string_view(status.flow).substr(0, status.flow.find(' ')));
+      stream.span = {source.value_or(Endpoint{}).address, now, now};
+    }
+    // The rate of a flow that has ended takes many seconds to decay.
+    if (std::exchange(stream.rate_kbit, status.offered_rate_kbit) <= status.offered_rate_kbit) {
+      stream.span.end_time = now;
+    }
     stream.offer_time = offered_.time;
     stream.summary.cause = std::max(stream.summary.cause, get_stream_cause(status));
   }
+  std::vector<StreamSpan*> spans;
   for (auto& [destination, stream] : outgoing_streams_) {
     StreamSummary& summary = stream.summary;
     // Without a session the engine lists no stream, although the encoder may run.
     if (!peer.is_connected && now - offered_.time < kStopTimeout) stream.offer_time = offered_.time;
     const bool has_input = now - stream.offer_time < kStopTimeout;
+    stream.span.is_silent = !has_input;
+    spans.push_back(&stream.span);
     summary.is_stopped = !has_input || !peer.is_connected || now - acknowledged_.time >= kStopTimeout;
     if (!has_input) {
       summary.cause = StreamCause::kNoInput;
@@ -88,7 +97,10 @@ void StreamMonitor::update_outgoing_streams(const PeerStatus& peer) {
       summary.cause = StreamCause::kNotArriving;
     }
   }
-  std::erase_if(outgoing_streams_, [&](const auto& entry) { return now - entry.second.offer_time >= kStreamLifetime; });
+  mark_replaced_streams(spans);
+  std::erase_if(outgoing_streams_, [&](const auto& entry) {
+    return entry.second.span.is_replaced || now - entry.second.offer_time >= kStreamLifetime;
+  });
 }
 
 std::vector<StreamSummary> StreamMonitor::list_outgoing_streams() const {
@@ -96,11 +108,6 @@ std::vector<StreamSummary> StreamMonitor::list_outgoing_streams() const {
   streams.reserve(outgoing_streams_.size());
   for (const auto& [destination, stream] : outgoing_streams_) streams.push_back(stream.summary);
   return streams;
-}
-
-std::optional<IncomingVideo> StreamMonitor::get_incoming_video() const {
-  if (!has_incoming_stream_) return std::nullopt;
-  return IncomingVideo{*now_ - received_.time >= kStopTimeout};
 }
 
 }  // namespace kestrel

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "engine/status.hpp"
+#include "engine/stream_span.hpp"
 #include "fleet/counter_activity.hpp"
 
 namespace kestrel {
@@ -34,35 +35,32 @@ struct StreamAdvice {
 
 StreamAdvice get_stream_advice(StreamCause cause);
 
-struct IncomingVideo {
-  bool is_stopped = false;
-};
+// In order of severity. A degraded stream has complete frames, but is frozen for much of the time.
+enum class VideoState : std::uint8_t { kFlowing, kDegraded, kStopped };
+inline constexpr std::array<std::string_view, 3> kVideoStateNames = {"flowing", "degraded", "stopped"};
+
+VideoState judge_incoming_stream(const IncomingStreamStatus& stream);
+// Returns the worst state of the streams from `peer`, or nothing without any.
+std::optional<VideoState> judge_incoming_video(const PeerStatus& peer);
+// True if packets have kept arriving since the last complete frame.
+bool has_recent_packets(const IncomingStreamStatus& stream);
 
 class StreamMonitor {
  public:
-  // A stream that stays stopped for this long has ended, and is no longer a problem.
-  static constexpr Duration kStreamLifetime = 600s;
-
   void add_sample(const PeerStatus& peer, TimePoint now);
 
   [[nodiscard]] std::vector<StreamSummary> list_outgoing_streams() const;
-  // Returns nothing unless the peer has sent a stream within kStreamLifetime.
-  [[nodiscard]] std::optional<IncomingVideo> get_incoming_video() const;
 
  private:
   struct OutgoingStream {
     StreamSummary summary;
     TimePoint offer_time = kDistantPast;
+    StreamSpan span;
+    double rate_kbit = 0;
   };
 
-  void update_outgoing_streams(const PeerStatus& peer);
-
-  std::optional<TimePoint> now_;
   CounterActivity offered_;
   CounterActivity acknowledged_;
-  CounterActivity received_;
-  double received_rate_kbit_ = 0;
-  bool has_incoming_stream_ = false;
   std::map<std::string, OutgoingStream> outgoing_streams_;  // By destination, which survives a restart of the encoder.
 };
 

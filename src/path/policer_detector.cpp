@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kDecayInterval = 50ms;
 constexpr double kRecentSeconds = 1.5;
 constexpr double kHistorySeconds = 15;
+// At a loss of a few percent, the first frames can escape by chance for seconds, and video would then lose its parity.
+constexpr double kMinExcessLoss = 0.05;
 
 }  // namespace
 
@@ -22,8 +24,10 @@ void PolicerDetector::advance_time(TimePoint now) {
     history_.apply_decay(std::exp(-to_seconds(elapsed) / kHistorySeconds));
     const double score = std::max(history_.get_difference() / history_.get_standard_error(),
                                   recent_.get_difference() / recent_.get_standard_error());
-    is_policed_ = is_policed_ ? score > 1
-                              : score > 3 && std::max(recent_intervals_.get_score(), past_intervals_.get_score()) > 2.5;
+    is_policed_ = is_policed_
+                      ? score > 1
+                      : score > 3 && std::max(recent_intervals_.get_score(), past_intervals_.get_score()) > 2.5 &&
+                            recent_.get_difference() > kMinExcessLoss;
     // With few recent samples the estimate fades, so that a sender which has stopped tries again.
     const double sample_count = std::min(recent_.sent_counts[0], recent_.sent_counts[1]);
     excess_loss_ = is_policed_ ? std::max(0.0, recent_.get_difference()) * sample_count / (sample_count + 20) : 0;

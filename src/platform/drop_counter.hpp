@@ -1,4 +1,4 @@
-// Counts dropped packets on any thread.
+// Counts dropped packets, and those that may have been delivered late, on any thread.
 #pragma once
 
 #include <atomic>
@@ -22,8 +22,15 @@ class DropCounter {
     return counts;
   }
 
+  // For packets whose write ended after their deadline.
+  void add_late_writes(std::uint64_t count) {
+    if (count > 0) late_write_count_.fetch_add(count, std::memory_order_relaxed);
+  }
+  [[nodiscard]] std::uint64_t get_late_write_count() const { return late_write_count_; }
+
  private:
   std::array<std::atomic<std::uint64_t>, kHostDropNames.size()> counts_{};
+  std::atomic<std::uint64_t> late_write_count_ = 0;
 };
 
 }  // namespace kestrel

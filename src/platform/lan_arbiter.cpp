@@ -68,11 +68,11 @@ bool LanArbiter::admit_packet(ByteView packet, TimePoint expiry_time, TimePoint 
   return false;
 }
 
-std::vector<Bytes> LanArbiter::take_due_packets(TimePoint now) {
-  std::vector<Bytes> packets;
+std::vector<LanArbiter::HeldPacket> LanArbiter::take_due_packets(TimePoint now) {
+  std::vector<HeldPacket> packets;
   while (get_next_timeout() <= now) {
     HeldPacket held = std::move(held_.extract(held_.begin()).mapped());
-    if (now <= held.expiry_time) packets.push_back(std::move(held.bytes));
+    if (now <= held.expiry_time) packets.push_back(std::move(held));
   }
   return packets;
 }

@@ -15,6 +15,13 @@ using MacAddress = std::array<std::uint8_t, 6>;
 // has missed. No node writes a packet that the LAN has already carried, or that a later one has overtaken there.
 class LanArbiter {
  public:
+  struct HeldPacket {
+    Bytes bytes;
+    FlowKey key;
+    std::size_t hash = 0;
+    TimePoint expiry_time;
+  };
+
   static constexpr Duration kAnnouncementInterval = 1s;
 
   void set_own_address(const MacAddress& address) { own_address_ = address; }
@@ -27,18 +34,12 @@ class LanArbiter {
   // Call for each valid IP packet from the fleet. Returns true if it is to be written now.
   bool admit_packet(ByteView packet, TimePoint expiry_time, TimePoint now);
   // Returns the held packets that are to be written now.
-  std::vector<Bytes> take_due_packets(TimePoint now);
+  std::vector<HeldPacket> take_due_packets(TimePoint now);
   // Call at each announcement of this node.
   void remove_old_entries(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return held_.empty() ? kNever : held_.begin()->first; }
 
  private:
-  struct HeldPacket {
-    Bytes bytes;
-    FlowKey key;
-    std::size_t hash = 0;
-    TimePoint expiry_time;
-  };
   // A packet that the LAN has carried, and whose copy has not come from the fleet.
   struct Observation {
     std::size_t hash = 0;

@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 
+#include "platform/late_write.hpp"
 #include "platform/packet_filter.hpp"
 #include "platform/socket_options.hpp"
 #include "traffic/checksum.hpp"
@@ -18,6 +19,26 @@ constexpr std::size_t kMaxPacketSize = 2000;
 // An announcement has the first experimental EtherType, and goes to a locally administered group.
 constexpr MacAddress kAnnouncementAddress = {0x03, 'k', 'e', 's', 't', 'r'};
 constexpr std::string_view kAnnouncement = "kestrel lan";
+constexpr std::uint32_t kVlanIdMask = 0xfff;
+
+constexpr sock_filter make_metadata_load(int field) {
+  return make_statement(BPF_LD | BPF_W | BPF_ABS, SKF_AD_OFF + field);
+}
+
+// Accepts the multicast IP packets and announcements of the interface's own VLAN. The socket also gets the frames of
+// every other VLAN on the cable, with the tag moved to their metadata. A tag with VLAN ID 0 carries only a priority.
+constexpr std::array kFrameFilter = {kLoadPacketType,
+                                     make_jump(BPF_JEQ, PACKET_MULTICAST, 0, 9),
+                                     make_metadata_load(SKF_AD_VLAN_TAG_PRESENT),
+                                     make_jump(BPF_JEQ, 0, 2, 0),
+                                     make_metadata_load(SKF_AD_VLAN_TAG),
+                                     make_jump(BPF_JSET, kVlanIdMask, 5, 0),
+                                     make_metadata_load(SKF_AD_PROTOCOL),
+                                     make_jump(BPF_JEQ, ETH_P_IP, 2, 0),
+                                     make_jump(BPF_JEQ, ETH_P_IPV6, 1, 0),
+                                     make_jump(BPF_JEQ, ETH_P_802_EX1, 0, 1),
+                                     make_statement(BPF_RET, kMaxPacketSize),
+                                     make_statement(BPF_RET, 0)};
 
 MacAddress get_mac_address(const sockaddr_ll& address) {
   MacAddress result;
@@ -46,8 +67,7 @@ Result<std::unique_ptr<LanSocket>> LanSocket::open_socket(int interface_index, s
   std::unique_ptr<LanSocket> lan(new LanSocket(interface_index, std::move(groups)));
   lan->descriptor_ = FileDescriptor(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = interface_index};
-  if (!lan->descriptor_.is_open() ||
-      !attach_program(lan->descriptor_, make_packet_type_filter(PACKET_MULTICAST, kMaxPacketSize)) ||
+  if (!lan->descriptor_.is_open() || !attach_program(lan->descriptor_, kFrameFilter) ||
       !lan->descriptor_.set_socket_option(SOL_PACKET, PACKET_AUXDATA, 1) ||
       !lan->descriptor_.set_socket_option(SOL_PACKET, PACKET_IGNORE_OUTGOING, 1) ||
       !lan->descriptor_.set_socket_option(SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
@@ -101,13 +121,18 @@ void LanSocket::arm_timer(TimePoint now) {
   timerfd_settime(timer_.get_number(), 0, &setting, nullptr);
 }
 
-void LanSocket::receive_packets(const PacketHandler& handle_packet) {
+std::size_t LanSocket::receive_packets(const PacketHandler& handle_packet) {
   read_frames(handle_packet);
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock();
   if (now >= announcement_time_) send_announcement(now);
-  for (const Bytes& packet : arbiter_.take_due_packets(now)) write_packet(packet);
+  std::size_t late_count = 0;
+  for (const LanArbiter::HeldPacket& packet : arbiter_.take_due_packets(now)) {
+    write_packet(packet.bytes);
+    if (is_write_late(packet.expiry_time)) ++late_count;
+  }
   arm_timer(now);
+  return late_count;
 }
 
 void LanSocket::read_frames(const PacketHandler& handle_packet) {
@@ -164,13 +189,18 @@ void LanSocket::read_frames(const PacketHandler& handle_packet) {
   }
 }
 
-void LanSocket::send_packet(ByteView packet, TimePoint expiry_time) {
+std::size_t LanSocket::send_packet(ByteView packet, TimePoint expiry_time) {
   const std::optional<PacketInfo> info = parse_ip_packet(packet);
-  if (!info || std::ranges::count(groups_, info->key.destination) == 0) return;
+  if (!info || std::ranges::count(groups_, info->key.destination) == 0) return 0;
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock();
-  if (now <= expiry_time && arbiter_.admit_packet(packet, expiry_time, now)) write_packet(packet);
+  std::size_t late_count = 0;
+  if (now <= expiry_time && arbiter_.admit_packet(packet, expiry_time, now)) {
+    write_packet(packet);
+    if (is_write_late(expiry_time)) ++late_count;
+  }
   arm_timer(now);
+  return late_count;
 }
 
 void LanSocket::write_packet(ByteView packet) const {

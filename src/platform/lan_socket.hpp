@@ -27,10 +27,11 @@ class LanSocket {
   // Readable when receive_packets must be called.
   [[nodiscard]] int get_descriptor() const { return epoll_.get_number(); }
 
-  // Receives a bounded batch of IP packets, and writes what is due.
-  void receive_packets(const PacketHandler& handle_packet);
-  // Does nothing unless `packet` is for one of the groups and `expiry_time` has not passed. Thread-safe.
-  void send_packet(ByteView packet, TimePoint expiry_time);
+  // Receives a bounded batch of IP packets, and writes what is due. Returns the number of late writes.
+  std::size_t receive_packets(const PacketHandler& handle_packet);
+  // Does nothing unless `packet` is for one of the groups and `expiry_time` has not passed. Returns the number of late
+  // writes. Thread-safe.
+  std::size_t send_packet(ByteView packet, TimePoint expiry_time);
 
  private:
   LanSocket(int interface_index, std::vector<IpAddress> groups)

@@ -26,9 +26,9 @@ constexpr std::array<std::uint32_t, 2> kAddressTypes = {7, 8};
 using Field = FilterRule::Field;
 using Verdict = FilterRule::Verdict;
 
-nlmsghdr* begin_message(Bytes& buffer, std::uint16_t type, std::uint16_t flags) {
+// The types of a batch's delimiters overlap with those of nftables.
+nlmsghdr* begin_message(Bytes& buffer, std::uint16_t type, std::uint16_t flags, bool is_delimiter = false) {
   nlmsghdr* message = mnl_nlmsg_put_header(buffer.data());
-  const bool is_delimiter = type == NFNL_MSG_BATCH_BEGIN || type == NFNL_MSG_BATCH_END;
   message->nlmsg_type = is_delimiter ? type : NFNL_SUBSYS_NFTABLES << 8 | type;
   message->nlmsg_flags = NLM_F_REQUEST | flags;
   const nfgenmsg header{.nfgen_family = NFPROTO_INET, .res_id = htons(is_delimiter ? NFNL_SUBSYS_NFTABLES : 0)};
@@ -46,7 +46,7 @@ std::string get_set_name(const std::string& name, bool is_ipv6) { return name + 
 class BatchWriter {
  public:
   explicit BatchWriter(std::string table_name) : table_name_(std::move(table_name)) {
-    message_ = begin_message(buffer_, NFNL_MSG_BATCH_BEGIN, 0);
+    message_ = begin_message(buffer_, NFNL_MSG_BATCH_BEGIN, 0, /*is_delimiter=*/true);
     add_table();  // The removal of a missing table would fail.
     begin_command(NFT_MSG_DELTABLE, 0);
   }
@@ -124,7 +124,7 @@ class BatchWriter {
   Bytes finish_batch() {
     message_->nlmsg_flags |= NLM_F_ACK;
     end_message();
-    message_ = begin_message(buffer_, NFNL_MSG_BATCH_END, 0);
+    message_ = begin_message(buffer_, NFNL_MSG_BATCH_END, 0, /*is_delimiter=*/true);
     end_message();
     return std::move(batch_);
   }
@@ -232,6 +232,22 @@ void discard_messages(int descriptor) {
   }
 }
 
+// Returns the attribute of `type` in `attributes`, or null.
+const nlattr* find_attribute(const Bytes& attributes, std::uint16_t type) {
+  const std::uint8_t* end = attributes.data() + attributes.size();
+  for (const auto* attribute = reinterpret_cast<const nlattr*>(attributes.data());
+       mnl_attr_ok(attribute, static_cast<int>(end - reinterpret_cast<const std::uint8_t*>(attribute)));
+       attribute = mnl_attr_next(attribute)) {
+    if (mnl_attr_get_type(attribute) == type) return attribute;
+  }
+  return nullptr;
+}
+
+std::string get_string_attribute(const Bytes& attributes, std::uint16_t type) {
+  const nlattr* attribute = find_attribute(attributes, type);
+  return attribute != nullptr ? mnl_attr_get_str(attribute) : "";
+}
+
 }  // namespace
 
 Result<NftablesSocket> NftablesSocket::open_socket() {
@@ -264,10 +280,12 @@ Result<> NftablesSocket::replace_table(const FilterTable& table) {
       if (has_address_field(rule)) writer.add_rule(name, rule, true);
     }
   }
+  written_table_.reset();
+  const std::uint32_t generation = read_generation() + 1;
   if (!send_batch(writer.finish_batch())) return make_system_error("cannot write the nftables table {}", table.name);
-  for (const TableId& id : dump_tables(NFT_MSG_GETTABLE)) {
-    if (id.first == table.name) written_table_ = id;
-  }
+  Bytes contents = read_table_contents(table.name);
+  // After another program's transaction, `contents` may not be those of `table`. Its notification causes a new attempt.
+  if (read_generation() == generation) written_table_ = {table.name, std::move(contents), generation};
   return {};
 }
 
@@ -278,19 +296,44 @@ Result<> NftablesSocket::remove_table(const std::string& name) {
   return {};
 }
 
-bool NftablesSocket::has_table(const FilterTable& table) {
-  std::ptrdiff_t rule_count = 0;
-  for (const auto& [name, rules] : table.chains) {
-    rule_count += std::ssize(rules) + std::ranges::count_if(rules, has_address_field);
+bool NftablesSocket::is_table_unchanged() {
+  if (!written_table_) return false;
+  const std::uint32_t generation = read_generation();
+  if (generation != written_table_->generation &&
+      read_table_contents(written_table_->name) != written_table_->contents) {
+    return false;
   }
-  return std::ranges::count(dump_tables(NFT_MSG_GETTABLE), written_table_) > 0 &&
-         std::ranges::count(dump_tables(NFT_MSG_GETRULE), table.name, &TableId::first) == rule_count;
+  written_table_->generation = generation;
+  return true;
 }
 
 std::vector<std::string> NftablesSocket::list_table_names() {
   std::vector<std::string> names;
-  std::ranges::transform(dump_tables(NFT_MSG_GETTABLE), std::back_inserter(names), &TableId::first);
+  for (const Bytes& table : query_entries(NFT_MSG_GETTABLE)) {
+    names.push_back(get_string_attribute(table, NFTA_TABLE_NAME));
+  }
   return names;
+}
+
+std::uint32_t NftablesSocket::read_generation() {
+  const std::vector<Bytes> replies = query_entries(NFT_MSG_GETGEN);
+  const nlattr* attribute = replies.empty() ? nullptr : find_attribute(replies.front(), NFTA_GEN_ID);
+  return attribute != nullptr ? ntohl(mnl_attr_get_u32(attribute)) : 0;
+}
+
+Bytes NftablesSocket::read_table_contents(const std::string& name) {
+  Bytes contents;
+  const auto append_entry = [&](const Bytes& entry) { contents.insert(contents.end(), entry.begin(), entry.end()); };
+  for (const std::uint16_t type : {NFT_MSG_GETTABLE, NFT_MSG_GETCHAIN, NFT_MSG_GETRULE, NFT_MSG_GETSET}) {
+    for (const Bytes& entry : query_entries(type, name)) {
+      if (get_string_attribute(entry, NFTA_TABLE_NAME) != name) continue;  // Some dumps list every table.
+      append_entry(entry);
+      if (type != NFT_MSG_GETSET) continue;
+      std::ranges::for_each(query_entries(NFT_MSG_GETSETELEM, name, get_string_attribute(entry, NFTA_SET_NAME)),
+                            append_entry);
+    }
+  }
+  return contents;
 }
 
 bool NftablesSocket::send_batch(ByteView batch) {
@@ -306,30 +349,27 @@ bool NftablesSocket::send_batch(ByteView batch) {
   return reply_size >= 0 && mnl_cb_run(reply.data(), reply_size, 0, 0, nullptr, nullptr) >= 0;
 }
 
-std::vector<NftablesSocket::TableId> NftablesSocket::dump_tables(std::uint16_t type) {
+std::vector<Bytes> NftablesSocket::query_entries(std::uint16_t type, const std::string& table_name,
+                                                 const std::string& set_name) {
   discard_messages(mnl_socket_get_fd(requests_.get()));
-  std::vector<TableId> tables;
+  std::vector<Bytes> entries;
   Bytes buffer(kBufferSize);
-  const nlmsghdr* request = begin_message(buffer, type, NLM_F_DUMP);
-  if (mnl_socket_sendto(requests_.get(), request, request->nlmsg_len) < 0) return tables;
-  const auto add_table = [](const nlmsghdr* message, void* list) {
-    const auto read_attribute = [](const nlattr* attribute, void* output) {
-      auto& [name, handle] = *static_cast<TableId*>(output);
-      if (mnl_attr_get_type(attribute) == NFTA_TABLE_NAME) name = mnl_attr_get_str(attribute);
-      if (mnl_attr_get_type(attribute) == NFTA_TABLE_HANDLE && mnl_attr_get_payload_len(attribute) == sizeof handle) {
-        handle = mnl_attr_get_u64(attribute);
-      }
-      return MNL_CB_OK;
-    };
-    return mnl_attr_parse(message, sizeof(nfgenmsg), read_attribute,
-                          &static_cast<std::vector<TableId>*>(list)->emplace_back());
+  nlmsghdr* request = begin_message(buffer, type, type == NFT_MSG_GETGEN ? NLM_F_ACK : NLM_F_DUMP);
+  if (!table_name.empty()) mnl_attr_put_strz(request, NFTA_TABLE_NAME, table_name.c_str());
+  if (!set_name.empty()) mnl_attr_put_strz(request, NFTA_SET_ELEM_LIST_SET, set_name.c_str());
+  if (mnl_socket_sendto(requests_.get(), request, request->nlmsg_len) < 0) return entries;
+  const auto add_entry = [](const nlmsghdr* message, void* list) {
+    static_cast<std::vector<Bytes>*>(list)->emplace_back(
+        static_cast<const std::uint8_t*>(mnl_nlmsg_get_payload_offset(message, sizeof(nfgenmsg))),
+        static_cast<const std::uint8_t*>(mnl_nlmsg_get_payload_tail(message)));
+    return MNL_CB_OK;
   };
-  // A concurrent change ends the dump early, and causes a notification.
+  // A concurrent change ends a dump early, and causes a notification.
   for (int status = MNL_CB_OK; status > MNL_CB_STOP;) {
     const ssize_t size = mnl_socket_recvfrom(requests_.get(), buffer.data(), buffer.size());
-    status = size < 0 ? MNL_CB_ERROR : mnl_cb_run(buffer.data(), size, 0, 0, add_table, &tables);
+    status = size < 0 ? MNL_CB_ERROR : mnl_cb_run(buffer.data(), size, 0, 0, add_entry, &entries);
   }
-  return tables;
+  return entries;
 }
 
 }  // namespace kestrel

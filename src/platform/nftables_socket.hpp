@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -71,26 +72,34 @@ class NftablesSocket {
   // Removing a table that does not exist succeeds.
   Result<> remove_table(const std::string& name);
 
-  // Whether the kernel still has the table that replace_table last wrote, with as many rules as `table`.
-  bool has_table(const FilterTable& table);
+  // Whether the kernel still has the table that replace_table last wrote, with the same flags, chains, rules and sets.
+  bool is_table_unchanged();
   std::vector<std::string> list_table_names();
 
  private:
   using Socket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
 
-  // The kernel gives each new table a new handle.
-  using TableId = std::pair<std::string, std::uint64_t>;
+  struct WrittenTable {
+    std::string name;
+    Bytes contents;                // As read_table_contents returns them.
+    std::uint32_t generation = 0;  // The last one at which the kernel is known to have had `contents`.
+  };
 
   NftablesSocket(Socket requests, Socket notifications)
       : requests_(std::move(requests)), notifications_(std::move(notifications)) {}
   // Returns false and sets errno on failure.
   bool send_batch(ByteView batch);
-  // Returns the table of each entry that a dump of `type` lists. The handle is valid in a dump of tables.
-  std::vector<TableId> dump_tables(std::uint16_t type);
+  // Returns the attributes of each reply to a request of `type`. An empty name is omitted from the request.
+  std::vector<Bytes> query_entries(std::uint16_t type, const std::string& table_name = "",
+                                   const std::string& set_name = "");
+  // The kernel increments the generation in each transaction of any program.
+  std::uint32_t read_generation();
+  // Returns everything that the kernel reports about the table `name`, as opaque bytes.
+  Bytes read_table_contents(const std::string& name);
 
   Socket requests_;
   Socket notifications_;
-  TableId written_table_;
+  std::optional<WrittenTable> written_table_;
 };
 
 }  // namespace kestrel

@@ -7,7 +7,9 @@
 #include <net/if.h>
 #include <netinet/in.h>
 
+#include <algorithm>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "base/file_descriptor.hpp"
@@ -196,7 +198,8 @@ Result<> RouteSocket::change_route(Change change, const Route& route) {
                      .rtm_dst_len = route.destination.length,
                      .rtm_protocol = RTPROT_STATIC,
                      .rtm_scope = change == Change::kAdd ? scope : std::uint8_t{RT_SCOPE_NOWHERE},
-                     .rtm_type = type};
+                     .rtm_type = type,
+                     .rtm_flags = route.is_gateway_on_link ? RTNH_F_ONLINK : 0U};
   nlmsghdr* request = change == Change::kAdd ? begin_request(RTM_NEWROUTE, NLM_F_CREATE, header)
                                              : begin_request(RTM_DELROUTE, 0, header);
   put_address(request, RTA_DST, route.destination.get_network_address());
@@ -241,21 +244,34 @@ std::vector<InterfaceInfo> RouteSocket::list_interfaces() {
 }
 
 std::vector<Route> RouteSocket::list_routes(std::optional<int> interface_index) {
+  std::set<std::pair<int, IpPrefix>> subnets;  // With their interface indexes.
+  send_request(begin_request(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{}), [&](const nlmsghdr* message) {
+    const DumpEntry<ifaddrmsg> entry(message);
+    if (entry.header.ifa_family != AF_INET && entry.header.ifa_family != AF_INET6) return;
+    const IpPrefix prefix{entry.get_address(IFA_ADDRESS).value_or(IpAddress{}), entry.header.ifa_prefixlen};
+    subnets.emplace(entry.header.ifa_index, IpPrefix{prefix.get_network_address(), prefix.length});
+  });
   std::vector<Route> routes;
   for (const bool is_ipv6 : {false, true}) {
     const rtmsg header{.rtm_family = get_family(is_ipv6)};
     send_request(begin_request(RTM_GETROUTE, NLM_F_DUMP, header), [&](const nlmsghdr* message) {
       const DumpEntry<rtmsg> entry(message);
       if (entry.header.rtm_family != header.rtm_family) return;  // A kernel without IPv6 dumps every family.
+      const IpPrefix destination{entry.get_address(RTA_DST).value_or(IpAddress{.is_ipv6 = is_ipv6}),
+                                 entry.header.rtm_dst_len};
+      const bool is_direct = std::ranges::all_of(std::array{RTA_GATEWAY, RTA_VIA, RTA_MULTIPATH},
+                                                 [&](std::uint16_t type) { return entry.get_bytes(type).empty(); });
       for (const int index : list_next_hops(entry)) {
         if (interface_index && index != *interface_index) continue;
-        routes.push_back({.destination = {entry.get_address(RTA_DST).value_or(IpAddress{.is_ipv6 = is_ipv6}),
-                                          entry.header.rtm_dst_len},
+        // A network manager may add the route of a subnet or of an advertised prefix in the kernel's stead. The
+        // protocol `dhcp` proves nothing, because a DHCP server can add any route.
+        const bool is_subnet = subnets.contains({index, destination}) || entry.header.rtm_protocol == RTPROT_RA;
+        routes.push_back({.destination = destination,
                           .interface_index = index,
                           .table = entry.get_integer(RTA_TABLE),
                           .metric = entry.get_integer(RTA_PRIORITY),
                           .is_reachable = entry.header.rtm_type < RTN_BLACKHOLE,
-                          .is_connected = entry.header.rtm_protocol == RTPROT_KERNEL});
+                          .is_connected = entry.header.rtm_protocol == RTPROT_KERNEL || (is_direct && is_subnet)});
       }
     });
   }

@@ -24,9 +24,10 @@ struct Route {
   std::optional<IpAddress> gateway;
   std::uint32_t table = kMainTable;
   std::uint32_t metric = 0;
+  bool is_gateway_on_link = false;  // `gateway` is a neighbor although no route of the interface covers it.
   // Only list_routes sets these.
   bool is_reachable = true;   // It is not a blackhole or the like.
-  bool is_connected = false;  // The kernel made it for an address of the interface.
+  bool is_connected = false;  // It leads to the interface's own address or subnet, whichever program added it.
 };
 
 struct InterfaceInfo {

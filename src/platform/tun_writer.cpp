@@ -2,6 +2,8 @@
 
 #include <sys/uio.h>
 
+#include "platform/late_write.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -39,14 +41,14 @@ void TunWriter::submit_packet(const OffloadHeader& header, ByteView packet, Time
 void TunWriter::write_to_device(const OffloadHeader& header, ByteView packet, TimePoint expiry_time) {
   const std::array<iovec, 2> parts = {{{const_cast<OffloadHeader*>(&header), sizeof header},
                                        {const_cast<std::uint8_t*>(packet.data()), packet.size()}}};
-  const auto count_drops = [&](HostDrop reason) {
-    const bool is_joined = header.segment_size > 0;
-    device_.get_drop_counter().add_drops(
-        reason, is_joined ? (packet.size() - header.header_size - 1) / header.segment_size + 1 : 1);
+  const auto count_packets = [&] {
+    return header.segment_size > 0 ? (packet.size() - header.header_size - 1) / header.segment_size + 1 : 1;
   };
+  const auto count_drops = [&](HostDrop reason) { device_.get_drop_counter().add_drops(reason, count_packets()); };
   if (expiry_time < kNever && read_clock() > expiry_time) return count_drops(HostDrop::kExpiredBeforeWrite);
   // The write fails only if the packet is malformed or the device is down.
-  if (writev(device_.get_descriptor(), parts.data(), parts.size()) < 0) count_drops(HostDrop::kDeliveryError);
+  if (writev(device_.get_descriptor(), parts.data(), parts.size()) < 0) return count_drops(HostDrop::kDeliveryError);
+  if (is_write_late(expiry_time)) device_.get_drop_counter().add_late_writes(count_packets());
 }
 
 }  // namespace kestrel

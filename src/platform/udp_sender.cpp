@@ -18,6 +18,13 @@ constexpr int kSendBufferSize = 512 << 20;
 // as the main socket's queue.
 constexpr std::size_t kMinLimitedSize = 512;
 
+// Commands have the first band of pfifo_fast and fq to themselves, so that no overload of voice delays them. Voice
+// shares the second with unmarked traffic. Each of the two is a flow of its own in a default fq_codel.
+int get_socket_priority(TrafficClass traffic_class) {
+  if (traffic_class == TrafficClass::kCommand) return TC_PRIO_INTERACTIVE;
+  return traffic_class == TrafficClass::kVoice ? TC_PRIO_INTERACTIVE_BULK : TC_PRIO_BESTEFFORT;
+}
+
 template <typename Value>
 void append_control_message(msghdr& header, int level, int type, const Value& value) {
   auto* control = reinterpret_cast<cmsghdr*>(static_cast<std::uint8_t*>(header.msg_control) + header.msg_controllen);
@@ -103,19 +110,26 @@ void UdpSender::send_batch(const Header& header, ByteView datagrams) {
   }
 }
 
-// The priority gives commands the first band of pfifo_fast and fq, and a flow of their own in a default fq_codel.
+int UdpSender::get_type_of_service(TrafficClass traffic_class) const {
+  return marks_dscp_ ? kOuterDscps[to_index(traffic_class)] << 2 : 0;
+}
+
+// An IPv4 control message with a DSCP also replaces the priority, with one that depends on the DSCP's lowest bits. So a
+// class with a priority takes its DSCP from the socket's options, and the other classes take theirs from such a
+// message.
 const FileDescriptor& UdpSender::select_socket(const Header& header) {
-  if (uses_main_socket(header)) return main_socket_;
-  const bool is_command = header.traffic_class == TrafficClass::kCommand;
-  // An IPv4 control message with a DSCP also replaces the priority, so only IPv6 has to change the socket back.
+  const bool is_main = uses_main_socket(header);
+  const FileDescriptor& socket = is_main ? main_socket_ : command_socket_;
+  int& socket_priority = is_main ? main_socket_priority_ : command_socket_priority_;
+  const int priority = get_socket_priority(header.traffic_class);
   const bool is_ipv6 = header.destination.address.is_ipv6;
-  if (is_command != has_command_options_ && (is_command || is_ipv6)) {
-    has_command_options_ = is_command;
-    const int type_of_service = marks_dscp_ ? kOuterDscps[to_index(TrafficClass::kCommand)] << 2 : 0;
-    command_socket_.set_socket_option(is_ipv6 ? SOL_IPV6 : SOL_IP, is_ipv6 ? IPV6_TCLASS : IP_TOS, type_of_service);
-    command_socket_.set_socket_option(SOL_SOCKET, SO_PRIORITY, is_command ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT);
+  if (priority != socket_priority && (priority != TC_PRIO_BESTEFFORT || is_ipv6)) {
+    socket_priority = priority;
+    socket.set_socket_option(is_ipv6 ? SOL_IPV6 : SOL_IP, is_ipv6 ? IPV6_TCLASS : IP_TOS,
+                             get_type_of_service(header.traffic_class));
+    socket.set_socket_option(SOL_SOCKET, SO_PRIORITY, priority);
   }
-  return command_socket_;
+  return socket;
 }
 
 int UdpSender::send_message(const Header& header, ByteView datagrams) {
@@ -131,9 +145,9 @@ int UdpSender::send_message(const Header& header, ByteView datagrams) {
   if (datagrams.size() > header.segment_size) {
     append_control_message(message, SOL_UDP, UDP_SEGMENT, header.segment_size);
   }
-  if (header.traffic_class != TrafficClass::kCommand) {
-    const int type_of_service = marks_dscp_ ? kOuterDscps[to_index(header.traffic_class)] << 2 : 0;
-    append_control_message(message, is_ipv6 ? SOL_IPV6 : SOL_IP, is_ipv6 ? IPV6_TCLASS : IP_TOS, type_of_service);
+  if (get_socket_priority(header.traffic_class) == TC_PRIO_BESTEFFORT) {
+    append_control_message(message, is_ipv6 ? SOL_IPV6 : SOL_IP, is_ipv6 ? IPV6_TCLASS : IP_TOS,
+                           get_type_of_service(header.traffic_class));
   }
   if (header.local_address) {
     const SocketAddress source = to_socket_address({.address = *header.local_address});

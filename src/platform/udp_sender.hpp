@@ -46,13 +46,15 @@ class UdpSender {
   void send_batch(const Header& header, ByteView datagrams);
   int send_message(const Header& header, ByteView datagrams);
   const FileDescriptor& select_socket(const Header& header);
+  [[nodiscard]] int get_type_of_service(TrafficClass traffic_class) const;
 
   const FileDescriptor& main_socket_;
   const FileDescriptor& command_socket_;
   AddressLookup find_local_address_;
   bool marks_dscp_;
   bool supports_segmentation_ = true;
-  bool has_command_options_ = false;  // Of the command socket.
+  int main_socket_priority_ = 0;
+  int command_socket_priority_ = 0;
   WriteThread* write_thread_ = nullptr;
   DropCounter* drops_ = nullptr;
   std::atomic<int> error_number_ = 0;

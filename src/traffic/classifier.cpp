@@ -60,7 +60,7 @@ bool may_be_mavlink(const PacketInfo& info) {
 }
 
 // Returns the class of a UDP packet that is not MAVLink.
-TrafficClass get_udp_class(const PacketInfo& info, MediaKind media_kind) {
+TrafficClass get_udp_class(const PacketInfo& info, MediaKind media_kind, bool is_verified) {
   const FlowKey& key = info.key;
   if (contains_port(kTakPorts, key.destination_port)) return TrafficClass::kPosition;
   if (contains_port(kVideoPorts, key.destination_port)) return TrafficClass::kVideo;
@@ -69,7 +69,7 @@ TrafficClass get_udp_class(const PacketInfo& info, MediaKind media_kind) {
       (contains_port(kVoicePorts, key.destination_port) && key.destination.is_multicast())) {
     return TrafficClass::kVoice;
   }
-  if (media_kind == MediaKind::kRtpAudio && contains_port(kMediaPorts, key.destination_port)) {
+  if (media_kind == MediaKind::kRtpAudio && (is_verified || contains_port(kMediaPorts, key.destination_port))) {
     return TrafficClass::kVoice;
   }
   const bool is_video = media_kind == MediaKind::kRtpVideo || media_kind == MediaKind::kTransportStream;
@@ -127,7 +127,7 @@ Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
   }
   if (info.is_later_fragment()) {
     if (!result.is_configured && info.key.protocol == kProtocolUdp) {
-      result.traffic_class = get_udp_class(info, MediaKind::kUnknown);
+      result.traffic_class = get_udp_class(info, MediaKind::kUnknown, false);
     }
   } else if (info.key.protocol == kProtocolTcp) {
     result.is_self_repairing = result.traffic_class == TrafficClass::kVideo;
@@ -141,6 +141,35 @@ Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
   return result;
 }
 
+// Also sets the class of `result`, unless a rule has.
+MediaKind Classifier::detect_media(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) {
+  const auto update_class = [&] {
+    if (!result.is_configured) {
+      result.traffic_class = get_udp_class(info, flow.media.get_kind(), flow.has_verified_media);
+    }
+  };
+  update_class();
+  // The port or the DSCP alone is not enough: mosh marks AF42, and WireGuard marks its handshakes AF41.
+  const bool expects_media =
+      flow.has_verified_media || contains_port(kMediaPorts, info.key.destination_port) || is_video_dscp(get_dscp(info));
+  if (expects_media || result.traffic_class == TrafficClass::kVideo) {
+    flow.media.detect_kind(info.payload, expects_media, now);
+    update_class();
+  }
+  // Without them it takes a proof: a run of floating-point numbers can have a transport stream's synchronization bytes.
+  if (result.is_configured || result.traffic_class != TrafficClass::kDefault ||
+      flow.media.get_kind() == MediaKind::kSrt) {
+    return flow.media.get_kind();
+  }
+  if (const MediaKind kind = flow.verifier.verify_datagram(info); kind != MediaKind::kUnknown) {
+    flow.media.set_kind(kind);
+    flow.has_verified_media = true;
+    result.previous_class = TrafficClass::kDefault;
+    update_class();
+  }
+  return flow.media.get_kind();
+}
+
 void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) const {
   if (!flow.mavlink && may_be_mavlink(info)) flow.mavlink = std::make_unique<MavlinkState>();
   const bool was_undecided = flow.mavlink && flow.mavlink->flow.is_undecided();
@@ -150,11 +179,9 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
     const MavlinkFlow& mavlink = flow.mavlink->flow;
     const bool is_multicast = info.key.destination.is_multicast();
     if (!result.is_configured) {
-      // A receiver refuses a command under a group key, which only the command class does not use. It judges each
-      // datagram alone.
-      const bool is_group_command = is_multicast && (mavlink.has_command() || is_command(info));
-      result.traffic_class =
-          is_group_command ? TrafficClass::kCommand : mavlink.get_datagram_class(info.payload.size());
+      // The receiver judges each datagram alone.
+      result.needs_own_copies = is_multicast && (mavlink.has_command() || is_command(info));
+      result.traffic_class = mavlink.get_datagram_class(info.payload.size());
       if (result.traffic_class == TrafficClass::kPosition && mavlink.has_only_transfers() &&
           flow.mavlink->detect_download(info.payload.size(), now)) {
         if (mavlink.may_be_overtaken()) {
@@ -170,19 +197,15 @@ void Classifier::classify_udp(const PacketInfo& info, Flow& flow, Classification
     return;
   }
 
-  // The port or the DSCP alone is not enough: mosh marks AF42, and WireGuard marks its handshakes AF41.
-  const bool expects_media = contains_port(kMediaPorts, info.key.destination_port) || is_video_dscp(get_dscp(info));
-  // Nor is the content: a run of floating-point numbers can have a transport stream's synchronization bytes.
-  if (!result.is_configured) result.traffic_class = get_udp_class(info, flow.media.get_kind());
-  const MediaKind media_kind = expects_media || result.traffic_class == TrafficClass::kVideo
-                                   ? flow.media.detect_kind(info.payload, expects_media, now)
-                                   : MediaKind::kUnknown;
-  if (!result.is_configured) result.traffic_class = get_udp_class(info, media_kind);
+  const MediaKind media_kind = detect_media(info, flow, result, now);
   if (result.traffic_class == TrafficClass::kPosition) traits = get_cot_traits(info.payload);
   // The rest of a stream that starts inside a frame would overtake datagrams of the default class.
   if (!result.is_configured && result.traffic_class == TrafficClass::kDefault && was_undecided) {
-    result.follows_position = !flow.mavlink->flow.is_undecided();
-    if (!result.follows_position) result.traffic_class = TrafficClass::kPosition;
+    if (flow.mavlink->flow.is_undecided()) {
+      result.traffic_class = TrafficClass::kPosition;
+    } else {
+      result.previous_class = TrafficClass::kPosition;
+    }
   }
   if (result.traffic_class != TrafficClass::kVideo) return;
   result.is_self_repairing = media_kind == MediaKind::kSrt;

@@ -7,7 +7,7 @@
 #include "base/averages.hpp"
 #include "traffic/flow_table.hpp"
 #include "traffic/mavlink_flow.hpp"
-#include "traffic/media_detector.hpp"
+#include "traffic/media_verifier.hpp"
 #include "traffic/radio_status.hpp"
 #include "traffic/rtcp.hpp"
 #include "traffic/rule.hpp"
@@ -20,10 +20,12 @@ struct Classification : PacketTraits {
   bool is_configured = false;  // A configured rule matched.
   // SRT or TCP in the video class. It resends its own losses, so it must get no discards by deadline and no shedding.
   bool is_self_repairing = false;
-  // The flow's earlier datagrams were in the position class, as possible MAVLink, and this one must not overtake them.
-  bool follows_position = false;
+  // The flow's earlier datagrams were in this class, before its content was known, and this one must not overtake them.
+  std::optional<TrafficClass> previous_class;
   // Set for a datagram of a MAVLink download that must keep its order in the flow, and so its class.
   std::optional<MavlinkCuts> download_cuts;
+  // A command to a group, which a member accepts from neither a broadcast nor a repeater.
+  bool needs_own_copies = false;
   bool accepts_radio_status = false;        // The flow carries an autopilot's telemetry.
   std::optional<TrafficClass> radio_class;  // Replaces the command class while only radios carry commands.
 
@@ -79,6 +81,8 @@ class Classifier {
   struct Flow {
     std::unique_ptr<MavlinkState> mavlink;
     MediaDetector media;
+    MediaVerifier verifier;
+    bool has_verified_media = false;
     std::optional<std::uint32_t> ssrc;
     TimePoint keyframe_request_time = kDistantPast;
 
@@ -87,6 +91,7 @@ class Classifier {
 
   [[nodiscard]] const Rule* find_rule(const PacketInfo& info) const;
   Classification apply_rules(const PacketInfo& info, TimePoint now);
+  static MediaKind detect_media(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now);
   void classify_udp(const PacketInfo& info, Flow& flow, Classification& result, TimePoint now) const;
 
   std::vector<Rule> rules_;

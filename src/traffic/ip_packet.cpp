@@ -74,6 +74,7 @@ bool parse_transport_header(PacketInfo& info) {
     if (segment.size() < kUdpHeaderSize) return false;
     const std::size_t udp_size = load_word(segment, 4);
     if (info.is_fragment ? udp_size <= segment.size() : udp_size != segment.size()) return false;
+    info.udp_payload_size = udp_size - kUdpHeaderSize;
   } else if (info.key.protocol == kProtocolTcp) {
     if (segment.size() < kTcpHeaderSize) return false;
     header_size = (segment[12] >> 4) * 4;

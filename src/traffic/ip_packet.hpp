@@ -41,8 +41,9 @@ struct PacketInfo {
   bool dont_fragment = false;         // Always false for IPv6.
   std::uint16_t fragment_offset = 0;  // In bytes.
   std::uint32_t fragment_id = 0;
-  ByteView payload;              // After the UDP or TCP header if there is one, otherwise after the IP headers.
-  bool is_pure_tcp_ack = false;  // No payload, SYN, FIN or RST.
+  std::uint16_t udp_payload_size = 0;  // Of the whole datagram, also in its first fragment.
+  ByteView payload;                    // After the UDP or TCP header if there is one, otherwise after the IP headers.
+  bool is_pure_tcp_ack = false;        // No payload, SYN, FIN or RST.
 
   [[nodiscard]] bool is_later_fragment() const { return is_fragment && !is_first_fragment; }
 };

@@ -17,6 +17,7 @@ constexpr MavlinkMessageType kMessageTypes[] = {
     {5, kCommand},           // CHANGE_OPERATOR_CONTROL
     {6, kEvent},             // CHANGE_OPERATOR_CONTROL_ACK
     {7, kEvent},             // AUTH_KEY
+    {8, kState},             // LINK_NODE_STATUS
     {11, kCommand},          // SET_MODE
     {20, kEvent},            // PARAM_REQUEST_READ
     {21, kEvent},            // PARAM_REQUEST_LIST
@@ -213,11 +214,11 @@ constexpr MavlinkMessageType kMessageTypes[] = {
     {267, kTransfer},        // LOGGING_DATA_ACKED
     {268, kEvent},           // LOGGING_ACK
     {269, kEvent},           // VIDEO_STREAM_INFORMATION
-    {270, kState, 18, 1},    // VIDEO_STREAM_STATUS.stream_id
-    {271, kState, 52, 1},    // CAMERA_FOV_STATUS.camera_device_id
+    {270, kState, 18, 2},    // VIDEO_STREAM_STATUS.stream_id and camera_device_id
+    {271, kState, 52, 2},    // CAMERA_FOV_STATUS.camera_device_id and stream_id
     {275, kState, 31, 1},    // CAMERA_TRACKING_IMAGE_STATUS.camera_device_id
     {276, kState, 49, 1},    // CAMERA_TRACKING_GEO_STATUS.camera_device_id
-    {277, kState, 28, 1},    // CAMERA_THERMAL_RANGE.stream_id
+    {277, kState, 28, 2},    // CAMERA_THERMAL_RANGE.stream_id and camera_device_id
     {280, kEvent},           // GIMBAL_MANAGER_INFORMATION
     {281, kState, 8, 1},     // GIMBAL_MANAGER_STATUS.gimbal_device_id
     {282, kCommand},         // GIMBAL_MANAGER_SET_ATTITUDE
@@ -227,9 +228,10 @@ constexpr MavlinkMessageType kMessageTypes[] = {
     {286, kState},           // AUTOPILOT_STATE_FOR_GIMBAL_DEVICE
     {287, kCommand},         // GIMBAL_MANAGER_SET_PITCHYAW
     {288, kCommand},         // GIMBAL_MANAGER_SET_MANUAL_CONTROL
-    {290, kState},           // ESC_INFO
+    {290, kState, 42, 1},    // ESC_INFO.index
     {291, kState, 56, 1},    // ESC_STATUS.index
-    {295, kState},           // AIRSPEED
+    {295, kState, 10, 1},    // AIRSPEED.id
+    {296, kState, 38, 1},    // GLOBAL_POSITION_SENSOR.id
     {299, kEvent},           // WIFI_CONFIG_AP
     {300, kEvent},           // PROTOCOL_VERSION
     {301, kState, 0, 4},     // AIS_VESSEL.MMSI
@@ -244,16 +246,19 @@ constexpr MavlinkMessageType kMessageTypes[] = {
     {331, kState},           // ODOMETRY
     {332, kState},           // TRAJECTORY_REPRESENTATION_WAYPOINTS
     {333, kState},           // TRAJECTORY_REPRESENTATION_BEZIER
-    {334, kState},           // CELLULAR_STATUS
+    {334, kState, 10, 1},    // CELLULAR_STATUS.id
     {335, kState},           // ISBD_LINK_STATUS
     {336, kEvent},           // CELLULAR_CONFIG
     {339, kState, 4, 1},     // RAW_RPM.index
     {340, kState, 50, 18},   // UTM_GLOBAL_POSITION.uas_id
+    {345, kEvent},           // PARAM_ERROR
     {350, kState, 8, 2},     // DEBUG_FLOAT_ARRAY.array_id
     {360, kState},           // ORBIT_EXECUTION_STATUS
+    {361, kState},           // FIGURE_EIGHT_EXECUTION_STATUS
+    {369, kState, 26, 1},    // BATTERY_STATUS_V2.id
     {370, kState, 18, 1},    // SMART_BATTERY_INFO.id
     {371, kState, 24, 1},    // FUEL_STATUS.id
-    {372, kState},           // BATTERY_INFO
+    {372, kState, 44, 1},    // BATTERY_INFO.id
     {373, kState},           // GENERATOR_STATUS
     {375, kState},           // ACTUATOR_OUTPUT_STATUS
     {376, kState},           // RELAY_STATUS
@@ -278,6 +283,7 @@ constexpr MavlinkMessageType kMessageTypes[] = {
     {436, kState},           // CURRENT_MODE
     {437, kState},           // AVAILABLE_MODES_MONITOR
     {440, kState},           // ILLUMINATOR_STATUS
+    {441, kState, 8, 1},     // GNSS_INTEGRITY.id
     {9000, kState},          // WHEEL_DISTANCE
     {9005, kState},          // WINCH_STATUS
     {10001, kEvent},         // UAVIONIX_ADSB_OUT_CFG
@@ -288,6 +294,7 @@ constexpr MavlinkMessageType kMessageTypes[] = {
     {10006, kEvent},         // UAVIONIX_ADSB_GET
     {10007, kEvent},         // UAVIONIX_ADSB_OUT_CONTROL
     {10008, kState},         // UAVIONIX_ADSB_OUT_STATUS
+    {10151, kState, 84, 1},  // LOWEHEISER_GOV_EFI.efi_index
     {11000, kEvent},         // DEVICE_OP_READ
     {11001, kEvent},         // DEVICE_OP_READ_REPLY
     {11002, kEvent},         // DEVICE_OP_WRITE
@@ -312,6 +319,7 @@ constexpr MavlinkMessageType kMessageTypes[] = {
     {11042, kState},         // ESC_TELEMETRY_21_TO_24
     {11043, kState},         // ESC_TELEMETRY_25_TO_28
     {11044, kState},         // ESC_TELEMETRY_29_TO_32
+    {11060, kState, 4, 10},  // NAMED_VALUE_STRING.name
     {12900, kState, 22, 1},  // OPEN_DRONE_ID_BASIC_ID.id_type
     {12901, kState},         // OPEN_DRONE_ID_LOCATION
     {12902, kState, 27, 1},  // OPEN_DRONE_ID_AUTHENTICATION.data_page
@@ -324,6 +332,13 @@ constexpr MavlinkMessageType kMessageTypes[] = {
     {12920, kState, 4, 1},   // HYGROMETER_SENSOR.id
     {42000, kState},         // ICAROUS_HEARTBEAT
     {42001, kState},         // ICAROUS_KINEMATIC_BANDS
+    {50001, kState},         // CUBEPILOT_RAW_RC
+    {50002, kEvent},         // HERELINK_VIDEO_STREAM_INFORMATION
+    {50003, kState},         // HERELINK_TELEM
+    {50004, kEvent},         // CUBEPILOT_FIRMWARE_UPDATE_START
+    {50005, kEvent},         // CUBEPILOT_FIRMWARE_UPDATE_RESP
+    {52000, kEvent},         // AIRLINK_AUTH
+    {52001, kEvent},         // AIRLINK_AUTH_RESPONSE
 };
 static_assert(std::ranges::is_sorted(kMessageTypes, {}, &MavlinkMessageType::id));
 

@@ -16,7 +16,7 @@ enum class MavlinkKind : std::uint8_t {
 struct MavlinkMessageType {
   std::uint32_t id = 0;
   MavlinkKind kind = MavlinkKind::kTransfer;
-  // For state, the payload field that names the battery, sensor or aircraft that the message describes.
+  // For state, the payload bytes that name the battery, sensor or aircraft that the message describes.
   std::uint8_t instance_offset = 0;
   std::uint8_t instance_size = 0;
 };

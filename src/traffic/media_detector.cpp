@@ -13,12 +13,6 @@ constexpr int kMaxDoubt = 1024;
 // However many sources share a flow, one that talks sends again sooner.
 constexpr Duration kMaxProvisionalTime = 500ms;
 
-bool is_audio_payload_type(std::uint8_t payload_type) {
-  constexpr std::uint8_t kLastStaticAudioType = 23;
-  constexpr std::uint8_t kCustomaryOpusType = 111;
-  return payload_type <= kLastStaticAudioType || payload_type == kCustomaryOpusType;
-}
-
 // These share the ports of an RTP session, and precede its media.
 bool is_session_control(ByteView datagram) {
   constexpr std::uint32_t kStunCookie = 0x2112a442;

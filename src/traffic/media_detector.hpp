@@ -18,6 +18,11 @@ class MediaDetector {
   // is one that media tools use. An RTP header at the start of the flow is then evidence, until the next datagrams fail
   // to continue its stream.
   MediaKind detect_kind(ByteView datagram, bool expects_media, TimePoint now);
+  // For a kind that other evidence has proved.
+  void set_kind(MediaKind kind) {
+    kind_ = kind;
+    is_first_datagram_ = is_provisional_ = false;
+  }
   [[nodiscard]] MediaKind get_kind() const { return kind_; }
 
  private:

@@ -21,6 +21,10 @@ struct MediaInfo {
   bool is_fragment_continuation = false;
   // The packet has audio, metadata, tables or RTCP. If its frame is shed, send MediaParser::get_auxiliary_payload.
   bool has_auxiliary_data = false;
+  // The RTP sequence number or the continuity counter shows that video packets before this one are missing.
+  bool follows_gap = false;
+  // The first NAL unit of an RTP payload cannot be the first of a frame, whatever the timestamp says.
+  bool is_inside_frame = false;
 };
 
 }  // namespace kestrel

@@ -165,6 +165,8 @@ MediaInfo MediaParser::parse_packet(ByteView udp_payload) {
   if (rtp && !video_payload_type_ && std::exchange(previous_ssrc_, rtp->ssrc).value_or(rtp->ssrc) != rtp->ssrc) {
     return {};
   }
+  // Other payload types of the video's source, such as parity, share its sequence numbers.
+  if (rtp && rtp->ssrc == video_ssrc_ && rtp->sequence == next_sequence_) ++next_sequence_;
   if (rtp ? is_auxiliary_packet(*rtp) : is_rtcp_packet(udp_payload)) {
     auxiliary_payload_.assign(udp_payload.begin(), udp_payload.end());
     return {.has_auxiliary_data = true};
@@ -189,6 +191,9 @@ MediaInfo MediaParser::parse_rtp_frame(const RtpPacket& rtp) {
   const bool follows_last_packet = had_marker_ && !(video && picture_.is_continued_by(video->units));
   MediaInfo info{.starts_frame = previous_timestamp_ != rtp.timestamp || follows_last_packet,
                  .ends_frame = rtp.has_marker};
+  const std::uint16_t next_sequence = rtp.sequence + 1;
+  info.follows_gap = std::exchange(next_sequence_, next_sequence) != next_sequence;
+  video_ssrc_ = rtp.ssrc;
   previous_timestamp_ = rtp.timestamp;
   had_marker_ = rtp.has_marker;
   if (info.starts_frame) picture_.start_picture();
@@ -203,6 +208,7 @@ MediaInfo MediaParser::parse_rtp_frame(const RtpPacket& rtp) {
   info.is_keyframe = picture_.is_keyframe() || has_early_sps;
   info.is_reference = picture_.is_reference();
   info.is_undecided = picture_.is_undecided();
+  info.is_inside_frame = video->units.first_position == NalPosition::kTrailing;
   info.is_parameter_set_only = video->units.has_parameter_set && !video->units.has_slice;
   return info;
 }

@@ -49,6 +49,8 @@ class MediaParser {
   PictureTracker picture_;
   std::optional<std::uint32_t> previous_ssrc_;
   std::optional<std::uint32_t> previous_timestamp_;
+  std::optional<std::uint32_t> video_ssrc_;
+  std::uint16_t next_sequence_ = 0;
   bool had_marker_ = false;
   std::array<int, 2> codec_scores_{};  // Evidence for each VideoCodec.
 };

@@ -30,6 +30,12 @@ std::optional<RtpPacket> parse_rtp_packet(ByteView datagram) {
   return packet;
 }
 
+bool is_audio_payload_type(std::uint8_t payload_type) {
+  constexpr std::uint8_t kLastStaticAudioType = 23;
+  constexpr std::uint8_t kCustomaryOpusType = 111;
+  return payload_type <= kLastStaticAudioType || payload_type == kCustomaryOpusType;
+}
+
 bool is_rtcp_packet(ByteView datagram) {
   constexpr std::uint8_t kSenderReport = 200;
   constexpr std::uint8_t kExtendedReport = 207;

@@ -21,6 +21,8 @@ struct RtpPacket {
 // Returns nothing for other versions, truncated headers, and RTCP on the same port (RFC 5761).
 std::optional<RtpPacket> parse_rtp_packet(ByteView datagram);
 
+bool is_audio_payload_type(std::uint8_t payload_type);
+
 // Returns whether `datagram` starts with an RTCP header.
 bool is_rtcp_packet(ByteView datagram);
 

@@ -157,6 +157,8 @@ void TransportStreamParser::parse_packet(ByteView packet, MediaInfo& info) {
   }
   has_random_access_indicator_ |= !adaptation_field.empty() && adaptation_field[0] & kRandomAccess;
   if (!has_payload) return;
+  // A duplicate packet repeats the counter.
+  info.follows_gap |= ((continuity_counter - std::exchange(continuity_counter_, continuity_counter)) & 0xf) > 1;
   pes_start_counter_ = starts_pes ? std::optional(continuity_counter) : std::nullopt;
   if (starts_pes) parse_pes_header(reader, info);
   scan_elementary_stream(reader.read_remaining_bytes());

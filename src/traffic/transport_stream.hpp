@@ -42,6 +42,7 @@ class TransportStreamParser {
   std::optional<VideoCodec> codec_;
   PictureTracker picture_;
   std::optional<std::uint8_t> pes_start_counter_;  // The previous packet's continuity counter, if it started a PES.
+  std::uint8_t continuity_counter_ = 0;            // Of the previous video packet with a payload.
   bool has_random_access_indicator_ = false;       // It applies to the next PES packet that starts.
   bool has_split_pictures_ = false;  // A PES packet has continued a picture's slices, so its end proves nothing.
   bool is_frame_open_ = false;

@@ -98,7 +98,7 @@ TEST_F(DashboardTest, ShowsFleetInBrowser) {
   const std::string page = render_page("", "1600,1000");
   for (const char* text : {"<body class=\"live\">", "50 of 52 peers connected", "cannot hold for 3 of 52 peers",
                            "only the satellite is alive", "the usable links are slower than the stream",
-                           "25% parity on mesh", "1.5 kB", "drone-4</a><b>0 kbit/s</b>"}) {
+                           "25% parity on mesh", "1.5 kB", "drone-4</a><b>stopped 8 s ago</b>"}) {
     EXPECT_THAT(page, HasSubstr(text));
   }
   EXPECT_EQ(count_occurrences(page, "scope=\"row\""), 52);
@@ -107,6 +107,7 @@ TEST_F(DashboardTest, ShowsFleetInBrowser) {
   EXPECT_GT(count_occurrences(page, "<th title=\"serial\">"), 1);
   EXPECT_THAT(page.substr(page.find("data-measurement=\"received\"")),
               testing::ContainsRegex("class-video\" d=\"M[0-9. ]+h0L"));
+  EXPECT_THAT(page, HasSubstr("voice<b>320 ms</b>"));
 }
 
 TEST_F(DashboardTest, ShowsSelectedPeerOnPhoneAndKeepsNamesAsText) {

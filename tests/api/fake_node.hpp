@@ -7,6 +7,8 @@
 #include <atomic>
 #include <mutex>
 
+#include "../support/temporary_directory.hpp"
+#include "api/event_log.hpp"
 #include "api/server.hpp"
 #include "fleet/fleet_monitor.hpp"
 
@@ -27,6 +29,7 @@ inline PeerStatus make_healthy_peer(const std::string& name, int index = 0) {
     return peer.paths.emplace_back(PathStatus{.link_name = std::move(link_name),
                                               .state = PathState::kAlive,
                                               .is_receiving = true,
+                                              .answer_age = 400ms,
                                               .min_round_trip = round_trip + index % 7 * 1ms,
                                               .queue_delay = 2ms,
                                               .radio_loss = radio_loss,
@@ -42,7 +45,8 @@ inline PeerStatus make_healthy_peer(const std::string& name, int index = 0) {
   return peer;
 }
 
-// A command post with 52 peers: drone-2 is shed, drone-3 cannot hold P1, engine-7 is lost and engine-9 was never heard.
+// A command post with 52 peers: drone-2 is shed, drone-3 cannot hold P1, the video of drone-4 has stopped, engine-7 is
+// lost and engine-9 was never heard.
 inline EngineStatus make_fleet_status() {
   EngineStatus status{.name = "post-1"};
   for (const char* name : {"mesh", "lte", "satellite"}) {
@@ -62,7 +66,7 @@ inline EngineStatus make_fleet_status() {
                                      .shed_ratio = 0.4,
                                      .shed_reason = "the usable links are slower than the stream",
                                      .protection = Protection::kNone});
-  status.peers[3].classes[to_index(TrafficClass::kVideo)].delivered_packets = 1;
+  status.peers[3].incoming_streams = {{"10.99.0.1:5600", 0, 0, 0, 8s, 8s}};
   status.peers[2].deadlines[to_index(TrafficClass::kCommand)] = 400ms;
   status.peers[2].command_warning = "only the satellite is alive";
   for (PathStatus& path : status.peers[2].paths) {
@@ -82,13 +86,7 @@ inline EngineStatus make_fleet_status() {
 
 class FakeNode final : public NodeBackend, public FleetBackend {
  public:
-  // drone-4 sends video and then stops.
-  FakeNode() {
-    add_samples();
-    modify_status([](EngineStatus& engine) {
-      engine.peers[3].classes[to_index(TrafficClass::kVideo)].delivered_bytes = 250'000;
-    });
-  }
+  FakeNode() { add_samples(); }
 
   template <typename Modification>
   void modify_status(Modification modification) {
@@ -102,12 +100,18 @@ class FakeNode final : public NodeBackend, public FleetBackend {
     return fleet_status_;
   }
 
-  // Each snapshot has more video than the previous one.
+  EventLog& get_event_log() override { return events_; }
+
+  // Each snapshot has more video than the previous one, and more voice from drone-3 that took 320 ms.
   void request_status(std::function<void(EngineStatus)> callback) override {
     const std::lock_guard lock(mutex_);
     ClassCounters& video = status_.classes[to_index(TrafficClass::kVideo)];
     video.delivered_packets += 400;
     video.delivered_bytes += 500'000;
+    if (const auto peer = std::ranges::find(status_.peers, "drone-3", &PeerStatus::name); peer != status_.peers.end()) {
+      DelayTotals& voice = peer->received_delays[to_index(TrafficClass::kVoice)];
+      voice = {voice.packet_count + 50, voice.delay_sum + 50 * 320ms};
+    }
     if (is_paused) {
       paused_callback_ = std::move(callback);
     } else {
@@ -163,6 +167,8 @@ class FakeNode final : public NodeBackend, public FleetBackend {
     return peer == status_.peers.end() ? std::nullopt : std::optional(*peer);
   }
 
+  TemporaryDirectory directory_;
+  EventLog events_{{directory_.get_path("events.jsonl")}};
   std::mutex mutex_;
   EngineStatus status_ = make_fleet_status();
   std::function<void(EngineStatus)> paused_callback_;

@@ -25,11 +25,21 @@ TEST_F(NodeRoutesTest, StatusDescribesPeersPathsAndPromises) {
   EXPECT_TRUE(status["peers"][20]["silence_ms"].is_null());
   EXPECT_EQ(status["classes"]["video"]["dropped_packets"], Json({{"shed", 1234}}));
   EXPECT_EQ(status["promises"][0]["summary"], "cannot hold for 3 of 52 peers (2 unreachable, 1 on inadequate links)");
-  EXPECT_EQ(status["alerts"].size(), 6);
+  EXPECT_EQ(status["alerts"].size(), 7);
 
   node.modify_status([](EngineStatus& engine) { engine = {.peers = {make_healthy_peer("drone-1")}}; });
   status = get_json("/v1/status");
   EXPECT_EQ(status["promises"][0]["state"], "holding");
+  EXPECT_EQ(status["alerts"], Json::array());
+}
+
+TEST_F(NodeRoutesTest, IdlePeerIsNoAlertAndDoesNotFailThePromise) {
+  node.modify_status([](EngineStatus& engine) {
+    engine = {.peers = {make_healthy_peer("drone-1"), {.name = "spare", .is_idle = true}}};
+  });
+  Json status = get_json("/v1/status");
+  EXPECT_EQ(status["peers"][1]["contact"], "idle");
+  EXPECT_EQ(status["promises"][0]["summary"], "holds for every peer that is not idle");
   EXPECT_EQ(status["alerts"], Json::array());
 }
 
@@ -67,6 +77,21 @@ TEST_F(NodeRoutesTest, OneAlertNamesAllPeersThatCannotHoldCommands) {
   Json alert = get_json("/v1/status")["alerts"][2];
   EXPECT_EQ(alert["peers"], Json({"drone-6", "drone-3"}));
   EXPECT_EQ(alert["message"], "P1 cannot hold; the worst is drone-6: half will miss");
+}
+
+TEST_F(NodeRoutesTest, LinksAreNotBlamedForAPeerThatMayHaveStopped) {
+  for (const bool is_unanswered : {true, false}) {
+    node.modify_status([&](EngineStatus& engine) {
+      engine = make_fleet_status();
+      engine.peers = {engine.peers[2]};
+      engine.peers[0].is_unanswered = is_unanswered;
+    });
+    Json status = get_json("/v1/status");
+    EXPECT_EQ(status["peers"][0]["contact"], is_unanswered ? "unanswered" : "connected");
+    EXPECT_EQ(status["alerts"].dump().find("restore a fast link") == std::string::npos, is_unanswered);
+    EXPECT_EQ(status["links"][0]["silent"], true);
+    EXPECT_EQ(status["links"][2]["silent"], false);
+  }
 }
 
 TEST_F(NodeRoutesTest, ConcurrentRequestsShareOneSnapshot) {

@@ -128,11 +128,12 @@ TEST_F(SlowClientTest, ADownloadOfLessThanOneSocketBufferInEachTimeoutContinues)
 
 TEST_F(SlowClientTest, TransfersThatProgressOutlastTheStallTimeout) {
   start_server(2s);
-  RawConnection upload(socket_path_);
-  upload.send_text(kChunkedHeader);
   std::list<RawConnection> downloads = start_uploads(1);
   downloads.front().send_text("x");
   downloads.front().read_header();
+  // The upload starts last, because the download's setup can exceed the stall timeout on a loaded host.
+  RawConnection upload(socket_path_);
+  upload.send_text(kChunkedHeader);
   std::size_t read_size = 0;
   for (int index = 0; index < 50; ++index) {
     std::this_thread::sleep_for(50ms);

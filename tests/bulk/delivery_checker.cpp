@@ -6,6 +6,8 @@ namespace kestrel {
 namespace {
 
 constexpr std::size_t kIndexBytes = 4;
+// The error that docs/bulk.md allows in a lifetime that is not marked as unverified.
+constexpr Duration kLifetimeTolerance = 2100ms;
 
 // The payload starts with the message's index.
 Bytes make_message(std::size_t index, std::size_t size) {
@@ -29,8 +31,9 @@ bool DeliveryChecker::is_post_pending(const Stream& stream) {
 }
 
 // An old copy of the sender's disk can measure an earlier jump again.
-bool DeliveryChecker::may_have_expired(const Stream& stream, const Message& message) {
-  const Duration jump = stream.clock_advance - (message.has_sender_lost_disk ? Duration{} : message.clock_advance);
+bool DeliveryChecker::may_have_expired(const Stream& stream, const Message& message, bool is_unverified) {
+  Duration jump = stream.clock_advance - (message.has_sender_lost_disk ? Duration{} : message.clock_advance);
+  if (!is_unverified) jump = std::min(jump, kLifetimeTolerance);
   return network_.get_elapsed_time() - message.post_time + jump >= network_.get_node(stream.source).settings.lifetime;
 }
 
@@ -52,7 +55,8 @@ void DeliveryChecker::post_message(std::size_t stream_index, std::size_t size) {
     stream.messages.push_back({.size = size,
                                .post_time = network_.get_elapsed_time(),
                                .clock_advance = stream.clock_advance,
-                               .clock_setback = stream.clock_setback});
+                               .clock_setback = stream.clock_setback,
+                               .sender_boot_count = network_.get_node(stream.source).boot_count});
   }
   const std::size_t index = stream.messages.size() - 1;
   Message& message = stream.messages.back();
@@ -125,7 +129,8 @@ void DeliveryChecker::check_delivery(Stream& stream, const InboxMessage& receive
   }
   if (received.follows_gap && stream.is_expired_count_exact) add_violation(stream, index, "a false gap was reported");
   for (Message& other : stream.messages) other.needs_gap_mark &= !received.follows_gap;
-  check_lifetime(stream, index, received.id);
+  check_unverified_marks(stream, index, received);
+  check_lifetime(stream, index, received);
   if (message.received_id) {
     check_repeat(stream, index, received, access);
   } else {
@@ -140,12 +145,33 @@ void DeliveryChecker::check_delivery(Stream& stream, const InboxMessage& receive
   message.is_acknowledgement_lost = message.is_acknowledgement_unrecorded = false;
 }
 
-void DeliveryChecker::check_lifetime(const Stream& stream, std::size_t index, MessageId id) {
+bool DeliveryChecker::has_sender_rebooted(const Stream& stream, const Message& message) {
+  return network_.get_node(stream.source).boot_count != message.sender_boot_count;
+}
+
+void DeliveryChecker::check_unverified_marks(Stream& stream, std::size_t index, const InboxMessage& received) {
+  if (received.follows_gap || received.is_gap_unverified || received.is_stream_start) {
+    for (Message& other : stream.messages) other.needs_any_mark = other.needs_history_mark = false;
+  }
+  const bool is_first = !std::exchange(stream.has_read_message, true);
+  if (stream.has_lost_disk) return;
+  if (received.is_stream_start != is_first) add_violation(stream, index, "the start of the stream was marked wrongly");
+  if (received.is_gap_unverified && ++stream.unverified_gap_count > network_.get_node(stream.source).boot_count) {
+    add_violation(stream, index, "a gap was marked as unverified without a reboot");
+  }
+  if (received.is_age_unverified && !has_sender_rebooted(stream, stream.messages[index])) {
+    add_violation(stream, index, "an age was marked as unverified without a reboot");
+  }
+}
+
+void DeliveryChecker::check_lifetime(const Stream& stream, std::size_t index, const InboxMessage& received) {
   const Message& message = stream.messages[index];
-  const Duration lifetime = network_.get_node(stream.source).settings.lifetime + stream.clock_setback -
-                            (message.has_sender_lost_disk ? Duration{} : message.clock_setback);
+  Duration lifetime = network_.get_node(stream.source).settings.lifetime;
+  if (received.is_age_unverified) {
+    lifetime += stream.clock_setback - (message.has_sender_lost_disk ? Duration{} : message.clock_setback);
+  }
   for (const auto& [position, arrival_time] :
-       network_.get_channel(stream.source, stream.destination).recorder.get_arrival_times()[id]) {
+       network_.get_channel(stream.source, stream.destination).recorder.get_arrival_times()[received.id]) {
     for (const Duration append_time : message.append_times) {
       if (append_time <= arrival_time && arrival_time <= append_time + lifetime) return;
     }
@@ -170,6 +196,9 @@ void DeliveryChecker::check_repeat(const Stream& stream, std::size_t index, cons
   // The two disks are then those of a new sender, whose posts are no repeats.
   if (are_both_disks_lost && received.id != message.received_id &&
       !is_sender_loss_evident(stream, *message.received_id, received.id)) {
+    if (message.needs_history_mark && !received.is_possible_repeat) {
+      add_violation(stream, index, "a repeat followed no mark of a lost history");
+    }
     return;
   }
   const bool has_cause = are_both_disks_lost || message.is_repeat_requested || message.is_acknowledgement_unrecorded ||
@@ -195,6 +224,9 @@ void DeliveryChecker::check_order(Stream& stream, std::size_t index, const Inbox
   const auto missing = std::span(stream.messages).first(index).subspan(stream.next_index);
   if (!message.has_sender_lost_disk && std::ranges::any_of(missing, &Message::needs_gap_mark)) {
     add_violation(stream, index, "a lost message left no mark");
+  }
+  if (!message.has_sender_lost_disk && std::ranges::any_of(missing, &Message::needs_any_mark)) {
+    add_violation(stream, index, "a lost message was not marked as possible");
   }
   const std::size_t expired_count = std::ranges::count(missing, false, &Message::is_refused);
   if (stream.is_expired_count_exact && received.expired_count != expired_count) {
@@ -239,7 +271,8 @@ void DeliveryChecker::retry_expired_messages(std::size_t stream_index) {
         info->may_have_arrived && (message.has_sender_lost_disk || message.has_receiver_lost_disk);
     // An old copy of the sender's disk still holds a purged message, which the receiver has skipped.
     const bool is_forgotten = (info->may_have_arrived || message.was_purged_by_sender) && message.has_sender_lost_disk;
-    if (!may_have_expired(stream, message) && !is_forgotten && !message.is_purged && !message.is_damaged) {
+    if (!may_have_expired(stream, message, info->is_lifetime_unverified) && !is_forgotten && !message.is_purged &&
+        !message.is_damaged) {
       add_violation(stream, index, "the message expired early");
     }
   }
@@ -320,7 +353,9 @@ void DeliveryChecker::damage_payload(std::size_t stream_index, std::size_t choic
     network_.get_node(node).volume.restore_image(disk);
     // The messages of all streams with this index have the same prefix.
     for (Stream& other : streams_) {
-      if (index >= other.messages.size() || (other.source != node && other.destination != node)) continue;
+      if (other.source != node && other.destination != node) continue;
+      other.has_lost_disk = true;
+      if (index >= other.messages.size()) continue;
       other.messages[index].is_damaged = true;
       other.is_expired_count_exact = false;
     }
@@ -355,6 +390,9 @@ void DeliveryChecker::check_states(std::size_t stream_index) {
         !message.has_sender_lost_disk) {
       add_violation(stream, index, "a message that was read was reported as not arrived");
     }
+    if (info && info->is_lifetime_unverified && !stream.has_lost_disk && !has_sender_rebooted(stream, message)) {
+      add_violation(stream, index, "a lifetime was marked as unverified without a reboot");
+    }
     message.is_reported_acknowledged = info && info->is_acknowledged;
     if (message.is_reported_acknowledged && !message.received_id) {
       add_violation(stream, index, "an unread message was reported as acknowledged");
@@ -388,6 +426,7 @@ void DeliveryChecker::record_disk_loss(std::size_t node, bool is_wiped, bool is_
       stream.known_wipe_numbers = is_wiped ? std::set<std::size_t>{} : stream.snapshot_known_wipe_numbers;
     }
     stream.is_expired_count_exact &= stream.source != node && stream.destination != node;
+    stream.has_lost_disk |= stream.source == node || stream.destination == node;
     const bool has_evidence =
         is_detectable || std::ranges::any_of(stream.messages, [](const Message& message) {
           return message.received_id && !message.has_receiver_lost_disk && !message.has_sender_lost_disk;
@@ -395,8 +434,12 @@ void DeliveryChecker::record_disk_loss(std::size_t node, bool is_wiped, bool is_
     for (Message& message : stream.messages) {
       message.needs_gap_mark &= stream.destination != node;
       if (stream.source == node) {
-        message.needs_gap_mark = has_evidence && message.id && !message.is_lost_by_sender && !message.received_id &&
-                                 (is_wiped || !message.is_in_snapshot) && !message.is_purged_by_sender;
+        const bool is_missing = message.id && !message.is_lost_by_sender && !message.received_id &&
+                                (is_wiped || !message.is_in_snapshot) && !message.is_purged_by_sender;
+        message.needs_gap_mark = has_evidence && is_missing;
+        message.needs_any_mark |= is_missing;
+        message.needs_history_mark |=
+            message.received_id == message.id && !message.is_lost_by_sender && (is_wiped || !message.is_in_snapshot);
         message.has_sender_lost_disk = true;
         message.is_lost_by_sender |= is_wiped || !message.is_in_snapshot;
         message.was_lost_by_sender |= message.is_lost_by_sender;

@@ -4,9 +4,11 @@
 // - A lost disk held the only copy of the message, or the only record of its acknowledgement.
 // - The client asked for the repeat: it read before the inbox had caught up, or retried a message that was reported as
 //   possibly arrived after a disk was lost.
-// The gap or the repeat must be marked, unless neither remaining disk has evidence of the sender's loss. A lifetime
-// grows by no more than the sender's wall clock is set back between boots. Order is checked from the last
-// acknowledgement that a disk records.
+// The gap or the repeat must be marked. If neither remaining disk has evidence of the sender's loss, the reader must be
+// told that a gap cannot be ruled out, or that the stream starts anew. A lifetime changes by no more than the sender's
+// wall clock jumps between boots, and must then be marked as unverified. Nothing is marked as unverified unless the
+// sender has rebooted, or its disk was lost or damaged. Order is checked from the last acknowledgement that a disk
+// records.
 #pragma once
 
 #include "test_network.hpp"
@@ -71,7 +73,10 @@ class DeliveryChecker {
     bool is_in_snapshot = false;     // The sender's copy was taken after the confirmation.
     bool is_lost_by_sender = false;  // The sender has returned with a disk that may lack the message.
     bool was_lost_by_sender = false;
-    bool needs_gap_mark = false;  // A disk that remains shows its loss, and the reader has not been told.
+    bool needs_gap_mark = false;      // A disk that remains shows its loss, and the reader has not been told.
+    bool needs_any_mark = false;      // It is lost, perhaps without evidence, and the reader has not been told.
+    bool needs_history_mark = false;  // The sender has lost its disk since the read, and the reader has not been told.
+    int sender_boot_count = 0;        // At post_time.
     bool has_sender_lost_disk = false;
     bool has_receiver_lost_disk = false;
     bool is_reported_acknowledged = false;
@@ -99,6 +104,9 @@ class DeliveryChecker {
     std::size_t next_index = 0;  // After the newest message received.
     bool is_expired_count_exact = true;
     std::size_t retry_count = 0;
+    bool has_lost_disk = false;  // On either side, also by damage.
+    bool has_read_message = false;
+    int unverified_gap_count = 0;
     Duration clock_advance{};  // The sum of the forward jumps of the sender's wall clock.
     Duration clock_setback{};  // The sum of its backward jumps.
     SenderStore sender_store{1};
@@ -111,14 +119,16 @@ class DeliveryChecker {
   };
 
   [[nodiscard]] static bool is_post_pending(const Stream& stream);
-  bool may_have_expired(const Stream& stream, const Message& message);
+  bool may_have_expired(const Stream& stream, const Message& message, bool is_unverified);
   BulkResult<PostReceipt> send_post(Stream& stream, std::size_t index, std::size_t size);
   void purge_outbox_message(Stream& stream, MessageId id);
   void replace_damaged_messages(std::size_t stream_index);
   void record_receipt(Stream& stream, std::size_t index, const PostReceipt& receipt);
   void check_delivery(Stream& stream, const InboxMessage& received, InboxAccess access);
   void check_repeat(const Stream& stream, std::size_t index, const InboxMessage& received, InboxAccess access);
-  void check_lifetime(const Stream& stream, std::size_t index, MessageId id);
+  void check_lifetime(const Stream& stream, std::size_t index, const InboxMessage& received);
+  void check_unverified_marks(Stream& stream, std::size_t index, const InboxMessage& received);
+  bool has_sender_rebooted(const Stream& stream, const Message& message);
   static bool is_sender_loss_evident(const Stream& stream, MessageId first_id, MessageId id);
   void check_order(Stream& stream, std::size_t index, const InboxMessage& received, InboxAccess access);
   void add_violation(const Stream& stream, std::size_t index, std::string_view description);

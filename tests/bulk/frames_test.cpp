@@ -16,20 +16,23 @@ Bytes encode_frame(const BulkFrame& frame) {
 
 TEST(BulkFrameTest, EveryTypeRoundTrips) {
   const Bytes payload(32'000, 7);
-  const std::vector<BulkFrame> frames = {HelloFrame{3},
-                                         SyncEndFrame{},
-                                         SyncReplyFrame{77},
-                                         EpochFrame{UINT64_MAX, 9, 8, 7, {5, 6}, "log"},
-                                         ForgetFrame{1},
-                                         SelectFrame{2},
-                                         BeginFrame{300, 4000, 256, 1'000'000, {1, 2}, 9, {3, UINT64_MAX, 5}},
-                                         DataFrame{true, payload},
-                                         DataFrame{true, {}},
-                                         SkipFrame{5},
-                                         AckFrame{4, 10, 2, 512, {{1, 2}, {5, 10}}, 3},
-                                         CreditFrame{1 << 24, UINT64_MAX},
-                                         StartFrame{UINT32_MAX, 1, 63},
-                                         ClockFrame{true, kMaxWallTimeSeconds}};
+  const std::vector<BulkFrame> frames = {
+      HelloFrame{3},
+      SyncEndFrame{},
+      SyncReplyFrame{77},
+      EpochFrame{UINT64_MAX, 9, 8, 7, {5, 6}, "log", 70, true},
+      ForgetFrame{1},
+      SelectFrame{2},
+      BeginFrame{300, 4000, 256, 1'000'000, {1, 2}, 9, {3, UINT64_MAX, 5}, 800, true},
+      DataFrame{true, payload},
+      DataFrame{true, {}},
+      SkipFrame{5},
+      AckFrame{4, 10, 2, 512, {{1, 2}, {5, 10}}, 3},
+      CreditFrame{1 << 24, UINT64_MAX},
+      StartFrame{UINT32_MAX, 1, 63},
+      ClockFrame{true, kMaxWallTimeSeconds},
+      DeletedFrame{1, {{2, 3}, {7, 7}}},
+      ReleasedFrame{1, {{4, 4}}}};
   for (const BulkFrame& frame : frames) {
     const Bytes bytes = encode_frame(frame);
     EXPECT_EQ(get_bulk_frame_size(bytes), bytes.size());

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "bulk/store.hpp"
-#include "format_1_store.hpp"
+#include "released_store.hpp"
 #include "transfer_fixture.hpp"
 
 namespace kestrel {
@@ -78,15 +78,15 @@ TEST_P(BulkLossEvidenceTest, BackupFromBeforeTheUpgradeMarksTheGap) {
   for (const std::size_t node : {0, 1}) {
     network_.cut_power(node);
     network_.get_node(node).wall_offset = 1300s;
-    network_.restart_node(node, load_format_1_store(node == 0 ? "sender-" : "receiver-"));
+    network_.restart_node(node, load_released_store(1, node == 0 ? "sender-" : "receiver-"));
   }
   EXPECT_FALSE(has_gap_before_next_post("first"));
   network_.set_connected(0, 1, false);
   post_message(10, "lost");
   if (is_rebooted) network_.cut_power(0);
   // A receiver that has seen the upgraded store would notice its new id.
-  network_.restart_node(1, load_format_1_store("receiver-"));
-  restore_store_files(network_, 0, load_format_1_store("sender-"));
+  network_.restart_node(1, load_released_store(1, "receiver-"));
+  restore_store_files(network_, 0, load_released_store(1, "sender-"));
   EXPECT_TRUE(has_gap_before_next_post("lost"));
 }
 

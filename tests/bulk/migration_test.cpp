@@ -8,11 +8,21 @@
 //   105    in a later run: expired in an outage that still lasts, and retried
 //   106    expired in that outage
 //   107    stored, with the key "stored"; only the sender's log holds it
+//
+// Commit ba2e32f wrote the two stores in format_3 in the same way:
+//
+//   101    acknowledged, with the key "acknowledged"
+//   102    expired
+//   103    expired, retried and delivered
+//   104    expired and purged, with the key "purged"
+//   40000  delivered, partly in the payload files
+//   105    acknowledged out of order, which only the receiver records
+//   107    after a power loss: stored, with the key "stored"; only the sender's log holds it
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "bulk/schema.hpp"
-#include "format_1_store.hpp"
+#include "released_store.hpp"
 #include "transfer_fixture.hpp"
 
 namespace kestrel {
@@ -22,11 +32,12 @@ using testing::ElementsAre;
 
 class UpgradedPair : public BulkTransferTest {
  public:
-  UpgradedPair() {
+  explicit UpgradedPair(int format = 1) {
     for (const std::size_t node : {0, 1}) {
       network_.cut_power(node);
-      network_.get_node(node).wall_offset = 1300s;  // A minute after the last commit.
-      network_.restart_node(node, load_format_1_store(node == 0 ? "sender-" : "receiver-"));
+      // A minute after the last commit.
+      network_.get_node(node).wall_offset = format == 1 ? 1300s : 500'000h + 700s;
+      network_.restart_node(node, load_released_store(format, node == 0 ? "sender-" : "receiver-"));
     }
     network_.set_connected(0, 1, false);
   }
@@ -45,7 +56,7 @@ class UpgradedPair : public BulkTransferTest {
     return operation_count >= operation_number;
   }
 
-  void check_contents() {
+  void check_format_1_contents() {
     network_.run_for(1s, 100ms);
     EXPECT_EQ(get_status(0).usage, (BulkUsage{.stored = {2, 212}, .delivered = {2, 40'103}, .expired = {2, 208}}));
     EXPECT_EQ(get_status(1).usage, (BulkUsage{.inbox = {2, 40'103}}));
@@ -59,6 +70,30 @@ class UpgradedPair : public BulkTransferTest {
     EXPECT_EQ(retry_messages(), 2);
     post_message(70'000);
     EXPECT_THAT(consume_sizes(), ElementsAre(102, 106, 70'000));
+    check_empty_stores();
+  }
+
+  void check_format_3_contents() {
+    network_.run_for(1s, 100ms);
+    EXPECT_EQ(get_status(0).usage, (BulkUsage{.stored = {1, 107}, .delivered = {3, 40'208}, .expired = {1, 102}}));
+    EXPECT_EQ(get_status(1).usage, (BulkUsage{.inbox = {2, 40'103}}));
+    const PostReceipt stored_receipt = try_post(107, "log", "stored").value();
+    EXPECT_TRUE(stored_receipt.is_duplicate);
+    EXPECT_NEAR(to_seconds(get_info(stored_receipt.id).remaining_lifetime), 538, 2);
+    EXPECT_TRUE(get_info(try_post(101, "log", "acknowledged").value().id).is_acknowledged);
+
+    network_.set_connected(0, 1, true);
+    network_.run_for(3s, 100ms);
+    EXPECT_EQ(get_status(0).usage.delivered, (MessageTotals{3, 40'210}));
+    EXPECT_EQ(read_inbox().value().expired_count, 3);
+    EXPECT_THAT(consume_sizes(), ElementsAre(103, 40'000, 107));
+    EXPECT_EQ(retry_messages(), 1);
+    EXPECT_TRUE(try_post(104, "log", "purged")->is_duplicate);
+    EXPECT_THAT(consume_sizes(), ElementsAre(102, 104));
+    check_empty_stores();
+  }
+
+  void check_empty_stores() {
     network_.run_for(1s, 100ms);
     for (const std::size_t node : {0, 1}) {
       EXPECT_EQ(get_status(node).used_bytes, 0);
@@ -108,13 +143,13 @@ class UpgradedPair : public BulkTransferTest {
 };
 
 TEST(BulkMigrationTest, KeepsEveryMessageAndKeyAfterACrashAtAnyStep) {
-  for (const std::size_t node : {0, 1}) {
+  for (const auto& [format, node] : {std::pair(1, 0U), {1, 1}, {3, 0}, {3, 1}}) {
     std::size_t operation_number = 0;
     for (bool has_crashed = true; has_crashed && !HasFailure();) {
-      SCOPED_TRACE(fmt::format("node {}, operation {}", node, ++operation_number));
-      UpgradedPair pair;
+      SCOPED_TRACE(fmt::format("format {}, node {}, operation {}", format, node, ++operation_number));
+      UpgradedPair pair(format);
       has_crashed = pair.crash_during_first_start(node, operation_number);
-      pair.check_contents();
+      format == 1 ? pair.check_format_1_contents() : pair.check_format_3_contents();
     }
     EXPECT_GT(operation_number, 20);
   }
@@ -126,7 +161,7 @@ TEST(BulkMigrationTest, ConsumedWatermarkWaitsUntilTheReceiverHasSeenIt) {
 
 TEST(BulkMigrationTest, NeedsNoSpaceForEachMessage) {
   MemoryVolume volume;
-  volume.restore_snapshot(load_format_1_store("sender-"));
+  volume.restore_snapshot(load_released_store(1, "sender-"));
   Database(kDatabaseName, volume.get_vfs_name(StoreAccess::kReadWrite))
       .execute_script(
           "PRAGMA locking_mode = EXCLUSIVE;"
@@ -141,6 +176,9 @@ TEST(BulkMigrationTest, SenderWithoutSpaceToMigrateStillDelivers) {
   UpgradedPair pair;
   pair.fill_sender_disk();
   EXPECT_THAT(pair.consume_sizes(), ElementsAre(103, 40'000, 105, 107));
+  UpgradedPair format_3_pair(3);
+  format_3_pair.fill_sender_disk();
+  EXPECT_THAT(format_3_pair.consume_sizes(), ElementsAre(103, 40'000, 107));
 }
 
 }  // namespace

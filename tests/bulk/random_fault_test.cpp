@@ -235,5 +235,13 @@ TEST(BulkRandomFaultTest, DeliversEveryConfirmedMessageOnceAndInOrder) { run_see
 
 TEST(BulkRandomFaultTest, AlsoWithBitFlipsOutboxPurgesCleanRebootsAndThousandsOfStreams) { run_seeds(true); }
 
+TEST(BulkRandomFaultTest, RepeatIsMarkedAfterTheReplyOfAStoreWithoutAnId) {
+  EXPECT_THAT(FaultSimulation(401'171, false).run_simulation(), testing::IsEmpty());
+}
+
+TEST(BulkRandomFaultTest, RepairPassesTheMarksOfADamagedMessageToALaterEpoch) {
+  EXPECT_THAT(FaultSimulation(400'011, true).run_simulation(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace kestrel

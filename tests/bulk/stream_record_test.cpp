@@ -136,6 +136,55 @@ TEST_F(BulkStreamRecordTest, GapIsMarkedOnlyAfterALossHoweverManyStreamsThereAre
   }
 }
 
+TEST_F(BulkStreamRecordTest, GapSurvivesTheEvictionOfItsEpochAtTheLimit) {
+  post_message(10);
+  network_.run_for(1s, 100ms);
+  consume_inbox();
+  network_.run_for(1s, 100ms);
+  network_.set_connected(0, 1, false);
+  const MemoryVolume::Snapshot backup = get_volume(0).take_snapshot();
+  post_message(20);
+  network_.restart_node(0, backup);
+  ASSERT_EQ(purge_messages(0, {.id = post_message(30)}), 1);
+  post_to_streams(0, 1023);
+  post_message(40);
+  network_.set_connected(0, 1, true);
+  network_.run_for(3s, 100ms);
+  const InboxMessage message = read_inbox().value();
+  EXPECT_TRUE(message.follows_gap);
+  EXPECT_EQ(message.expired_count, 1);
+  consume_inbox();
+  network_.run_for(1s, 100ms);
+  network_.restart_node(0);
+  post_message(50);
+  network_.run_for(3s, 100ms);
+  EXPECT_FALSE(read_inbox().value().follows_gap);
+}
+
+TEST_F(BulkStreamRecordTest, WipedReceiverReportsEachEpochsMarksAtItsOwnPosition) {
+  network_.restart_node(0, {});
+  network_.run_for(1s, 100ms);
+  network_.restart_node(0, {});
+  post_message(10);
+  network_.run_for(2s, 100ms);
+  ASSERT_TRUE(read_inbox().value().follows_gap);
+  network_.set_connected(0, 1, false);
+  network_.restart_node(0);
+  ASSERT_EQ(purge_messages(0, {.id = post_message(20)}), 1);
+  post_message(30);
+  network_.set_connected(0, 1, true);
+  network_.run_for(3s, 100ms);
+
+  network_.restart_node(1, {});
+  network_.run_for(3s, 100ms);
+  const InboxMessage first = read_inbox().value();
+  EXPECT_TRUE(first.follows_gap);
+  EXPECT_EQ(first.expired_count, 0);
+  ASSERT_TRUE(network_.get_core(1).acknowledge_message({"node-0", "log"}, first.id, network_.get_time(1)));
+  EXPECT_FALSE(read_inbox().value().follows_gap);
+  EXPECT_EQ(read_inbox().value().expired_count, 1);
+}
+
 TEST_F(BulkStreamRecordTest, ThousandsOfExpiredStreamsBlockNothingAndKeepTheirCounts) {
   constexpr int kStreamsPerRound = 900;
   for (int round = 0; round < 3; ++round) {

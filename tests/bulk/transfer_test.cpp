@@ -381,7 +381,7 @@ TEST_F(BulkTransferTest, LeavesAStoreOfANewerFormatInPlace) {
   auto snapshot = get_volume(0).take_snapshot();
   constexpr std::size_t kUserVersionOffset = 63;
   // Version 2 was never released.
-  for (const std::uint8_t version : {2, 4}) {
+  for (const std::uint8_t version : {2, 5}) {
     snapshot.at("store.db").at(kUserVersionOffset) = version;
     network_.restart_node(0, snapshot);
     EXPECT_THAT(try_post(10).error().message, HasSubstr(fmt::format("format version {}", version)));

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Promise: a command is never late.
+"""Promise: a command is never late, unless the host stalls in its write, and the status then says so.
 
 The receiving daemon stalls for 200 ms after its last check of a deadline, inside the write to the tunnel device. The
 control has no stall.
@@ -23,9 +23,13 @@ def check_ages():
         flow = Flow("command", *network.nodes)
         time.sleep(8)
         stop_flows([flow])
+        status = network.nodes[1].get_status()
     assert flow.ages_ms, "no command was delivered"
     late_count = sum(age > 100 for age in flow.ages_ms.values())
-    return [f"{late_count} of {len(flow.ages_ms)} commands were late"] * (late_count > 0)
+    assert IS_CONTROL or late_count > 0, "no stall made a command late"
+    count, state = status.get("possibly_late_packets", 0), status["promises"][1]["state"]
+    is_true = count >= late_count and state == ("enforced" if IS_CONTROL else "warning")
+    return [] if is_true else [f"{late_count} commands were late, the status counts {count}, and P2 is {state}"]
 
 
 run_test(check_ages)

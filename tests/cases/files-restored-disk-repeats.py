@@ -30,7 +30,8 @@ def test_restored_disk():
         run_command("cp", image, old_image)
         run_command("mount", "-o", "loop", image, outbox)
         sender.start_daemon()
-        wait_until(lambda: len(list_files(inbox)) == FILE_COUNT and not list_files(outbox), 20, "delivery")
+        wait_until(lambda: len(list_files(inbox)) == FILE_COUNT and not any(outbox.glob("*.log")), 20, "delivery")
+        subprocess.run(wait_command, check=True)
         sender.kill_daemon()
         run_command("umount", outbox)
 

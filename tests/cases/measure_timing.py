@@ -28,7 +28,6 @@ class Case:
     events: list = dataclasses.field(default_factory=list)
     jitter_ms: float = 2
     loss: float = 0
-    node_options: dict = dataclasses.field(default_factory=dict)
     has_satellite: bool = False
 
 
@@ -53,7 +52,6 @@ CASES = {
     "symmetric_30_spike": Case(30, 30, build_spikes(120)),
     **{f"up_{up}_down_15_spike": Case(up, 15, build_spikes(120)) for up in (30, 45, 55, 60, 75, 90, 110)},
     "up_55_down_5_spike": Case(55, 5, build_spikes(120)),
-    "up_55_down_15_spike_no_assumption": Case(55, 15, build_spikes(120), node_options={"min_delay_fraction": 0}),
     **{f"round_trip_{value}": Case(value / 2, value / 2) for value in (100, 120, 130, 140, 160, 200, 300, 400, 600)},
     **{
         f"round_trip_{value}_jitter_15": Case(value / 2, value / 2, jitter_ms=15, loss=0.02)
@@ -119,7 +117,6 @@ def measure_cases(names):
             directions = {"up": (drone, post), "down": (post, drone)}
             pairs.append(directions)
             for direction, (source, destination) in directions.items():
-                source.node_options.update(case.node_options)
                 delay_ms = case.up_ms if direction == "up" else case.down_ms
                 fleet.set_direction(
                     "lte",

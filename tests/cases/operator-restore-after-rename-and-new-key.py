@@ -3,8 +3,8 @@
 key changes", and a restored sender loses only messages that are newer than the copy.
 
 Fault: the post is backed up with orders for engine-7, which is out of range. The peer is renamed, and later gets a new
-key, and the orders follow both changes. The post is then restored. The orders are never sent and cannot be moved to
-the peer. --control leaves out the new key.
+key, and the orders follow both changes. The post is then restored. Nothing connects the orders with the peer, so an
+alert must name the command that delivers them. --control leaves out the new key.
 """
 
 import shutil
@@ -42,6 +42,10 @@ def run_scenario():
     post.stop_daemon()
     copy_store(post.directory / "backup", post.state_directory / "bulk")
     start_hosts(post, engine)
+    if not IS_CONTROL:
+        if "kestrel bulk redirect" not in post.run_cli("status", "--json").stdout:
+            return ["no alert names `kestrel bulk redirect`"]
+        require(post.run_cli("bulk", "redirect", "engine-7", "engine-17").returncode == 0, "the redirect")
     received_ids = [message[0] for message in engine.drain_inbox("post-1", "orders", 4)]
     wait_status = post.run_cli("wait", "engine-17", "--bulk", "--timeout", "5").returncode
     print(f"wait engine-17 --bulk: {wait_status}; doctor: {post.run_doctor()}\n{post.run_cli('bulk', 'list').stdout}")

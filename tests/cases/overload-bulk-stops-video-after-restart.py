@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """An upload that starts just after the sender's restart can stop a 1.3 Mbit/s video stream for seconds.
 
-The links are those of record_cluster.py. It is a race, so the sender restarts RESTART_COUNT times. --control posts
-nothing.
+It is a race, so the sender restarts RESTART_COUNT times. --control posts nothing.
 """
 
 import collections
@@ -15,8 +14,12 @@ import time
 
 from lib.datagrams import DatagramRecorder, Flow, load_datagrams, summarize_flow
 from lib.harness import Fleet, run_test
-from record_cluster import MEDIA
 
+MEDIA = {
+    "mesh": {"delay_ms": 20, "rate_kbit": 50000},
+    "lte": {"delay_ms": 35, "jitter_ms": 10, "rate_kbit": 20000},
+    "sat": {"delay_ms": 300, "rate_kbit": 2000},
+}
 RESTART_COUNT = int(os.environ.get("RESTART_COUNT", 36))
 
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""After a power loss of the receiver, delivered messages cannot be read while their sender is away.
+"""After a power loss of the receiver, a read must say that it withholds messages whose sender is away.
 
---control stops the daemon cleanly before the reboot.
+With allow_repeats=true it must return them as possible repeats. --control stops the daemon cleanly before the reboot,
+and a plain read must then return them.
 """
 
 from lib.harness import run_test, start_pair, wait_until
@@ -21,8 +22,16 @@ def test_power_loss():
         else:
             receiver.kill_daemon()
         assert receiver.start_daemon(is_new_boot=True)
-        is_read = receiver.drain_inbox(sender, "log", timeout_s=READ_TIMEOUT_S)
-        return [] if is_read else [f"the delivered message was not returned within {READ_TIMEOUT_S} s"]
+        path = "/v1/inbox/sender/log"
+        status, headers, _ = receiver.send_request(
+            "GET", f"{path}?timeout_ms={READ_TIMEOUT_S * 1000}", timeout_s=READ_TIMEOUT_S + 5
+        )
+        if not IS_CONTROL:
+            if status != 204 or "Kestrel-Inbox-Closed" not in headers:
+                return [f"the read got {status} with the headers {headers}, expected 204 with Kestrel-Inbox-Closed"]
+            status, headers, _ = receiver.send_request("GET", f"{path}?allow_repeats=true")
+        is_marked = status == 200 and "Kestrel-Possible-Repeat" in headers
+        return [] if is_marked else [f"the read got {status} with the headers {headers}, expected a possible repeat"]
 
 
 run_test(test_power_loss)

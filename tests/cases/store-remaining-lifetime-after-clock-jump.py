@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""remaining_lifetime_ms must be the time for which a message can still be delivered.
+"""remaining_lifetime_ms must be the time for which a message can still be delivered, or be marked as unverified.
 
-The sender reboots out of range, and its wall clock jumps ahead by half a lifetime. --control leaves out the jump.
+The sender reboots out of range, and its wall clock jumps ahead by half a lifetime. --control restarts the daemon within
+the same boot, so the figure must be right and unmarked.
 """
 
 import time
@@ -20,12 +21,13 @@ def check_remaining_lifetime():
         fleet.set_link("mesh", sender, receiver, is_cut=True)
         message_id, post_time = post_confirmed(sender, receiver, "orders", b"drop water"), time.monotonic()
         assert stop_daemon(sender) == 0
-        sender.set_wall_clock_offset(0 if IS_CONTROL else LIFETIME_S // 2)
-        assert sender.start_daemon(is_new_boot=True)
-        remaining_s = sender.get_message_state(receiver, "orders", message_id)["remaining_lifetime_ms"] / 1000
+        sender.set_wall_clock_offset(LIFETIME_S // 2)
+        assert sender.start_daemon(is_new_boot=not IS_CONTROL)
+        state = sender.get_message_state(receiver, "orders", message_id)
+        remaining_s = state["remaining_lifetime_ms"] / 1000
         expected_s = LIFETIME_S - (time.monotonic() - post_time)
         is_wrong = abs(remaining_s - expected_s) > TOLERANCE_S
-        return [f"the remaining lifetime is {remaining_s:.0f} s, expected {expected_s:.0f} s"] * is_wrong
+        return [f"the state is {state}, and {expected_s:.0f} s remain"] * (is_wrong != state.get("lifetime_unverified"))
 
 
 run_test(check_remaining_lifetime)

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""A message that the reader has acknowledged must not be returned again without Kestrel-Possible-Repeat.
+"""A message that the reader has acknowledged must not be returned again without a mark.
 
-Both nodes are wiped across a reboot, with no contact in between. The client repeats its post with the same idempotency
-key. --control leaves the sender's disk in place.
+Both nodes are wiped across a reboot, with no contact in between, so they equal a new pair. The client repeats its post
+with the same idempotency key, and Kestrel-Stream-Start must tell the reader that the earlier keys are unknown.
+--control leaves the sender's disk in place, so a repeat needs Kestrel-Possible-Repeat.
 """
 
 from lib.harness import run_test, start_pair
@@ -24,7 +25,7 @@ def check_repeat():
         return [
             f"the acknowledged message was returned again with the headers {headers}"
             for _, _, headers in receiver.drain_inbox(sender, "orders", timeout_s=4)
-            if "Kestrel-Possible-Repeat" not in headers
+            if ("Kestrel-Possible-Repeat" if IS_CONTROL else "Kestrel-Stream-Start") not in headers
         ]
 
 

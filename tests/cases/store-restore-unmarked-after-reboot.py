@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """After the sender returns with an old copy of its disk, the next message must mark the gap of one that was never sent.
 
---control restores the copy without a reboot.
+An image of the disk cannot be told from a power loss, so the mark is Kestrel-Gap-Unverified. --control restores the
+copy without a reboot, which proves the loss, so the mark is Kestrel-Gap.
 """
 
 from lib.harness import run_test, start_pair
@@ -22,7 +23,8 @@ def test_gap_mark():
         sender.wait_for_peer(receiver)
         post_confirmed(sender, receiver, "logs", b"next")
         [(_, _, headers)] = receiver.drain_inbox(sender, "logs", timeout_s=3)
-        return [] if "Kestrel-Gap" in headers else ["the message after a lost one has no Kestrel-Gap"]
+        expected = "Kestrel-Gap" if IS_CONTROL else "Kestrel-Gap-Unverified"
+        return [] if expected in headers else [f"the message after a lost one has no {expected}"]
 
 
 run_test(test_gap_mark)

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""A message must not be delivered after its lifetime because the sender's wall clock missed the time without power.
+"""A message that arrives after its lifetime, because the sender's wall clock missed the time without power, must have
+Kestrel-Age-Unverified.
 
 Both nodes are off for two lifetimes. The sender boots with the time of its shutdown, and its clock is never set.
---control boots it with the correct time.
+--control boots it with the correct time, and it must then expire.
 """
 
 import time
@@ -26,8 +27,11 @@ def check_lifetime():
         fleet.set_link("mesh", sender, receiver, is_cut=False)
         assert all(node.start_daemon(is_new_boot=True) for node in (sender, receiver))
         sender.wait_for_peer(receiver)
-        is_read = bool(receiver.drain_inbox(sender, "orders", timeout_s=3))
-        return [f"with lifetime_s = {LIFETIME_S}, the message arrived after over {DOWNTIME_S} s"] * is_read
+        return [
+            f"with lifetime_s = {LIFETIME_S}, the message arrived after over {DOWNTIME_S} s with the headers {headers}"
+            for _, _, headers in receiver.drain_inbox(sender, "orders", timeout_s=3)
+            if IS_CONTROL or "Kestrel-Age-Unverified" not in headers
+        ]
 
 
 run_test(check_lifetime)

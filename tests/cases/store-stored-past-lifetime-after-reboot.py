@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""After a reboot of its sender, a message whose lifetime has ended must be `expired`, so that an operator can retry
-it.
+"""After a reboot of its sender, a message past its lifetime may read `stored` only with `lifetime_unverified`.
 
-All clocks are correct. The sender is off for two lifetimes, and its peer is out of range when it returns. The
-operator runs a retry, and the peer comes into range a second later. --control restarts the daemon within the same
-boot.
+All clocks are correct. The sender is off for two lifetimes, and its peer is out of range when it returns. Once the peer
+has answered, the message must be `expired` without the mark, and a retry must deliver it. --control restarts the daemon
+within the same boot, so it must be `expired` at once.
 """
 
 import time
@@ -21,25 +20,24 @@ def check_state():
         post_confirmed(sender, receiver, "orders", b"first")
         assert receiver.drain_inbox(sender, "orders", timeout_s=1), "the first message did not arrive"
         fleet.set_link("mesh", sender, receiver, is_cut=True)
-        message_id, post_time = post_confirmed(sender, receiver, "orders", b"drop water"), time.monotonic()
+        message_id = post_confirmed(sender, receiver, "orders", b"drop water")
         assert stop_daemon(sender) == 0
         time.sleep(DOWNTIME_S)
         assert sender.start_daemon(is_new_boot=not IS_CONTROL)
-        state, age_s = sender.get_message_state(receiver, "orders", message_id), time.monotonic() - post_time
-        retry_count = sender.request_json("POST", "/v1/bulk/retry")[1]["count"]
-        time.sleep(1)
+
+        def get_state():
+            state = sender.get_message_state(receiver, "orders", message_id)
+            return state["state"], state.get("lifetime_unverified")
+
+        first_state = get_state()
         fleet.set_link("mesh", sender, receiver, is_cut=False)
         sender.wait_for_peer(receiver)
-        read_count = len(receiver.drain_inbox(sender, "orders", timeout_s=3))
-        final_state = sender.get_message_state(receiver, "orders", message_id)["state"]
-        if state["state"] == "expired" and read_count == 1:
-            return []
-        return [
-            f"{age_s:.0f} s after its post, with lifetime_s = {LIFETIME_S}, the message is {state['state']} with "
-            f"remaining_lifetime_ms = {state['remaining_lifetime_ms']}; the retry "
-            f"took {retry_count} messages; after contact "
-            f"{read_count} arrived, and it is {final_state}"
-        ]
+        early_count = len(receiver.drain_inbox(sender, "orders", timeout_s=3))
+        second_state = get_state()
+        sender.request_json("POST", "/v1/bulk/retry")
+        result = (first_state, early_count, second_state, len(receiver.drain_inbox(sender, "orders", timeout_s=3)))
+        expected = (("expired", False) if IS_CONTROL else ("stored", True), 0, ("expired", False), 1)
+        return [f"the states and the counts of read messages are {result}, expected {expected}"] * (result != expected)
 
 
 run_test(check_state)

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""may_have_arrived must clear once the peer answers, for a message that was never sent to any earlier boot of that
-peer.
+"""may_have_arrived must stay set exactly if neither node can rule out the arrival.
 
-The receiver reboots out of range before the post. The sender reboots, and the message expires before
-their next contact. --control leaves out the reboot after the post.
+The receiver reboots out of range before the post. The sender reboots, and the message expires before their next
+contact. An earlier boot of the sender may have sent it to an earlier disk of the receiver, so the flag must stay.
+--control leaves out the reboot after the post, so the flag must clear.
 """
 
 import time
@@ -29,7 +29,7 @@ def check_state():
         post_confirmed(sender, receiver, "orders", b"next")
         assert [payload for _, payload, _ in receiver.drain_inbox(sender, "orders", timeout_s=4)] == [b"next"]
         state = sender.get_message_state(receiver, "orders", message_id)
-        return [f"after the peer's answer, the state is {state}"] * state["may_have_arrived"]
+        return [f"after the peer's answer, the state is {state}"] * (state["may_have_arrived"] == IS_CONTROL)
 
 
 run_test(check_state)

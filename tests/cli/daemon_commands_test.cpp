@@ -49,6 +49,23 @@ TEST_F(DaemonCommandTest, StatusOfOnePeerGivesReasons) {
   EXPECT_EQ(run_command({"status", "absent"}).error, "no peer is named \"absent\"\n");
 }
 
+TEST_F(DaemonCommandTest, EventsAreSelectedByAgeAndPrintedAsText) {
+  const EventTime now = read_event_time();
+  node.get_event_log().add_event({.time = now - 25h, .message = "old\x1b[2J"});
+  node.get_event_log().add_event(
+      {now - 80min, EventKind::kCleared, Topic::kPeer, "lost", Severity::kFailing, {"a", "b"}, {}, 16s});
+  const std::string text = run_command({"events"}).output;
+  EXPECT_THAT(
+      text, ContainsRegex("daemon +old[^\n]*\n[-0-9]{10} [:0-9]{8} [-+][0-9]{4} +ended +a, b: lost .lasted 16 s.\n$"));
+  EXPECT_THAT(text, testing::Not(HasSubstr("\x1b")));
+  for (const auto& [since, count] : {std::pair{"90s", 0}, {"1h", 0}, {"1h30m", 1}, {"1d", 1}, {"36500d", 2}}) {
+    EXPECT_EQ(std::ranges::count(run_command({"events", "--since", since, "--json"}).output, '\n'), count) << since;
+  }
+  for (const char* since : {"", "5", "h", "-1h", "1.5h", "1h ", "1w", "36501d", "99999999999999999999s"}) {
+    EXPECT_EQ(run_command({"events", "--since", since}).exit_status, 2) << since;
+  }
+}
+
 TEST_F(DaemonCommandTest, ControlCharactersNeverReachTerminal) {
   const std::string text = "a\x1b]0;title\x07\xc2\x9b\xff";
   node.modify_status([&](EngineStatus& engine) {
@@ -120,6 +137,17 @@ TEST_F(DaemonCommandTest, PurgeNeedsForceForUnexpiredMessages) {
   EXPECT_THAT(run_command({"bulk", "purge", "--inbox", "--force"}).error, HasSubstr("--state any"));
   EXPECT_EQ(run_command({"bulk", "purge", "drone-1", "--state", "stored", "--force", "--json"}).output,
             "{\"count\":1}\n");
+}
+
+TEST_F(DaemonCommandTest, RedirectGivesTheMessagesOfARemovedPeerToAnother) {
+  send_request("POST", "/v1/outbox/drone-1/logs", "text");
+  EXPECT_THAT(run_command({"bulk", "redirect", "drone-1", "drone-1"}).error, HasSubstr("remove it first"));
+  bulk->update_settings({}, {{PeerId{9}, "drone-9", Key{9}}});
+  EXPECT_THAT(run_command({"completion", "--words", "--", "kestrel", "bulk", "redirect"}).output, HasSubstr("drone-1"));
+  EXPECT_THAT(run_command({"bulk", "redirect", "drone-1", "absent"}).error, HasSubstr("no peer is named"));
+  EXPECT_THAT(run_command({"bulk", "redirect", "drone-1", ""}).error, HasSubstr("required"));
+  EXPECT_THAT(run_command({"bulk", "redirect", "drone-1", "drone-9"}).output, HasSubstr("1 message redirected"));
+  EXPECT_THAT(run_command({"bulk", "list"}).output, ContainsRegex("drone-9 +logs +1 .4 B."));
 }
 
 TEST_F(DaemonCommandTest, DoctorGivesRemedyForEachProblem) {
@@ -239,7 +267,7 @@ TEST_F(DaemonCommandTest, BashCompletesCommandsOptionsAndQuotedPeers) {
     return run_external_program(words).output;
   };
   EXPECT_EQ(complete_words({"p"}), "ping pubkey\n");
-  EXPECT_EQ(complete_words({"bulk", ""}), "list retry purge\n");
+  EXPECT_EQ(complete_words({"bulk", ""}), "list retry purge redirect\n");
   EXPECT_EQ(complete_words({"status", "--w"}), "--watch\n");
   EXPECT_EQ(complete_words({"ping", "--class", "v"}), "voice video\n");
   EXPECT_EQ(complete_words({"ping", "drone-1", "--link", "s"}), "satellite\n");
@@ -251,7 +279,7 @@ TEST_F(DaemonCommandTest, ZshPassesCandidatesToCompadd) {
   const std::string script = "compdef() {}\ncompadd() { print -r -- ${(P)2} }\n" +
                              run_kestrel({"completion", "zsh"}).output + "words=($1 bulk ''); CURRENT=3; _kestrel";
   const ProgramResult result = run_external_program({"zsh", "-fc", script, "zsh", KESTREL_PROGRAM});
-  EXPECT_EQ(result.output, "list retry purge\n") << result.error;
+  EXPECT_EQ(result.output, "list retry purge redirect\n") << result.error;
 }
 
 }  // namespace

@@ -58,6 +58,12 @@ TEST_F(ConfigTest, AppliesDefaults) {
   EXPECT_TRUE(config.outbox_directory.empty());
 }
 
+TEST_F(ConfigTest, NodeWithADashboardConnectsToEveryIdlePeer) {
+  EXPECT_EQ(load_after_node(kUdpLink).value().engine.idle_peer_count, 64U);
+  EXPECT_GE(load_after_node(fmt::format("dashboard = '127.0.0.1:7471'\n{}", kUdpLink)).value().engine.idle_peer_count,
+            100'000U);
+}
+
 TEST_F(ConfigTest, ReadsEveryKey) {
   const Config config = load_text(fmt::format(R"(
     [node]
@@ -71,9 +77,9 @@ TEST_F(ConfigTest, ReadsEveryKey) {
     dashboard = "[::1]:7471"
     relay = false
     groups = "239.2.3.1"
-    min_delay_fraction = 0
     clock_error_ms = 2
     rekey_interval_s = 30
+    idle_peers = 100
     congestion_control = false
     [[link]]
     name = "lte"
@@ -82,6 +88,7 @@ TEST_F(ConfigTest, ReadsEveryKey) {
     port = 9000
     gateway = "100.64.0.1"
     broadcast = "100.64.0.255"
+    shared = false
     rate_kbit = 2000.5
     metered = true
     [[link]]
@@ -133,6 +140,7 @@ TEST_F(ConfigTest, ReadsEveryKey) {
                                      parse_endpoint("[::1]:7471")}));
   const EngineSettings& engine = config.engine;
   EXPECT_EQ(engine.name, "Löschzug 7");
+  EXPECT_EQ(engine.idle_peer_count, 100U);
   EXPECT_FALSE(engine.relays_traffic || engine.controls_congestion);
   EXPECT_EQ(engine.rekey_interval, 30s);
   EXPECT_EQ(engine.clock_error, 2ms);
@@ -141,9 +149,12 @@ TEST_F(ConfigTest, ReadsEveryKey) {
       config.links,
       ElementsAre(LinkConfig{"lte", LinkType::kUdp, "wwan0", 9000, parse_address("100.64.0.1")},
                   LinkConfig{.name = "radio", .type = LinkType::kSerial, .device = "/dev/ttyUSB0", .baud = 57600}));
-  EXPECT_THAT(engine.links, ElementsAre(LinkSettings{"lte", LinkType::kUdp, 2000.5, true, false,
-                                                     parse_endpoint("100.64.0.255:9000"), "wwan0:9000"},
-                                        LinkSettings{"radio", LinkType::kSerial, 32, false, true}));
+  EXPECT_THAT(
+      engine.links,
+      ElementsAre(
+          LinkSettings{
+              "lte", LinkType::kUdp, 2000.5, true, false, parse_endpoint("100.64.0.255:9000"), false, {}, "wwan0:9000"},
+          LinkSettings{"radio", LinkType::kSerial, 32, false, true}));
   EXPECT_EQ(engine.peers[0], (PeerSettings{"post-1",
                                            *decode_key(make_key(1)),
                                            {*parse_prefix("10.99.0.1/32"), *parse_prefix("192.168.50.0/24")},
@@ -190,7 +201,8 @@ TEST_F(ConfigTest, ReportsLineKeyAndRemedy) {
       {"mtu = true", ":5: node.mtu: is a boolean"},
       {"relay = \"no\"", ":5: node.relay: is a string; write true or false"},
       {"clock_error_ms = 0", ":5: node.clock_error_ms: 0 is out of range"},
-      {"min_delay_fraction = nan", ":5: node.min_delay_fraction: nan is out of range"},
+      {"min_delay_fraction = 0", ":5: node.min_delay_fraction: unknown key"},
+      {"[bulk]\nlifetime_s = nan", ":6: bulk.lifetime_s: nan is out of range"},
       {"lan = \"kestrel0\"", ":5: node.lan: is the tunnel's own interface"},
       {"groups = [\n\"10.0.0.1\"]", ":6: node.groups: \"10.0.0.1\" is not a multicast address"},
       {"dashboard = \"7471\"", ":5: node.dashboard: "},

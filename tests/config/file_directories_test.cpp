@@ -29,5 +29,21 @@ TEST(FileDirectoriesTest, RefusesAnOverlapThroughASymbolicLink) {
   EXPECT_TRUE(load_with_outbox("data/outbox"));
 }
 
+TEST(FileDirectoriesTest, ReadsKeepSentSeconds) {
+  TemporaryDirectory directory;
+  std::filesystem::permissions(directory.write_file("private.key", encode_key({1})), std::filesystem::perms(0600));
+  const auto load_with_line = [&](std::string_view line) {
+    return load_config(directory.write_file(
+        "node.toml",
+        fmt::format("[node]\nname = \"a\"\nprivate_key_file = \"private.key\"\naddress = \"10.99.0.7/16\"\n"
+                    "[[link]]\nname = \"mesh\"\ntype = \"udp\"\n[bulk]\n{}\n",
+                    line)));
+  };
+  EXPECT_FALSE(load_with_line("").value().keep_sent_duration);
+  EXPECT_EQ(load_with_line("keep_sent_s = 0").value().keep_sent_duration, 0s);
+  EXPECT_EQ(load_with_line("keep_sent_s = 90").value().keep_sent_duration, 90s);
+  EXPECT_THAT(load_with_line("keep_sent_s = -1").error().message, testing::HasSubstr("bulk.keep_sent_s"));
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -39,6 +39,16 @@ TEST_P(MediumEstimatorTest, MeasuresAllSendersAndTiersWhileVideoWaits) {
   }
 }
 
+TEST_P(MediumEstimatorTest, OnWifiTheFirstFramesOfAnAggregateNeedNotWait) {
+  for (const bool is_local : {false, true}) {
+    std::vector<ArrivedFrame> pattern = {kQueuedVideo, kUnqueuedVideo, kOtherQueuedVideo, kUnqueuedVideo};
+    for (ArrivedFrame& frame : pattern) frame.is_local = is_local;
+    const auto saturations = receive_frames(pattern);
+    EXPECT_FALSE(saturations.empty());
+    for (const auto& saturation : saturations) EXPECT_EQ(saturation.is_general, is_local);
+  }
+}
+
 TEST_P(MediumEstimatorTest, OneSendersQueueIsNotGeneral) {
   const auto saturations = receive_frames({kQueuedVideo, kUnqueuedVideo, kUnqueuedVideo});
   EXPECT_FALSE(saturations.empty());

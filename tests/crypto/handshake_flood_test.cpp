@@ -46,6 +46,16 @@ TEST_F(HandshakeFloodTest, ReplaysFromAFewSourcesLeaveTheBudgetToOthers) {
   }
 }
 
+TEST_F(HandshakeFloodTest, AllPeersOfALargeGatewayConnectAtOnceFromUnknownSources) {
+  constexpr std::uint32_t kPeerCount = 1500;
+  for (std::uint32_t index = 0; index < kPeerCount; ++index) {
+    server_.table->add_peer(PeerId{100 + index}, derive_public_key(make_private_key(100 + index)));
+  }
+  for (std::uint32_t index = 0; index < kPeerCount; ++index) {
+    ASSERT_EQ(send_message(TestNode(100 + index, 2).get_initiation(), false, index, 1), Kind::kReply) << index;
+  }
+}
+
 // The data plane reads no frame during these key agreements.
 TEST_F(HandshakeFloodTest, ABurstFromManySourcesCausesFewKeyAgreements) {
   for (const Bytes& recorded : {TestNode(3, 2).get_initiation(), record_superseded_initiation()}) {

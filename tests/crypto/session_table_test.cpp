@@ -204,8 +204,8 @@ TEST_F(SessionTableTest, RejectsOtherVersionsAndOutOfRangeClocks) {
   };
   Bytes payload = encode_handshake_payload({});
   EXPECT_EQ(send_payload(payload).kind, Kind::kReply);
-  EXPECT_EQ(payload[0], 2);
-  for (const std::uint8_t version : {1, 3}) {
+  EXPECT_EQ(payload[0], 3);
+  for (const std::uint8_t version : {1, 2, 4}) {
     payload[0] = version;
     const HandshakeResult result = send_payload(payload);
     EXPECT_EQ(result.kind, Kind::kOtherVersion);
@@ -213,6 +213,35 @@ TEST_F(SessionTableTest, RejectsOtherVersionsAndOutOfRangeClocks) {
     EXPECT_TRUE(result.reply.empty());
   }
   EXPECT_EQ(send_payload(encode_handshake_payload({.clock = TimePoint::max()})).kind, Kind::kMalformed);
+}
+
+TEST_F(SessionTableTest, AnswersALaterReleaseWhoseRangeIncludesItsVersion) {
+  const auto send_range = [&](VersionRange versions) {
+    Bytes payload = encode_handshake_payload({.versions = versions, .features = {UINT64_MAX}});
+    ExtensionList unknown_extensions;
+    unknown_extensions.add_extension({ExtensionType{UINT16_MAX}, Bytes(600, 1)});
+    std::ranges::copy(unknown_extensions.get_bytes(), std::back_inserter(payload));
+    NoiseInitiator noise(to_bytes("kestrel"), KeyPair(make_private_key(1)), KeyPair(make_private_key(3)), server_key_);
+    const Bytes message = noise.write_initiation(payload).value();
+    return server_.handle_message(encode_handshake_message({kInitiationType, 0, message}, server_key_));
+  };
+  EXPECT_EQ(send_range({kProtocolVersion, kProtocolVersion + 2}).kind, Kind::kReply);
+  const HandshakeResult result = send_range({kProtocolVersion + 1, kProtocolVersion + 2});
+  EXPECT_EQ(result.kind, Kind::kOtherVersion);
+  EXPECT_EQ(result.protocol_version, kProtocolVersion + 1);
+  EXPECT_EQ(send_range({kProtocolVersion, kProtocolVersion - 1}).kind, Kind::kMalformed);
+}
+
+TEST_F(SessionTableTest, SessionHasOnlyTheFeaturesOfBothEnds) {
+  client_.table->set_features(kPeer, make_feature_set({Feature{7}, Feature{63}}));
+  server_.table->set_features(kPeer, make_feature_set({Feature{8}, Feature{63}}));
+  ASSERT_EQ(client_.handle_message(server_.handle_message(client_.get_initiation()).reply).kind, Kind::kEstablished);
+  ASSERT_TRUE(server_.receive_frame(client_.seal_frame()));
+  for (const Session* session : {client_.get_send_session(), server_.get_send_session()}) {
+    EXPECT_TRUE(session->has_feature(Feature{63}));
+    EXPECT_FALSE(session->has_feature(Feature{7}));
+    EXPECT_FALSE(session->has_feature(Feature{8}));
+  }
 }
 
 TEST_F(SessionTableTest, LowOrderPeerKeyYieldsNoInitiation) {

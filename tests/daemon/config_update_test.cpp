@@ -52,7 +52,21 @@ TEST_F(ResolveConfigTest, DefaultsToTheBroadcastAddressOfTheLinksSubnet) {
   config.engine.links = {{}, {.broadcast_endpoint = parse_endpoint("239.1.1.1:7")}, {}, {}};
   const std::vector<LinkSettings> links = resolve_config(config, {}).engine.links;
   EXPECT_EQ(links[0].broadcast_endpoint, parse_endpoint("10.4.7.255:9"));
-  for (const std::size_t index : {1, 2, 3}) EXPECT_EQ(links[index], config.engine.links[index]);
+  EXPECT_EQ(links[1].broadcast_endpoint, config.engine.links[1].broadcast_endpoint);
+  for (const std::size_t index : {0, 1, 3}) EXPECT_EQ(links[index].subnets, std::vector{*parse_prefix("10.4.4.0/22")});
+  EXPECT_EQ(links[2], config.engine.links[2]);
+  EXPECT_EQ(links[3].broadcast_endpoint, std::nullopt);
+}
+
+TEST_F(ResolveConfigTest, ThePrefixOfAPointToPointInterfaceIsNoSharedSubnet) {
+  run_command(
+      "set -e; ip tuntap add wwan mode tun; ip address add 100.64.0.2/10 dev wwan;"
+      "ip link add mesh type veth peer name far; ip address add fd00:1::2/64 dev mesh");
+  Config config{.links = {{.interface = "wwan"}, {.interface = "mesh"}}};
+  config.engine.links = {{}, {}};
+  const std::vector<LinkSettings> links = resolve_config(config, {}).engine.links;
+  EXPECT_TRUE(links[0].subnets.empty());
+  EXPECT_EQ(links[1].subnets, std::vector{*parse_prefix("fd00:1::/64")});
 }
 
 TEST_F(ResolveConfigTest, ResolvesAlternativeInterfaceNames) {

@@ -12,7 +12,10 @@
 #include "../platform/network_namespace.hpp"
 #include "../support/shard_count.hpp"
 #include "../support/temporary_directory.hpp"
+#include "config/text_file.hpp"
+#include "crypto/handshake_message.hpp"
 #include "crypto/keys.hpp"
+#include "daemon/endpoint_file.hpp"
 #include "platform/socket_options.hpp"
 
 namespace kestrel {
@@ -284,6 +287,25 @@ TEST_F(KestreldPairTest, KeepsTheOverlayOffTheDefaultRouteWhileKilled) {
   sender_.emplace(directory_ + "/1.toml", get_log_path());
   EXPECT_TRUE(wait_for_delivery(2));
   EXPECT_FALSE(received_values_.contains(99));
+}
+
+TEST_F(KestreldPairTest, RestartedNodeSendsAHandshakeToTheEndpointThatItLearned) {
+  run_command(fmt::format("sed -i '/^paths/d' {}/1.toml", directory_));
+  sender_.emplace(directory_ + "/1.toml", get_log_path());
+  ASSERT_TRUE(wait_for_delivery(2));
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(directory_ + "/1.state/endpoints"); }));
+  sender_->send_signal(SIGKILL);
+  sender_->wait_for_exit();
+  // The peer is replaced by a socket that sends nothing. It may have been on either of its two ports.
+  const auto endpoints = parse_endpoint_file(read_text_file(directory_ + "/1.state/endpoints").value());
+  receiver_.reset();
+  const FileDescriptor sender_namespace = open_current_namespace();
+  ASSERT_EQ(setns(receiver_namespace_.get_number(), CLONE_NEWNET), 0);
+  const TestSocket peer(format_endpoint(endpoints.at(0).endpoint));
+  ASSERT_EQ(setns(sender_namespace.get_number(), CLONE_NEWNET), 0);
+  sender_.emplace(directory_ + "/1.toml", get_log_path());
+  ASSERT_TRUE(sender_->wait_for_log("is ready"));
+  EXPECT_EQ(peer.receive_datagram().value().payload.at(0), kInitiationType);
 }
 
 TEST_F(KestreldPairTest, RestoresTheTunnelAfterAnotherProgramFlushesIt) {

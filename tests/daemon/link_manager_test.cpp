@@ -147,13 +147,35 @@ TEST_F(LinkManagerTest, RoutesEachLinkOfOneInterfaceThroughItsOwnGateway) {
   }
 }
 
+TEST_F(LinkManagerTest, UsesAGatewayOutsideTheSubnetsOfItsInterface) {
+  create_interface(1, 1500);
+  run_command("ip address add 10.2.0.2/32 dev lte0; ip address add fd00::2/128 dev lte0 nodad");
+  for (const auto& [prefix, destination] : {std::pair("10.64.64.", "198.51.100.1"), {"fd64::", "2001:db8::1"}}) {
+    const auto get_address = [base = prefix](int host) { return fmt::format("{}{}", base, host); };
+    const auto uses_gateway = [&, address = destination](std::uint16_t port, int host) {
+      return run_command(fmt::format("ip route get {} oif lte0 ipproto udp sport {} 2>&1 || true", address, port))
+                 .find("via " + get_address(host) + " ") != std::string::npos;
+    };
+    const LinkConfig lte{.name = "lte", .interface = "lte0", .port = 7470, .gateway = parse_address(get_address(1))};
+    set_links({lte});
+    ASSERT_TRUE(run_until([&] { return uses_gateway(7470, 1); }));
+    set_links({lte, {.name = "sat", .interface = "lte0", .port = 7471, .gateway = parse_address(get_address(3))}});
+    ASSERT_TRUE(run_until([&] { return uses_gateway(7470, 1) && uses_gateway(7471, 3); }));
+    run_command(fmt::format("ip address add {}/{} dev lte0", get_address(2), lte.gateway->is_ipv6 ? 64 : 24));
+    ASSERT_TRUE(run_until([] { return run_command("ip route show table all").find("onlink") == std::string::npos; }));
+    EXPECT_TRUE(uses_gateway(7470, 1) && uses_gateway(7471, 3));
+    set_links({});
+    EXPECT_THAT(run_command("ip route show table all"), Not(HasSubstr("via")));
+  }
+}
+
 TEST_F(LinkManagerTest, DisablesThePortRouteOfAKilledDaemon) {
   create_interface(1, 1500);
   run_command("ip route add default via 10.1.0.8");
   RouteSocket route_socket;
   for (const std::optional<IpAddress>& gateway : {parse_address("10.1.0.3"), std::optional<IpAddress>()}) {
     PortRoute leftover(route_socket, "lte0", 7470, *parse_address("10.1.0.1"));
-    ASSERT_TRUE(leftover.install_route(static_cast<int>(if_nametoindex("lte0"))));
+    ASSERT_TRUE(leftover.install_route(static_cast<int>(if_nametoindex("lte0")), {}));
     set_links({{.name = "lte", .interface = "lte0", .port = 7470, .gateway = gateway}});
     EXPECT_THAT(run_command("ip route get 198.51.100.1 oif lte0 ipproto udp sport 7470"), HasSubstr("via 10.1.0.8"));
   }

@@ -28,6 +28,7 @@ constexpr int kMesh = 1;
 constexpr int kWan = 2;
 constexpr int kLan = 3;
 constexpr int kPeerLan = 4;
+constexpr int kRemote = 77;
 constexpr int kOverlay = 99;
 
 class OverlayFilterTest : public NetworkNamespaceTest, public testing::WithParamInterface<bool> {
@@ -142,7 +143,6 @@ TEST_P(OverlayFilterTest, SendsNoOverlayAddressWithoutTheTunnelsRoutes) {
 }
 
 TEST_P(OverlayFilterTest, SendsNothingForTheTunnelsDefaultRouteWithoutItsInterface) {
-  constexpr int kRemote = 77;
   setns(other_namespace_.get_number(), CLONE_NEWNET);
   add_address("lo", get_address(kRemote, 2));
   setns(node_namespace_.get_number(), CLONE_NEWNET);
@@ -248,6 +248,70 @@ TEST_P(OverlayFilterTest, ReplacesAnotherTableOfItsName) {
   EXPECT_TRUE(is_blocked(2, kPeerLan, kMesh));
 }
 
+TEST_P(OverlayFilterTest, RestoresItsTableAfterAnyEdit) {
+  OverlayFilter filter;
+  ASSERT_TRUE(filter.update_rules(config_));
+  const std::string expected_rules = run_command("nft list ruleset");
+  const std::string set = GetParam() ? "overlay6" : "overlay4";
+  // TABLE stands for the table, and HANDLE for the first rule of the chain `prerouting`.
+  const std::vector<std::string> edits = {
+      "add table TABLE { flags dormant; }",
+      "flush set TABLE " + set,
+      fmt::format("delete element TABLE {} {{ {} }}", set, addresses_.get_prefix(kPeerLan)),
+      fmt::format("add element TABLE {} {{ {} }}", set, addresses_.get_prefix(kLan)),
+      "replace rule TABLE prerouting handle HANDLE accept",
+      "insert rule TABLE prerouting accept",
+      "add chain TABLE prerouting { policy drop; }",
+      "flush chain TABLE prerouting_link",
+      "flush table TABLE"};
+  for (const std::string& edit : edits) {
+    SCOPED_TRACE(edit);
+    filter.discard_notifications();
+    run_command(fmt::format(
+        "table='inet kestrel-overlay-kestrel0';"
+        "handle=$(nft --handle list chain $table prerouting | sed -n 's/.* accept # handle //p' | head -n 1);"
+        "echo '{}' | sed \"s/TABLE/$table/; s/HANDLE/$handle/\" | nft --file -",
+        edit));
+    ASSERT_NE(run_command("nft list ruleset"), expected_rules);
+    EXPECT_TRUE(wait_until_readable(filter.get_descriptor()));
+    ASSERT_TRUE(filter.update_rules(config_));
+    ASSERT_EQ(run_command("nft list ruleset"), expected_rules);
+    EXPECT_TRUE(is_blocked(2, kPeerLan, kMesh));
+  }
+}
+
+// Otherwise two daemons on one host would rewrite their tables in turn without end.
+TEST_P(OverlayFilterTest, DoesNotRewriteItsTableAfterAChangeToAnother) {
+  for (int index = 0; index < 3000; ++index) {
+    config_.engine.peers[0].allowed_ips.push_back(*parse_prefix(fmt::format("fc00:{}::/64", index)));
+  }
+  OverlayFilter filter;
+  ASSERT_TRUE(filter.update_rules(config_));
+  Config other_config = config_;
+  other_config.node.interface = "kestrel1";
+  ASSERT_TRUE(OverlayFilter().update_rules(other_config));
+  filter.discard_notifications();
+  ASSERT_TRUE(filter.update_rules(config_));
+  EXPECT_FALSE(wait_until_readable(filter.get_descriptor(), 0ms));
+}
+
+TEST_P(OverlayFilterTest, ForwardsForTheSubnetThatADhcpClientHasRoutedButNotForItsOtherRoutes) {
+  config_.links = {{}};
+  run_command(
+      fmt::format("set -e; ip address delete {0} dev wan0; ip address add {0} dev wan0 noprefixroute;"
+                  "ip route add {1} dev wan0 proto dhcp; ip route add {2} dev wan0 proto dhcp;"
+                  "ip route replace default via {3} proto dhcp",
+                  addresses_.get_prefix(kWan, 1), addresses_.get_prefix(kWan), addresses_.get_prefix(kRemote),
+                  get_address(kWan, 2)));
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  add_address("lo", get_address(kPeerLan, 1));  // The node stands in for the peer's LAN, to which it would forward.
+  setns(other_namespace_.get_number(), CLONE_NEWNET);
+  add_address("lo", get_address(kRemote, 2));
+  run_command(fmt::format("ip route add {} via {}", get_address(kPeerLan, 1), get_address(kWan, 1)));
+  EXPECT_TRUE(is_delivered(2, kWan, kPeerLan));
+  EXPECT_TRUE(is_blocked(2, kRemote, kPeerLan));
+}
+
 TEST_P(OverlayFilterTest, OnlyAPreferredRouteExemptsANetwork) {
   config_.engine.peers[0].allowed_ips[0] = config_.node.addresses[0];
   const std::string route =
@@ -296,7 +360,6 @@ TEST_P(OverlayFilterTest, ALinkWithoutAnInterfaceForwardsOnlyForTheNetworkOfAMul
 }
 
 TEST_P(OverlayFilterTest, ForwardsToTheTunnelsDefaultRouteFromALanButNotFromALink) {
-  constexpr int kRemote = 77;
   config_.engine.peers[0].allowed_ips.push_back(*parse_prefix(GetParam() ? "::/0" : "0.0.0.0/0"));
   run_command("echo 1 | tee /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv6/conf/all/forwarding");
   const auto tun = open_tunnel(config_, "/a.toml").value();

@@ -73,5 +73,40 @@ TEST_F(GroupRepeatTest, AListenerGetsItsOwnCopiesIfTheDetourIsTooLong) {
   }
 }
 
+// By its round trip the listener is farther from the talker than the gateway is.
+TEST_F(GroupRepeatTest, AListenerWithASlowWayBackGetsItsOwnCopies) {
+  network_.emplace(3);
+  for (FieldNetwork::Host& host : network_->hosts) host.settings.groups = {{*parse_address(kGroup)}};
+  const std::array<Duration, 3> uplink_delays = {25ms, 0ms, 350ms};
+  const std::array<Duration, 3> downlink_delays = {210ms, 0ms, 25ms};
+  network_->get_delay = [&](const FieldNetwork::Datagram& datagram) {
+    const bool has_talker = datagram.source == kTalker || datagram.destination == kTalker;
+    const Duration satellite_delay = has_talker ? 300ms : 600ms;
+    return delay_if(
+        !datagram.is_broadcast,
+        datagram.link == 1 ? satellite_delay : uplink_delays[datagram.source] + downlink_delays[datagram.destination]);
+  };
+  network_->start_nodes();
+  network_->run_for(10s);
+  send_speech(100);
+  network_->expect_arrivals(kListener, 50, 150ms);
+  send_speech(500);
+  network_->expect_arrivals(kListener, 500, 150ms);
+}
+
+TEST_F(GroupRepeatTest, AListenerRefusesARepeatedCommand) {
+  start_nodes(
+      [](std::size_t link, std::size_t low, std::size_t /*high*/) { return delay_if(link == 0 && low == kGateway); },
+      true);
+  send_speech(50);
+  network_->expect_arrivals(kListener, 45, 150ms);
+  FieldNetwork::Host& talker = network_->hosts[kTalker];
+  talker.settings.rules[0].traffic_class = TrafficClass::kVoice;
+  talker.engine->update_settings(talker.settings, talker.get_now());
+  network_->send_stream(kTalker, kGroup, FieldNetwork::kCommandPort, 10);
+  network_->expect_arrivals(kGateway, 10, 150ms);
+  EXPECT_TRUE(network_->hosts[kListener].arrivals.empty());
+}
+
 }  // namespace
 }  // namespace kestrel

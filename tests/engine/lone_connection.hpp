@@ -34,6 +34,7 @@ class LoneConnection final : EngineOutput, DeliveryHandler {
   void handle_service_packet(Service /*service*/, const Delivery& /*delivery*/) override {}
   void handle_relay_record(PeerId /*peer*/, std::uint8_t /*return_path_id*/, const RelayRecord& /*record*/,
                            TimePoint /*receive_time*/) override {}
+  void handle_extension(PeerId /*peer*/, const Extension& /*extension*/) override {}
 };
 
 }  // namespace kestrel

@@ -23,6 +23,8 @@ class FakeTransport final : public FileTransport {
     return TransportState{std::exchange(replies, {}), requests.size(), 0, is_reachable, sent_bytes};
   }
 
+  [[nodiscard]] std::uint64_t get_channel_generation() const override { return channel_generation; }
+
   void deliver_request(FileReceiver& receiver, TimePoint now = read_clock()) {
     if (requests.empty()) return;
     const Bytes body = unpack_body(requests.front()).value();
@@ -42,6 +44,7 @@ class FakeTransport final : public FileTransport {
   std::uint64_t query_request_count = 0;  // Of the delivered requests that have only queries.
   std::uint64_t peer_window_bytes = std::uint64_t{16} << 20;
   std::uint64_t sent_bytes = 0;
+  std::uint64_t channel_generation = 1;
   bool is_reachable = true;
   std::optional<BulkErrorCode> post_error;
   std::optional<BulkErrorCode> read_error;

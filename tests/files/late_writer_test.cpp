@@ -9,18 +9,17 @@ namespace {
 using testing::Contains;
 using testing::Pair;
 
-class LateWriterTest : public testing::Test, public OutboxFixture {
+// The parameter is the keep duration. With 3 s, files expire during the longer suspensions.
+class LateWriterTest : public testing::TestWithParam<Duration>, public OutboxFixture {
  protected:
+  LateWriterTest() { context.keep_duration = GetParam(); }
+
   static void append_text(FileDescriptor resolved, std::string_view text) {
     std::ofstream(fmt::format("/proc/self/fd/{}", resolved.get_number()), std::ios::app) << text;
   }
-
-  void run_for(Duration duration) {
-    for (const TimePoint end_time = now + duration; now < end_time;) run_step();
-  }
 };
 
-TEST_F(LateWriterTest, BytesArriveAfterASuspensionOfAnyLength) {
+TEST_P(LateWriterTest, BytesArriveAfterASuspensionOfAnyLength) {
   for (const Duration suspension : {0s, 1s, 2s, 10s, 200s}) {
     write_test_file(source / "log", "first");
     FileDescriptor resolved = open_path(source / "log", O_PATH);
@@ -28,15 +27,14 @@ TEST_F(LateWriterTest, BytesArriveAfterASuspensionOfAnyLength) {
     run_for(suspension);
     EXPECT_EQ(consume_files(), (FileContents{{"log", "first"}}));
     append_text(std::move(resolved), " second");
-    outbox->refresh_status();
-    EXPECT_EQ(outbox->get_status().file_count, 1U);
+    EXPECT_EQ(refresh_status().file_count, 1U);
     ASSERT_TRUE(drain_outbox());
     EXPECT_EQ(consume_files(), (FileContents{{"log", "first second"}})) << to_seconds(suspension);
     EXPECT_TRUE(fs::is_empty(source));
   }
 }
 
-TEST_F(LateWriterTest, BytesOfEachOfSeveralWritersArrive) {
+TEST_P(LateWriterTest, BytesOfEachOfSeveralWritersArrive) {
   write_test_file(source / "log", "0");
   std::array resolved = {open_path(source / "log", O_PATH), open_path(source / "log", O_PATH)};
   for (FileDescriptor& descriptor : resolved) {
@@ -48,7 +46,7 @@ TEST_F(LateWriterTest, BytesOfEachOfSeveralWritersArrive) {
   EXPECT_EQ(consume_files(), (FileContents{{"log", "011"}}));
 }
 
-TEST_F(LateWriterTest, BytesArriveThroughEitherOfTwoLinks) {
+TEST_P(LateWriterTest, BytesArriveThroughEitherOfTwoLinks) {
   for (const char* name : {"a", "b"}) {
     write_test_file(source / "a", "first");
     fs::create_hard_link(source / "a", source / "b");
@@ -60,7 +58,7 @@ TEST_F(LateWriterTest, BytesArriveThroughEitherOfTwoLinks) {
   }
 }
 
-TEST_F(LateWriterTest, ReaderDelaysNeitherTheWaitNorTheNextFileOfThatName) {
+TEST_P(LateWriterTest, ReaderDelaysNeitherTheWaitNorTheNextFileOfThatName) {
   for (const bool is_restarted : {false, true}) {
     write_test_file(source / "log", "first");
     FileDescriptor reader = open_path(source / "log", O_RDONLY);
@@ -68,8 +66,7 @@ TEST_F(LateWriterTest, ReaderDelaysNeitherTheWaitNorTheNextFileOfThatName) {
     if (is_restarted) restart_sender();
     run_for(3s);
     EXPECT_EQ(consume_files(), (FileContents{{"log", "first"}}));
-    outbox->refresh_status();
-    EXPECT_EQ(outbox->get_status().file_count, 0U);
+    EXPECT_EQ(refresh_status().file_count, 0U);
     write_test_file(source / "log", "next");
     run_for(3s);
     EXPECT_EQ(consume_files(), (FileContents{{"log", "next"}}));
@@ -79,7 +76,7 @@ TEST_F(LateWriterTest, ReaderDelaysNeitherTheWaitNorTheNextFileOfThatName) {
   }
 }
 
-TEST_F(LateWriterTest, FileThatAReaderHasKeptNeedsNoPeerAfterARestart) {
+TEST_P(LateWriterTest, FileThatAReaderHasKeptNeedsNoPeerAfterARestart) {
   for (const bool is_changed : {false, true}) {
     write_test_file(source / "log", "first");
     FileDescriptor reader = open_path(source / "log", O_RDONLY);
@@ -88,15 +85,14 @@ TEST_F(LateWriterTest, FileThatAReaderHasKeptNeedsNoPeerAfterARestart) {
     reader = {};
     restart_sender();
     for (int step = 0; step < 3; ++step) advance_sender();
-    outbox->refresh_status();
-    EXPECT_EQ(outbox->get_status().file_count, is_changed ? 1U : 0U);
+    EXPECT_EQ(refresh_status().file_count, is_changed ? 1U : 0U);
     EXPECT_EQ(fs::is_empty(source), !is_changed);
     ASSERT_TRUE(drain_outbox());
     EXPECT_EQ(consume_files().size(), is_changed ? 2U : 1U);
   }
 }
 
-TEST_F(LateWriterTest, RestartCompletesAnInterruptedReplacementOfTheEntry) {
+TEST_P(LateWriterTest, RestartCompletesAnInterruptedReplacementOfTheEntry) {
   const fs::path child = source / ReferenceTracker::kDirectoryName;
   for (int step_count = 0; step_count < 4; ++step_count) {
     write_test_file(source / "log", "first");
@@ -112,7 +108,7 @@ TEST_F(LateWriterTest, RestartCompletesAnInterruptedReplacementOfTheEntry) {
   }
 }
 
-TEST_F(LateWriterTest, FileThatCannotBeLinkedIsStillDeleted) {
+TEST_P(LateWriterTest, FileThatCannotBeLinkedIsStillDeleted) {
   write_test_file(source / "log", "first");
   fs::permissions(source, fs::perms::all);
   const FileDescriptor parent = open_path(source, O_RDONLY);
@@ -124,6 +120,8 @@ TEST_F(LateWriterTest, FileThatCannotBeLinkedIsStillDeleted) {
   EXPECT_EQ(read_tree(source), (FileContents{{"log", "first"}}));
   EXPECT_TRUE(run_until([&] { return fs::is_empty(source); }));
 }
+
+INSTANTIATE_TEST_SUITE_P(KeepDurations, LateWriterTest, testing::Values(0s, 3s, 1h));
 
 }  // namespace
 }  // namespace kestrel

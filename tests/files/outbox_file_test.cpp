@@ -2,30 +2,12 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
-#include <sys/syscall.h>
 
 #include <future>
 #include <thread>
 
+#include "entry_interceptor.hpp"
 #include "test_files.hpp"
-
-namespace {
-// If set, runs before the test program's next renameat2.
-std::function<void()> handle_next_rename;
-// If not 0, the next renameat2 fails with this errno.
-int next_rename_error = 0;
-}  // namespace
-
-// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
-extern "C" int renameat2(int old_directory, const char* old_name, int new_directory, const char* new_name,
-                         unsigned flags) noexcept {
-  if (handle_next_rename) std::exchange(handle_next_rename, nullptr)();
-  if (next_rename_error != 0) {
-    errno = std::exchange(next_rename_error, 0);
-    return -1;
-  }
-  return static_cast<int>(syscall(SYS_renameat2, old_directory, old_name, new_directory, new_name, flags));
-}
 
 namespace kestrel {
 namespace {
@@ -39,8 +21,9 @@ struct stat make_status(mode_t mode, uid_t user, gid_t group) {
 }
 
 bool remove_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version) {
-  const std::string staged_name = format_staged_name({}, {});
-  SentFile sent{name, version};
+  const FileHash hash = compute_file_hash(open_entry(directory, name, O_RDONLY), version.size, {});
+  const std::string staged_name = format_staged_name(directory, {}, hash, name);
+  SentFile sent{name, version, hash};
   ReferenceTracker tracker;
   return stage_sent_file(directory, name, version, staged_name) &&
          finish_removal(directory, staged_name, sent, tracker);
@@ -87,6 +70,15 @@ TEST(OutboxFileTest, KeepsAFileThatHasAWriterOrHasChanged) {
 
 class SentFileTest : public testing::Test {
  protected:
+  ~SentFileTest() override { handle_rename = {}; }
+
+  static void run_before_next_rename(std::function<void()> action) {
+    handle_rename = [action = std::move(action)](unsigned) mutable {
+      if (action) std::exchange(action, nullptr)();
+      return 0;
+    };
+  }
+
   void SetUp() override {
     write_test_file(outbox_.get_path() / "file", "sent");
     version_ = get_file_version(*find_entry(directory_, "file"));
@@ -111,27 +103,27 @@ TEST_F(SentFileTest, IsNeitherSentNorDeletedIfItsWritersAreUnknown) {
 }
 
 TEST_F(SentFileTest, IsDeletedOnADiskThatIsTooFullForTheRename) {
-  next_rename_error = ENOSPC;
+  handle_rename = [](unsigned) { return ENOSPC; };
   EXPECT_TRUE(remove_sent_file(directory_, "file", version_));
   EXPECT_EQ(read_tree(outbox_.get_path()), FileContents{});
 }
 
 TEST_F(SentFileTest, KeepsAReplacementThatArrivesDuringTheDeletion) {
   write_test_file(outbox_.get_path() / ".next", "next");
-  handle_next_rename = [&] { fs::rename(outbox_.get_path() / ".next", outbox_.get_path() / "file"); };
+  run_before_next_rename([&] { fs::rename(outbox_.get_path() / ".next", outbox_.get_path() / "file"); });
   EXPECT_FALSE(remove_sent_file(directory_, "file", version_));
   EXPECT_EQ(read_tree(outbox_.get_path()), (FileContents{{"file", "next"}}));
 }
 
 TEST_F(SentFileTest, StaysForAWriterThatOpensItDuringTheDeletion) {
   std::future<void> writer;
-  handle_next_rename = [&] {
+  run_before_next_rename([&] {
     writer = std::async(std::launch::async, [&] {
       const FileDescriptor file(openat(directory_.get_number(), "file", O_WRONLY | O_CLOEXEC));
       write_range(file, 4, to_bytes(" and more"));
     });
     while (get_settle_time(open_entry(directory_, "file", O_RDONLY))) std::this_thread::yield();
-  };
+  });
   EXPECT_FALSE(remove_sent_file(directory_, "file", version_));
   writer.get();
   EXPECT_EQ(read_tree(outbox_.get_path()), (FileContents{{"file", "sent and more"}}));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <gtest/gtest.h>
 
 #include "fake_transport.hpp"
 #include "files/peer_outbox.hpp"
@@ -21,12 +22,27 @@ class OutboxFixture {
   // Unanswered requests and unread replies are lost.
   void restart_sender() {
     outbox.reset();
-    outbox.emplace(context, "post");
+    transport = repeat_transport = nullptr;
+    kept_files.emplace(context);
+    kept_files->load_directory(kKeepDirectoryName);
+    outbox.emplace(context, *kept_files, "post");
   }
 
   void restart_receiver() {
     receiver.emplace(inbox);
     transport->requests.clear();
+    repeat_transport->requests.clear();
+    ++repeat_transport->channel_generation;
+  }
+
+  void wipe_receiver() {
+    restart_receiver();
+    fs::remove_all(inbox);
+  }
+
+  void set_peers(std::vector<BulkPeer> peers) {
+    context.peers = std::make_shared<std::vector<BulkPeer>>(std::move(peers));
+    kept_files->update_owners();
   }
 
   // Scans as if every step followed an inotify event.
@@ -35,11 +51,28 @@ class OutboxFixture {
     outbox->request_scan(now);
     outbox->handle_transport_change();
     outbox->run_step();
+    kept_files->run_step();
+  }
+
+  void deliver_requests() {
+    transport->deliver_request(*receiver, now);
+    repeat_transport->deliver_request(*receiver, now);
   }
 
   void run_step() {
     advance_sender();
-    transport->deliver_request(*receiver, now);
+    deliver_requests();
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time;) run_step();
+  }
+
+  // As `GET /v1/files` does.
+  PeerOutboxStatus refresh_status() {
+    kept_files->restore_written_files();
+    outbox->refresh_status();
+    return outbox->get_status();
   }
 
   [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout = 30s) {
@@ -50,7 +83,26 @@ class OutboxFixture {
   }
 
   [[nodiscard]] bool drain_outbox(Duration timeout = 30s) {
-    return run_until([&] { return read_tree(source).empty(); }, timeout);
+    const auto is_drained = [&] {
+      kept_files->restore_written_files();
+      return read_tree(source).empty();
+    };
+    return run_until(is_drained, timeout);
+  }
+
+  void send_file(const std::string& name, std::string_view content) {
+    write_test_file(source / name, content);
+    EXPECT_TRUE(drain_outbox()) << name;
+  }
+
+  // Returns the sorted contents of the kept files.
+  [[nodiscard]] std::vector<std::string> read_kept_files() const {
+    std::vector<std::string> contents;
+    for (const auto& [name, content] : read_tree(keep_directory)) {
+      if (!name.ends_with(KeptSegment::kManifestName)) contents.push_back(content);
+    }
+    std::ranges::sort(contents);
+    return contents;
   }
 
   // Removes and returns the files that have arrived.
@@ -62,18 +114,21 @@ class OutboxFixture {
 
   TemporaryDirectory directory;
   fs::path source = directory.get_path() / "outbox/post";
+  fs::path keep_directory = source.parent_path() / kKeepDirectoryName;
   fs::path inbox = directory.get_path() / "inbox";
   fs::path received = inbox / "drone";
   fs::path own_inbox = directory.get_path() / "own-inbox";
   FileDescriptor root;
   TimePoint now;
+  WallTime initial_wall_time = std::chrono::system_clock::now() + 1h;  // Every file without a writer has settled.
   Duration step_duration = 100ms;
   std::vector<std::string> log_lines;
   FakeTransport* transport = nullptr;
+  FakeTransport* repeat_transport = nullptr;
   OutboxContext context{.open_transport =
                             [this](const std::string&) {
                               auto new_transport = std::make_unique<FakeTransport>();
-                              transport = new_transport.get();
+                              (transport == nullptr ? transport : repeat_transport) = new_transport.get();
                               return new_transport;
                             },
                         .root = root,
@@ -81,9 +136,10 @@ class OutboxFixture {
                         .log_event = [this](std::string_view line) { log_lines.emplace_back(line); },
                         .watch_directory = [](const std::string&, const FileDescriptor&) {},
                         .read_time = [this] { return now; },
-                        // Every file without a writer has settled.
-                        .read_wall_time = [] { return std::chrono::system_clock::now() + 1h; }};
+                        .read_wall_time = [this] { return initial_wall_time + now.time_since_epoch(); },
+                        .peers = std::make_shared<std::vector<BulkPeer>>(1, BulkPeer{PeerId{1}, "post", {1}})};
   std::optional<FileReceiver> receiver{inbox};
+  std::optional<KeptFiles> kept_files;
   std::optional<PeerOutbox> outbox;
 };
 

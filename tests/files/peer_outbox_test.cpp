@@ -102,6 +102,7 @@ TEST_F(PeerOutboxTest, DeletesALinkWhoseOriginalIsWrittenAfterTheConfirmation) {
 
 // An O_PATH descriptor has resolved the name and has no write access yet, like an `open` that is preempted.
 TEST_F(PeerOutboxTest, KeepsTheBytesOfAWriterThatResolvedTheNameBeforeTheRename) {
+  context.keep_duration = {};
   write_test_file(source / "log", "first");
   FileDescriptor resolved = open_path(source / "log", O_PATH);
   ASSERT_TRUE(run_until([&] { return !fs::exists(source / "log"); }));

@@ -20,7 +20,8 @@ const FileRequest kRequest{300,
                             make_data_record(3, "c", "hello", 3),
                             {.type = RecordType::kDirectory, .name = "d"},
                             {.type = RecordType::kDiscard, .id = {4}},
-                            {.type = RecordType::kRelease, .id = {5}, .version_id = {6}}}};
+                            {.type = RecordType::kRelease, .id = {5}, .version_id = {6}},
+                            {.type = RecordType::kRunQuery, .id = {7}}}};
 
 TEST(ProtocolTest, EncodesARecordAsDocumented) {
   FileRecord record = make_data_record(0xaa, "n", "xyz", 1, 1);
@@ -44,6 +45,7 @@ TEST(ProtocolTest, DecodesEveryResultStatus) {
                          {RecordStatus::kDuplicate, 0, {6}},
                          {RecordStatus::kHashMismatch},
                          {RecordStatus::kUseVersionId},
+                         {.status = RecordStatus::kReleased, .position = {{7}, 300}},
                          {.status = RecordStatus::kDeferred, .text = "full"},
                          {.status = RecordStatus::kRefused, .text = "invalid"}}};
   EXPECT_EQ(decode_reply(encode_reply(reply)).value(), reply);

@@ -1,5 +1,6 @@
 // Users change, replace, link and remove the sources of an outbox and of `kestrel send`, while the inbox's disk fills,
-// syncs fail, messages are lost and either end restarts. An application consumes each file as soon as it appears.
+// syncs fail, messages are lost and either end restarts. A second command sends the outbox's own files, or their hard
+// links. An application consumes each file as soon as it appears.
 #include <gtest/gtest.h>
 
 #include "command_fixture.hpp"
@@ -20,8 +21,10 @@ constexpr std::uint64_t kDiskBytes = 1'000'000;
 struct ContentRecord {
   int offered_count = 0;
   int withdrawn_count = 0;  // By a user, before the sender had deleted it. It may or may not arrive.
+  int shared_count = 0;     // Of the copies that the second command may add.
   int arrived_count = 0;
   int last_changed_run = 0;
+  int last_shared_run = 0;
 };
 
 class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public OutboxFixture {
@@ -39,6 +42,29 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
   void start_command() {
     command_.emplace(sent_);
     ++run_count_;
+  }
+
+  // The command derives the same version id as the outbox.
+  void start_shared_command(const fs::path& outbox_path) {
+    if (!fs::exists(outbox_path)) return;
+    const fs::path link_path = links_ / outbox_path.filename();
+    const bool uses_link = fs::exists(link_path) && fs::equivalent(link_path, outbox_path) && draw_index(4) > 0;
+    shared_path_ = uses_link ? link_path : outbox_path;
+    shared_command_.emplace(shared_path_);
+    ++shared_run_count_;
+  }
+
+  // Each run may add one copy of each content that its path has had.
+  void run_shared_command() {
+    if (!shared_command_) return;
+    if (fs::exists(shared_path_)) {
+      ContentRecord& record = contents_.at(read_test_file(shared_path_));
+      if (std::exchange(record.last_shared_run, shared_run_count_) != shared_run_count_) ++record.shared_count;
+    }
+    shared_command_->run_step(*receiver, now);
+    record_arrivals();
+    check_outcomes(std::exchange(shared_command_->outcomes, {}));
+    if (shared_command_->sender.is_idle()) shared_command_.reset();
   }
 
   std::string draw_content() { return make_content(draw_index(kMaxFileBytes) >> 4 * draw_index(4)); }
@@ -111,13 +137,24 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
     if (number == 39) disk_.other_bytes = draw_index(2 * kDiskBytes);
     if (number >= 40 && number < 45) disk_.other_bytes = 0;
     if (number == 45) handle_sync = [count = draw_index(6)](int) mutable { return count-- == 0 ? ENOSPC : 0; };
+    if (number >= 50 && (!shared_command_ || number == 50)) {
+      start_shared_command(source / fmt::format("moved-{}", draw_index(kNameCount)));
+    }
   }
 
   void record_arrivals() {
     for (const auto& [name, content] : consume_files()) {
       const auto entry = contents_.find(content);
       ASSERT_TRUE(entry != contents_.end()) << name << " has contents that no source had";
-      ASSERT_LE(++entry->second.arrived_count, entry->second.offered_count) << name << " arrived again";
+      ContentRecord& record = entry->second;
+      ASSERT_LE(++record.arrived_count, record.offered_count + record.shared_count) << name << " arrived again";
+    }
+  }
+
+  void check_outcomes(std::span<const FileOutcome> outcomes) {
+    for (const FileOutcome& outcome : outcomes) {
+      if (!outcome.is_delivered() || outcome.file.is_directory) continue;
+      EXPECT_GE(contents_.at(read_test_file(outcome.file.path)).arrived_count, 1) << outcome.file.name;
     }
   }
 
@@ -127,10 +164,9 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
     const std::size_t outcome_count = command_->outcomes.size();
     command_->run_step(*receiver, now);
     record_arrivals();
-    for (const FileOutcome& outcome : std::span(command_->outcomes).subspan(outcome_count)) {
-      if (!outcome.is_delivered() || outcome.file.is_directory) continue;
-      EXPECT_GE(contents_.at(read_test_file(outcome.file.path)).arrived_count, 1) << outcome.file.name;
-    }
+    check_outcomes(std::span(command_->outcomes).subspan(outcome_count));
+    // The second command is slower than the outbox, so that either can finish first.
+    if (draw_index(2) == 0) run_shared_command();
     if (!command_->sender.is_idle()) return false;
     const bool is_success = std::ranges::all_of(command_->outcomes, &FileOutcome::is_delivered);
     start_command();
@@ -160,11 +196,15 @@ class RandomSourceTest : public testing::TestWithParam<std::uint64_t>, public Ou
   std::map<std::string, ContentRecord> contents_;
   std::optional<FakeCommand> command_;
   int run_count_ = 0;
+  std::optional<FakeCommand> shared_command_;
+  fs::path shared_path_;
+  int shared_run_count_ = 0;
 };
 
 TEST_P(RandomSourceTest, EachFileStaysOrArrivesWholeAndOnce) {
   for (const fs::path& path : {sent_, links_}) fs::create_directory(path);
   step_duration = 500ms;
+  context.keep_duration = std::array<Duration, 3>{1h, 0s, 10s}[GetParam() % 3];
   start_command();
   for (int step = 0; step < kFaultyStepCount; ++step) {
     apply_random_fault();

@@ -123,6 +123,46 @@ TEST_F(ReceiverTest, KeepsAVerifiedFileFromASecondRecord) {
   EXPECT_EQ(read_tree(files_), (FileContents{{"a", "hello"}}));
 }
 
+TEST_F(ReceiverTest, PublishesNoPartialFileOfACommandAfterTheOutboxReleasesTheSameFile) {
+  apply_record(make_data_record(2, "a", "hello", 0, 2));
+  FileRecord moved = make_data_record(1, "a", "hello");
+  moved.is_moved = true;
+  apply_record(moved);
+  apply_record({.type = RecordType::kRelease, .id = {1}, .version_id = {2}});
+  EXPECT_EQ(apply_record(make_data_record(2, "a", "hello", 2, 1)).status, RecordStatus::kDuplicate);
+  EXPECT_EQ(read_tree(files_), (FileContents{{"a", "hello"}}));
+  EXPECT_EQ(read_tree(partials_), FileContents{});
+}
+
+TEST_F(ReceiverTest, VerifiesAPartialFileThatHasALedgerEntry) {
+  for (std::uint8_t id = 0; const std::string content : {"", "he", "hellO", "hello!", "hello"}) {
+    const FileRecord whole = make_data_record(++id, "a", "hello");
+    apply_record(whole);
+    fs::remove(files_ / "a");
+    write_test_file(partials_ / format_hexadecimal(whole.id), content);
+    const RecordResult result = apply_record(make_data_record(id, "a", "hello", 5));
+    EXPECT_EQ(result.status == RecordStatus::kComplete, content == "hello") << content;
+    if (result.status != RecordStatus::kComplete) {
+      EXPECT_EQ(read_tree(files_), FileContents{}) << content;
+      EXPECT_EQ(apply_record(whole).status, RecordStatus::kComplete) << content;
+    }
+    EXPECT_EQ(read_tree(files_), (FileContents{{"a", "hello"}})) << content;
+    fs::remove_all(files_);
+  }
+}
+
+TEST_F(ReceiverTest, PublishesNoFileThatIsTruncatedAfterItsVerification) {
+  apply_record(make_data_record(1, "a", "hello", 0, 2));
+  handle_sync = [&](int) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(partials_)) fs::resize_file(entry, 2);
+    return 0;
+  };
+  EXPECT_EQ(apply_record(make_data_record(1, "a", "hello", 2)).status, RecordStatus::kDeferred);
+  EXPECT_EQ(read_tree(files_), FileContents{});
+  handle_sync = {};
+  EXPECT_EQ(apply_record({.id = {1}, .version_id = {1}, .size = 5}), (RecordResult{RecordStatus::kPartial, 2}));
+}
+
 TEST_F(ReceiverTest, NeverOverwrites) {
   write_test_file(files_ / "a.log", "local");
   EXPECT_EQ(apply_record(make_data_record(1, "a.log", "hello")).text, "a.2cf24dba.log");

@@ -27,7 +27,9 @@ class MonitoringTest : public testing::Test {
       ClassCounters& counters = peer.classes[to_index(TrafficClass::kVideo)];
       counters.offered_packets += has_input ? 40 : 0;
       counters.acknowledged_packets += has_input && is_sent ? 40 : 0;
-      counters.delivered_bytes += is_received ? 50'000 : 0;
+      frame_age = is_received ? 0us : frame_age + 100ms;
+      peer.incoming_streams.clear();
+      if (frame_age < kStreamLifetime) peer.incoming_streams = {{.frame_age = frame_age, .packet_age = frame_age}};
       status = monitor.add_sample(sample);
     }
   }
@@ -45,7 +47,18 @@ class MonitoringTest : public testing::Test {
   bool has_input = true;
   bool is_sent = true;
   bool is_received = true;
+  Duration frame_age{};
 };
+
+TEST_F(MonitoringTest, LateWriteIsRecentForTenSecondsAndStaysCounted) {
+  EXPECT_FALSE(status.has_recent_late_writes);
+  sample.late_write_count = 2;
+  run_for(9s);
+  EXPECT_TRUE(status.has_recent_late_writes);
+  run_for(2s);
+  EXPECT_FALSE(status.has_recent_late_writes);
+  EXPECT_EQ(status.late_write_count, 2);
+}
 
 TEST_F(MonitoringTest, EachCauseOfMissingPictureIsNamedWithinThreeSeconds) {
   EXPECT_THAT(list_problems(), IsEmpty());
@@ -72,8 +85,54 @@ TEST_F(MonitoringTest, EachCauseOfMissingPictureIsNamedWithinThreeSeconds) {
 
 TEST_F(MonitoringTest, EndedStreamStopsAlerting) {
   has_input = is_received = false;
-  run_for(StreamMonitor::kStreamLifetime + 5s);
+  run_for(kStreamLifetime + 5s);
   EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+TEST_F(MonitoringTest, OutgoingStreamThatMovesToAnotherPortHasNotStopped) {
+  peer.streams.push_back({.flow = "10.99.0.2:40000 > 10.99.0.1:41000", .offered_rate_kbit = 4000});
+  for (int step = 0; step < 200; ++step) {
+    peer.streams[0].offered_rate_kbit *= 0.95;
+    run_for(100ms);
+    ASSERT_THAT(list_problems(), IsEmpty()) << "step " << step;
+  }
+  has_input = false;
+  run_for(3s);
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("its encoder sends nothing")));
+}
+
+TEST_F(MonitoringTest, RemedyForMissingVideoFollowsWhatTheReceiverKnows) {
+  peer.streams.clear();
+  peer.paths = {{.link_name = "mesh", .state = PathState::kAlive, .answer_age = 1s}};
+  is_received = false;
+  const auto get_remedy = [&] {
+    run_for(3s);
+    const auto problem = std::ranges::find(status.problems, "video from it has stopped", &Problem::message);
+    return problem == status.problems.end() ? "" : std::string(problem->remedy);
+  };
+  EXPECT_THAT(get_remedy(), HasSubstr("check its camera"));
+  peer.paths.push_back({.link_name = "lte", .answer_age = 5s});
+  EXPECT_THAT(get_remedy(), HasSubstr("restore a link"));
+  peer.is_connected = false;
+  EXPECT_THAT(get_remedy(), HasSubstr("check the peer's power"));
+}
+
+TEST_F(MonitoringTest, DeadLinksAreNamedWithWhatCarriesTheCommands) {
+  for (const char* name : {"mesh", "lte", "radio", "sat", "spare"}) {
+    sample.engine.links.push_back({.name = name});
+    peer.paths.push_back({.link_name = name, .state = PathState::kAlive, .answer_age = 1s});
+  }
+  peer.paths[3].avoidance_reasons[to_index(TrafficClass::kCommand)] = "too slow for the deadline";
+  peer.paths[4] = {.link_name = "spare"};
+  run_for(2s);
+  EXPECT_THAT(list_problems(), IsEmpty());
+  peer.paths[0].state = peer.paths[1].state = PathState::kDead;
+  peer.is_unanswered = true;
+  run_for(2s);
+  EXPECT_THAT(list_problems(), IsEmpty());
+  peer.is_unanswered = false;
+  run_for(2s);
+  EXPECT_THAT(list_problems(), ElementsAre("no answer on lte, mesh; commands use radio"));
 }
 
 TEST_F(MonitoringTest, OneWayFailureAndLostContactAreNeverConfused) {

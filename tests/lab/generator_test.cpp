@@ -22,7 +22,7 @@ TraceStatistics measure_trace(TraceModel model, std::uint64_t seed) {
   TraceStatistics statistics;
   Duration time{};
   bool is_stalled = false;
-  for (const RateTrace::Step& step : generate_rate_trace(model, 10'000, Random(seed)).steps) {
+  for (const LinkTrace::Step& step : generate_rate_trace(model, 10'000, Random(seed)).steps) {
     statistics.mean_kbit += step.rate_kbit * to_seconds(step.length) / 600;
     statistics.second_means_kbit.at(time / 1s) += step.rate_kbit * to_seconds(step.length);
     if (step.rate_kbit == 0 && !is_stalled) statistics.stall_lengths_ms.push_back(0);
@@ -58,12 +58,30 @@ TEST(TraceGenerator, StarlinkStallsOnceInEachCycle) {
 }
 
 TEST(TraceGenerator, ItsFileIsAValidTrace) {
-  const RateTrace trace = generate_rate_trace(TraceModel::kStarlink, 5000, Random(1));
-  const Result<RateTrace> copy = parse_rate_trace(format_rate_trace(trace));
+  const LinkTrace trace = generate_rate_trace(TraceModel::kStarlink, 5000, Random(1));
+  const Result<LinkTrace> copy = parse_link_trace(format_link_trace(trace));
   ASSERT_TRUE(copy) << copy.error().message;
   ASSERT_EQ(copy->steps.size(), trace.steps.size());
   EXPECT_EQ(copy->steps[0].length, trace.steps[0].length);
   EXPECT_EQ(copy->steps[1].rate_kbit, trace.steps[1].rate_kbit);
+}
+
+TEST(TraceGenerator, DelaysWanderByMillisecondsAndSpike) {
+  for (const DelayModel model : {DelayModel::kCellular, DelayModel::kStarlink}) {
+    const Result<LinkTrace> trace = parse_link_trace(format_link_trace(generate_delay_trace(model, 20, Random(1))));
+    ASSERT_TRUE(trace) << trace.error().message;
+    std::vector<double> delays_ms;
+    std::vector<double> changes_ms;
+    for (const LinkTrace::Step& step : trace->steps) {
+      if (!delays_ms.empty()) changes_ms.push_back(std::abs(step.delay_ms - delays_ms.back()));
+      delays_ms.push_back(step.delay_ms);
+    }
+    EXPECT_FALSE(trace->has_rate);
+    EXPECT_GE(std::ranges::min(delays_ms), 20);
+    EXPECT_NEAR(compute_quantile(changes_ms, 0.5), 2, 0.7);
+    EXPECT_LT(compute_quantile(delays_ms, 0.5), 35);
+    EXPECT_GT(compute_quantile(delays_ms, 0.995), 50);
+  }
 }
 
 TEST(Incidents, AreValidReproducibleAndDistinct) {

@@ -155,8 +155,8 @@ TEST(SikRadio, BytesWrittenBetweenTwoTurnsShareOneAirPacket) {
   EXPECT_EQ(testbed.deliveries[0].bytes.size(), 5 * 23);
 }
 
-TEST(RateTrace, AcceptsAFileAsEditorsSaveIt) {
-  const Result<RateTrace> trace = parse_rate_trace("\xef\xbb\xbftime_s, rate_kbit\r\n5,100 # start\r\n\r\n5.25, 0\r\n");
+TEST(LinkTrace, AcceptsAFileAsEditorsSaveIt) {
+  const Result<LinkTrace> trace = parse_link_trace("\xef\xbb\xbftime_s, rate_kbit\r\n5,100 # start\r\n\r\n5.25, 0\r\n");
   ASSERT_TRUE(trace) << trace.error().message;
   ASSERT_EQ(trace->steps.size(), 2);
   EXPECT_EQ(trace->steps[0].rate_kbit, 100);
@@ -164,14 +164,49 @@ TEST(RateTrace, AcceptsAFileAsEditorsSaveIt) {
   EXPECT_EQ(trace->steps[1].length, 250ms);
 }
 
-TEST(RateTrace, NamesTheFaultyLine) {
+TEST(LinkTrace, NamesTheFaultyLine) {
   for (const char* row : {"1", "1,-2", "1,nan", "1,2,3", "0.0005,1", "x,1"}) {
-    EXPECT_THAT(parse_rate_trace(fmt::format("0,1\n{}\n", row)).error().message, HasSubstr("line 2")) << row;
+    EXPECT_THAT(parse_link_trace(fmt::format("0,1\n{}\n", row)).error().message, HasSubstr("line 2")) << row;
   }
-  EXPECT_THAT(parse_rate_trace("0,1\n").error().message, HasSubstr("at least 2 rows"));
+  EXPECT_THAT(parse_link_trace("0,1\n").error().message, HasSubstr("at least 2 rows"));
 }
 
-TEST(RateTrace, RepeatsUntilAnEventSetsTheRateOfThatDirection) {
+TEST(LinkTrace, ReadsTheColumnsThatItsHeaderNames) {
+  const Result<LinkTrace> both = parse_link_trace("time_s,rate_kbit,delay_ms\n0,100,7.5\n1,200,9\n");
+  ASSERT_TRUE(both) << both.error().message;
+  EXPECT_TRUE(both->has_rate && both->has_delay);
+  EXPECT_EQ(both->steps[1].rate_kbit, 200);
+  EXPECT_EQ(both->steps[1].delay_ms, 9);
+  const Result<LinkTrace> delay = parse_link_trace("time_s,delay_ms\n0,7.5\n1,9\n");
+  ASSERT_TRUE(delay) << delay.error().message;
+  EXPECT_FALSE(delay->has_rate);
+  EXPECT_EQ(delay->steps[0].delay_ms, 7.5);
+  for (const char* row : {"1", "1,2", "1,2,-3", "1,2,3,4", "1,2,1e9", "time_s,delay_ms"}) {
+    EXPECT_THAT(parse_link_trace(fmt::format("time_s,rate_kbit,delay_ms\n0,1,1\n{}\n", row)).error().message,
+                HasSubstr("line 3"))
+        << row;
+  }
+}
+
+TEST(LinkTrace, DelaysPacketsUntilAnEventSetsTheDelay) {
+  const std::string path = fmt::format("{}/delay-trace-{}.csv", testing::TempDir(), getpid());
+  ASSERT_TRUE(write_text_file(path, "time_s,delay_ms\n0,10\n0.5,30\n"));
+  for (const char* type : {R"(type = "access", wired = "post")", R"(type = "shared")"}) {
+    ScriptedTestbed testbed(
+        make_scenario_text(fmt::format(R"({}, rate_kbit = 1e8, trace = "{}")", type, path),
+                           R"(event = [{ at_s = 5, action = "set", medium = "air", delay_ms = 2 }])"));
+    testbed.schedule_packets(50ms, 0, get_endpoint(kPost), 100, 80, 100ms);
+    testbed.run_scenario();
+    std::map<Duration, int> packet_counts;  // By delay.
+    for (const LinkDelivery& delivery : testbed.deliveries) {
+      ++packet_counts[std::chrono::round<std::chrono::milliseconds>((delivery.time - 50ms) % 100ms)];
+    }
+    EXPECT_EQ(packet_counts, (std::map<Duration, int>{{2ms, 30}, {10ms, 25}, {30ms, 25}})) << type;
+  }
+  std::filesystem::remove(path);
+}
+
+TEST(LinkTrace, RepeatsUntilAnEventSetsTheRateOfThatDirection) {
   const std::string path = fmt::format("{}/trace-{}.csv", testing::TempDir(), getpid());
   ASSERT_TRUE(write_text_file(path, "0,1600\n0.3,0\n0.4,3200\n0.45,3200\n"));
   ScriptedTestbed testbed(make_scenario_text(

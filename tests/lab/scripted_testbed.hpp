@@ -1,6 +1,7 @@
 // A testbed without daemons. A test decides what becomes of each packet and message.
 #pragma once
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "lab/experiment.hpp"
@@ -78,6 +79,9 @@ class ScriptedTestbed final : public Testbed {
   }
   void apply_host_event(NodeIndex node, const EventSpec& event) override {
     host_calls.push_back(fmt::format("{} running {}", node, event.action == Action::kStart));
+  }
+  void set_unlisted_nodes(NodeIndex node, const NodeList& unlisted_nodes) override {
+    host_calls.push_back(fmt::format("{} unlists [{}]", node, fmt::join(unlisted_nodes, ", ")));
   }
   void send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) override {
     experiment.handle_udp_send(stream, payload, position, queue.get_time());

@@ -18,6 +18,8 @@ Bytes make_packet(std::uint8_t number) {
   return make_udp_packet(make_template("10.99.0.1:9", "239.2.3.1:9"), Bytes{number});
 }
 
+auto match_packet(std::uint8_t number) { return testing::Field(&LanArbiter::HeldPacket::bytes, make_packet(number)); }
+
 TEST(LanArbiterTest, WritesOnlyWhatTheLanHasNotCarried) {
   const TimePoint start;
   LanArbiter arbiter;
@@ -32,7 +34,7 @@ TEST(LanArbiterTest, WritesOnlyWhatTheLanHasNotCarried) {
   arbiter.observe_packet(*parse_ip_packet(make_packet(2)), start + 30ms);
   EXPECT_THAT(arbiter.take_due_packets(start + 30ms), IsEmpty());
   EXPECT_LT(arbiter.get_next_timeout(), start + 80ms);
-  EXPECT_THAT(arbiter.take_due_packets(arbiter.get_next_timeout()), ElementsAre(make_packet(3)));
+  EXPECT_THAT(arbiter.take_due_packets(arbiter.get_next_timeout()), ElementsAre(match_packet(3)));
 
   EXPECT_FALSE(arbiter.admit_packet(make_packet(4), start + 1s, start + 900ms));
   EXPECT_THAT(arbiter.take_due_packets(start + 2s), IsEmpty());
@@ -54,7 +56,7 @@ TEST(LanArbiterTest, KeepsEachFlowInOrder) {
   EXPECT_FALSE(arbiter.admit_packet(make_packet(6), kNever, start + 4s));
   arbiter.remove_old_entries(start + 4s);
   EXPECT_FALSE(arbiter.admit_packet(make_packet(7), kNever, start + 4020ms));
-  EXPECT_THAT(arbiter.take_due_packets(start + 4100ms), ElementsAre(make_packet(6), make_packet(7)));
+  EXPECT_THAT(arbiter.take_due_packets(start + 4100ms), ElementsAre(match_packet(6), match_packet(7)));
   EXPECT_TRUE(arbiter.admit_packet(make_packet(8), kNever, start + 4100ms));
 }
 

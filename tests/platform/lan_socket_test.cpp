@@ -1,6 +1,10 @@
 #include "platform/lan_socket.hpp"
 
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
 #include <net/if.h>
+
+#include <set>
 
 #include "../traffic/packet_builder.hpp"
 #include "network_namespace.hpp"
@@ -29,6 +33,10 @@ class LanSocketTest : public NetworkNamespaceTest {
       ASSERT_TRUE(
           program.set_socket_option(is_ipv6 ? SOL_IPV6 : SOL_IP, is_ipv6 ? IPV6_MULTICAST_LOOP : IP_MULTICAST_LOOP, 0));
     }
+    frame_socket_ = FileDescriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+    if (!frame_socket_.is_open()) FAIL() << "cannot open a packet socket";
+    const sockaddr_ll address{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex("eth0"))};
+    ASSERT_EQ(bind(frame_socket_.get_number(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
     ASSERT_EQ(setns(vehicle_namespace_.get_number(), CLONE_NEWNET), 0);
     lan_ = LanSocket::open_socket(static_cast<int>(if_nametoindex("lan0")), groups_).value();
   }
@@ -36,6 +44,7 @@ class LanSocketTest : public NetworkNamespaceTest {
   const std::vector<IpAddress> groups_{*parse_address("239.130.3.1"), *parse_address("ff05::7")};
   const std::array<std::string_view, 2> destinations_{"239.130.3.1:6969", "[ff05::7]:6970"};
   FileDescriptor vehicle_namespace_;
+  FileDescriptor frame_socket_;  // Beside the programs.
   std::vector<TestSocket> programs_;
   std::unique_ptr<LanSocket> lan_;
 };
@@ -60,6 +69,38 @@ TEST_F(LanSocketTest, ReceivesOnlyItsGroupsWithValidChecksums) {
     EXPECT_EQ(info.hop_limit, 1);
     EXPECT_TRUE(extract_udp_template(packets[0], info)) << "the checksum is wrong";
   }
+}
+
+TEST_F(LanSocketTest, ReceivesOnlyTheIpFramesOfItsOwnVlan) {
+  struct Frame {
+    std::vector<std::uint16_t> header_words;  // Between the MAC addresses and the packet.
+    bool is_expected = false;
+  };
+  const std::vector<Frame> frames = {{{ETH_P_IP}, true},
+                                     {{ETH_P_8021Q, 20, ETH_P_IP}},
+                                     {{ETH_P_8021Q, 0xa800, ETH_P_IP}},
+                                     {{ETH_P_8021AD, 20, ETH_P_IP}},
+                                     {{ETH_P_8021AD, 0, ETH_P_8021Q, 20, ETH_P_IP}},
+                                     {{ETH_P_8021Q, 0, ETH_P_8021Q}},
+                                     {{ETH_P_LLDP}},
+                                     {{ETH_P_8021Q, 0xa000, ETH_P_IP}, true}};
+  std::set<std::size_t> expected_indexes;
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    Bytes frame = {0x01, 0x00, 0x5e, 0x02, 0x03, 0x01, 0x02, 0, 0, 0, 0, 0x50};
+    for (const std::uint16_t word : frames[index].header_words) {
+      frame.insert(frame.end(), {static_cast<std::uint8_t>(word >> 8), static_cast<std::uint8_t>(word)});
+    }
+    const Bytes packet = make_udp_packet(make_template("192.168.7.50:9", destinations_[0]), Bytes(40, index));
+    frame.insert(frame.end(), packet.begin(), packet.end());
+    ASSERT_EQ(send(frame_socket_.get_number(), frame.data(), frame.size(), 0), std::ssize(frame));
+    if (frames[index].is_expected) expected_indexes.insert(index);
+  }
+  std::set<std::size_t> indexes;
+  ASSERT_TRUE(wait_until([&] {
+    lan_->receive_packets([&](ByteView packet, TimePoint, TimePoint) { indexes.insert(packet.back()); });
+    return std::ranges::includes(indexes, expected_indexes);
+  }));
+  EXPECT_EQ(indexes, expected_indexes);
 }
 
 TEST_F(LanSocketTest, DeliversToAProgramUnlessThePacketHasExpired) {

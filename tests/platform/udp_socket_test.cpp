@@ -212,6 +212,35 @@ TEST_F(UdpSocketTest, MarksEachClassUnlessDisabled) {
   }
 }
 
+// The priority 6 selects the first band of pfifo_fast, 0 and 4 the second, and 2 the last.
+TEST_F(UdpSocketTest, SendsCommandsInTheFirstBandAndNoClassInTheLast) {
+  constexpr std::array<int, kClassCount> kExpectedPriorities = {6, 4, 0, 0, 0, 0};
+  // The table drops each datagram whose first byte is not its priority.
+  run_command(
+      "nft 'add table inet test; add chain inet test output { type filter hook postrouting priority 0; policy drop; };"
+      "add rule inet test output @th,64,8 0 meta priority 0:0 accept;"
+      "add rule inet test output @th,64,8 4 meta priority 0:4 accept;"
+      "add rule inet test output @th,64,8 6 meta priority 0:6 accept'");
+  for (const char* text : {"127.0.0.1:2", "[::1]:2"}) {
+    const Endpoint destination = *parse_endpoint(text);
+    const TestSocket receiver(text);
+    for (const bool marks_dscp : {true, false}) {
+      const auto socket =
+          open_single_socket({.is_ipv6 = destination.address.is_ipv6, .port = 1, .marks_dscp = marks_dscp}).value();
+      for (const std::size_t size : {50, 1200}) {
+        for (const int index : {1, 0, 1, 3, 1, 5, 0, 2, 4}) {
+          SCOPED_TRACE(fmt::format("{} marks_dscp={} size={} class={}", text, marks_dscp, size, index));
+          socket->get_sender().send_datagram(destination, Bytes(size, kExpectedPriorities[index]),
+                                             static_cast<TrafficClass>(index));
+          socket->get_sender().flush_datagrams(read_clock());
+          ASSERT_EQ(socket->get_sender().take_error_number(), 0);
+          ASSERT_TRUE(receiver.receive_datagram());
+        }
+      }
+    }
+  }
+}
+
 TEST_F(UdpSocketTest, ReceivesACommandWhileAFloodOverflowsTheMainQueue) {
   for (const char* text : {"127.0.0.1:2", "[::1]:2"}) {
     const Endpoint destination = *parse_endpoint(text);

@@ -1,6 +1,8 @@
 """A drone and a command post on the four links of scenarios/pair-smoke.toml, for file transfers."""
 
+import contextlib
 import hashlib
+import http.client
 import json
 import random
 import re
@@ -63,6 +65,13 @@ class FileFleet(Fleet):
         with socket.socket(socket.AF_UNIX) as client:
             client.connect(self.read_node_config(node)["control_socket"])
             return struct.unpack("3i", client.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
+
+    def read_file_status(self, node):
+        with contextlib.closing(http.client.HTTPConnection("localhost")) as connection:
+            connection.sock = socket.socket(socket.AF_UNIX)
+            connection.sock.connect(self.read_node_config(node)["control_socket"])
+            connection.request("GET", "/v1/files")
+            return json.load(connection.getresponse())
 
     def record_peak_rss(self, node):
         status = Path(f"/proc/{self.get_daemon_pid(node)}/status").read_text()

@@ -40,6 +40,7 @@ FORMATS = {
     "h265-rtp": MediaFormat(H265_ENCODER, 5602, "H265/90000", packet_size=1200),
     "mpeg-ts": MediaFormat(H264_ENCODER, 5604, None, packet_size=1316),
     "default-ts": MediaFormat(H264_ENCODER, 1234, None),
+    "other-ts": MediaFormat(H264_ENCODER, 1235, None),
     "default-rtp": MediaFormat(H264_ENCODER, 41000, "H264/90000"),
     "opus-rtp": MediaFormat(OPUS_ENCODER, 5004, "opus/48000/2", is_audio=True),
 }

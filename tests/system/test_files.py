@@ -110,6 +110,21 @@ class OutboxTest(unittest.TestCase):
             wait_until(lambda: not any(names for _, _, names in os.walk(outbox)), "the outbox did not drain")
             self.assertEqual(compute_tree_hashes(fleet.inbox), expected_hashes)
 
+    def test_sent_file_arrives_again_after_a_wipe_and_then_expires(self):
+        with FileFleet() as fleet:
+            outbox = self.enable_outbox(fleet)
+            (outbox / "a.log").write_text("first")
+            wait_until(lambda: not any(outbox.iterdir()), "the file was not sent")
+            self.assertEqual(fleet.read_file_status(SENDER)["kept_count"], 1)
+            fleet.restart_daemon(RECEIVER, "--wipe")
+            wait_until(lambda: fleet.read_file_status(RECEIVER)["possible_repeats"] == {SENDER: 1}, "no file arrived")
+            self.assertEqual((fleet.inbox / "a.log").read_text(), "first")
+
+            config = fleet.config_paths[SENDER]
+            config.write_text(config.read_text().replace("[bulk]", "[bulk]\nkeep_sent_s = 1"))
+            os.kill(fleet.get_daemon_pid(SENDER), signal.SIGHUP)
+            wait_until(lambda: list(outbox.parent.iterdir()) == [outbox], "the kept file was not deleted")
+
     def test_wait_covers_the_outbox_and_a_command(self):
         with FileFleet() as fleet:
             outbox, path = self.enable_outbox(fleet), fleet.files / "sent.bin"

@@ -13,6 +13,8 @@ from media import FFMPEG, GOP_FRAME_COUNT, H264_ENCODER, transfer_stream
 
 # The kernel's own packets, such as router solicitations.
 MAX_HOST_PACKET_COUNT = 5
+# The first keyframe of RTP on an unlisted port with its IP fragments, and the session's RTCP and RTSP, of over 200.
+MAX_RTP_START_PACKET_COUNT = 100
 
 
 class TunnelTest(unittest.TestCase):
@@ -56,19 +58,19 @@ class VideoTest(TunnelTest):
 
 
 class DefaultVideoTest(TunnelTest):
-    """With their default settings, each tool's stream has one class from its first packet, and arrives."""
+    """With their default settings, each tool's stream has one class once its content has shown it, and arrives."""
 
     def count_offered_packets(self):
         classes = self.fleet.get_status("drone-1")["classes"]
         return collections.Counter({name: counters["offered_packets"] for name, counters in classes.items()})
 
     @contextlib.contextmanager
-    def expect_class(self, class_name):
+    def expect_class(self, class_name, max_other_count=MAX_HOST_PACKET_COUNT):
         initial_counts = self.count_offered_packets()
         yield
         counts = self.count_offered_packets() - initial_counts
         self.assertGreater(counts.pop(class_name, 0), GOP_FRAME_COUNT, counts)
-        self.assertLessEqual(counts.total(), MAX_HOST_PACKET_COUNT, counts)
+        self.assertLessEqual(counts.total(), max_other_count, counts)
 
     def count_decoded_frames(self, *input_options):
         output_options = ("-frames:v", 2 * GOP_FRAME_COUNT, "-f", "framemd5", "-")
@@ -80,15 +82,20 @@ class DefaultVideoTest(TunnelTest):
             counts = transfer_stream(self.fleet, "default-ts", duration_s=5, video_kbit=1000, drain_timeout_s=1)
         self.assertGreaterEqual(counts.identical, GOP_FRAME_COUNT, counts)
 
+    def test_transport_stream_on_another_port(self):
+        with self.expect_class("video"):
+            counts = transfer_stream(self.fleet, "other-ts", duration_s=5, video_kbit=1000, drain_timeout_s=1)
+        self.assertGreaterEqual(counts.identical, GOP_FRAME_COUNT, counts)
+
     def test_rtp_on_another_port(self):
-        with self.expect_class("default"):
+        with self.expect_class("video", MAX_RTP_START_PACKET_COUNT):
             counts = transfer_stream(self.fleet, "default-rtp", duration_s=5, video_kbit=1000, drain_timeout_s=1)
         self.assertGreaterEqual(counts.identical, GOP_FRAME_COUNT, counts)
 
     def test_rtsp_camera(self):
         self.fleet.start_server("drone-1", 7447, sys.executable, Path(__file__).with_name("rtsp_camera.py"), 7447)
-        for transport in ("udp", "tcp"):
-            with self.subTest(transport=transport), self.expect_class("default"):
+        for transport, expectation in (("tcp", ("default",)), ("udp", ("video", MAX_RTP_START_PACKET_COUNT))):
+            with self.subTest(transport=transport), self.expect_class(*expectation):
                 frame_count = self.count_decoded_frames(
                     "-rtsp_transport", transport, "-i", "rtsp://drone-1:7447/camera"
                 )

@@ -57,12 +57,11 @@ TEST_F(FlowStartTest, SenderDivertsOnlyTheMulticastDatagramsThatAMemberWouldRefu
   const Bytes log_data = make_mavlink_frame(kLogData, {}, concatenate_bytes({command, {0xfd}}));
   const std::vector<Bytes> halves = {{log_data.begin(), log_data.begin() + 10},
                                      {log_data.begin() + 10, log_data.end()}};
-  for (const auto& [destination, expected_class] :
-       {std::pair("239.1.1.1:14550", kCommand), {"239.1.1.1:15000", kPosition}}) {
+  for (const auto& [destination, is_refused] : {std::pair("239.1.1.1:14550", true), {"239.1.1.1:15000", false}}) {
     classify_udp(destination, heartbeat);
     classify_udp(destination, halves[0]);
-    EXPECT_EQ(classify_udp(destination, halves[1]).traffic_class, expected_class) << destination;
-    EXPECT_EQ(classifier.is_command(info), expected_class == kCommand) << destination;
+    EXPECT_EQ(classify_udp(destination, halves[1]).needs_own_copies, is_refused) << destination;
+    EXPECT_EQ(classifier.is_command(info), is_refused) << destination;
   }
 }
 
@@ -144,7 +143,7 @@ TEST_F(FlowStartTest, MemberRefusesNoDatagramOfUnalignedMulticastTelemetry) {
     const std::vector<Bytes> datagrams = split_bytes(stream, size);
     std::size_t command_count = 0;
     for (const Bytes& datagram : datagrams) {
-      const bool is_command = classify_udp("239.1.1.1:14550", datagram).traffic_class == kCommand;
+      const bool is_command = classify_udp("239.1.1.1:14550", datagram).needs_own_copies;
       ASSERT_TRUE(is_command || !classifier.is_command(info)) << "size=" << size;
       command_count += is_command ? 1 : 0;
     }

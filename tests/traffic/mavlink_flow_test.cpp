@@ -249,6 +249,31 @@ TEST_F(MavlinkFlowTest, KeysStateBySenderMessageAndInstance) {
   EXPECT_NE(get_traits(kAttitude, {}, {1, 2}).supersession_key, key);
 }
 
+TEST_F(MavlinkFlowTest, KeysStateByTheFieldsThatItsDialectMarksAsTheInstance) {
+  struct Field {
+    std::uint32_t message_id;
+    std::size_t offset;
+  };
+  for (const auto [message_id, offset] : {Field{147, 32},  // BATTERY_STATUS.id
+                                          {271, 53},       // CAMERA_FOV_STATUS.stream_id
+                                          {290, 42},       // ESC_INFO.index
+                                          {295, 10},       // AIRSPEED.id
+                                          {296, 38},       // GLOBAL_POSITION_SENSOR.id
+                                          {334, 10},       // CELLULAR_STATUS.id
+                                          {372, 44},       // BATTERY_INFO.id
+                                          {10151, 84},     // LOWEHEISER_GOV_EFI.efi_index
+                                          {11060, 13}}) {  // NAMED_VALUE_STRING.name
+    Bytes payload(100, 1);
+    const std::uint64_t key = get_traits(message_id, {}, payload).supersession_key;
+    payload[0] = payload[offset + 1] = 2;
+    EXPECT_EQ(get_traits(message_id, {}, payload).supersession_key, key) << "message " << message_id;
+    payload[offset] = 2;
+    EXPECT_NE(get_traits(message_id, {}, payload).supersession_key, key) << "message " << message_id;
+  }
+  constexpr std::uint32_t kParamError = 345;
+  EXPECT_TRUE(get_traits(kParamError, {}, Bytes(21)).is_urgent);
+}
+
 TEST_F(MavlinkFlowTest, GivesAnUnalignedStreamOneClassAndFindsItsEvents) {
   for (const bool is_signed : {false, true}) {
     const auto [stream, event_ends] = make_vehicle_stream(is_signed, 300);
@@ -322,7 +347,7 @@ TEST_F(MavlinkFlowTest, DoesNotRecognizeOtherContentOnItsPorts) {
     ASSERT_EQ(result.traffic_class, size <= 1120 ? kPosition : kDefault) << "size=" << size;
     ASSERT_EQ(PacketTraits(result), PacketTraits());
     ASSERT_FALSE(result.accepts_radio_status);
-    ASSERT_EQ(result.follows_position, size > 1120 && size - unknown_flag.size() <= 1120) << "size=" << size;
+    ASSERT_EQ(result.previous_class == kPosition, size > 1120 && size - unknown_flag.size() <= 1120) << "size=" << size;
   }
   expire_flows();
   for (int i = 0; i < 3000; ++i) ASSERT_EQ(classify_mavlink(draw_bytes(1200)).traffic_class, kDefault);
@@ -352,13 +377,15 @@ TEST_F(MavlinkFlowTest, AppliesTraitsInAConfiguredClass) {
   EXPECT_EQ(get_traits(kAttitude), PacketTraits());
 }
 
-TEST_F(MavlinkFlowTest, TreatsEveryMulticastCommandAsACommandAtBothEnds) {
+TEST_F(MavlinkFlowTest, BothEndsAgreeOnTheCommandsInAVehiclesFlowToAGroup) {
   for (const auto id : {kAttitude, kHeartbeat, kCommandLong, kLogData, kManualControl}) {
-    const TrafficClass traffic_class = classify_udp("239.1.1.1:14550", make_mavlink_frame(id)).traffic_class;
+    const Classification result = classify_udp("239.1.1.1:14550", make_mavlink_frame(id));
     const bool is_command = id == kCommandLong || id == kManualControl;
-    EXPECT_EQ(traffic_class, is_command ? kCommand : kPosition) << "message " << id;
+    EXPECT_EQ(result.traffic_class, kPosition) << "message " << id;
+    EXPECT_EQ(result.needs_own_copies, is_command) << "message " << id;
     EXPECT_EQ(classifier.is_command(info), is_command) << "message " << id;
   }
+  EXPECT_EQ(classify_udp("239.1.1.2:14550", make_mavlink_frame(kCommandLong, kGroundStation)).traffic_class, kCommand);
 }
 
 }  // namespace

@@ -117,7 +117,7 @@ TEST_F(MediaDetectorTest, MovesEncryptedRtpVideoToTheVideoClassBetweenFrames) {
       for (int i = 0; i < 3; ++i) {
         if (has_audio) classify_udp(destination, make_rtp_packet(7, false, Bytes(160), 0));
         const Bytes packet = make_rtp_packet(frame * 3000, i == 2, Bytes(1200, 0xff), 100, sequence++);
-        EXPECT_EQ(classify_udp(destination, packet).traffic_class == kVideo, has_audio && frame > 0);
+        EXPECT_EQ(classify_udp(destination, packet).traffic_class == kVideo, frame > 0);
       }
     }
   }

@@ -100,6 +100,13 @@ RC_GTEST_PROP(RecordsTest, ParityRoundTrips, (std::uint8_t count, std::uint8_t r
   RC_ASSERT(list_fields(transmit_record(record, storage)) == list_fields(record));
 }
 
+RC_GTEST_PROP(RecordsTest, ExtensionRoundTrips, (std::uint16_t type)) {
+  const Bytes value = draw_payload();
+  Bytes storage;
+  const ExtensionRecord parsed = transmit_record(ExtensionRecord{ExtensionType{type}, value}, storage);
+  RC_ASSERT(parsed.type == ExtensionType{type} && std::ranges::equal(parsed.value, value));
+}
+
 RC_GTEST_PROP(RecordsTest, FlowRoundTrips, (bool is_coded)) {
   const Bytes context(*rc::gen::element(0, 1, 64), 9);
   const FlowRecord record{draw_flow(), *rc::gen::element(FlowKind::kIpPackets, FlowKind::kService), is_coded, context};
@@ -130,12 +137,14 @@ RC_GTEST_PROP(RecordsTest, AckKeepsItsLeaseAndLowestClass, (bool has_lease)) {
                          .bitmap = bitmap,
                          .lease = has_lease ? std::optional(lease) : std::nullopt,
                          .requests_pause = *rc::gen::arbitrary<bool>(),
-                         .requests_delay_probe = *rc::gen::arbitrary<bool>()};
+                         .requests_delay_probe = *rc::gen::arbitrary<bool>(),
+                         .has_shared_queue = *rc::gen::arbitrary<bool>()};
   Bytes storage;
   const AckRecord parsed = transmit_record(record, storage);
   RC_ASSERT(parsed.lease.has_value() == has_lease);
   RC_ASSERT(parsed.requests_pause == record.requests_pause);
   RC_ASSERT(parsed.requests_delay_probe == record.requests_delay_probe);
+  RC_ASSERT(parsed.has_shared_queue == record.has_shared_queue);
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).capacity, lease.capacity));
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).elastic_rate, lease.elastic_rate));
 }
@@ -177,6 +186,13 @@ RC_GTEST_PROP(RecordsTest, UsageRoundTrips, ()) {
   const UsageRecord record{kPathIdCount - 1, draw_rate()};
   Bytes storage;
   const UsageRecord parsed = transmit_record(record, storage);
+  RC_ASSERT(parsed.path_id == record.path_id && is_rounded_rate(parsed.rate, record.rate));
+}
+
+RC_GTEST_PROP(RecordsTest, LoadRoundTrips, ()) {
+  const LoadRecord record{kPathIdCount - 1, draw_rate()};
+  Bytes storage;
+  const LoadRecord parsed = transmit_record(record, storage);
   RC_ASSERT(parsed.path_id == record.path_id && is_rounded_rate(parsed.rate, record.rate));
 }
 
@@ -237,6 +253,7 @@ TEST(RecordsTest, RefusesFieldsOutOfRange) {
       encode_records(DemandRecord{.path_id = kPathIdCount}),
       encode_records(GrantRecord{.path_id = kPathIdCount}),
       encode_records(UsageRecord{.path_id = kPathIdCount}),
+      encode_records(LoadRecord{.path_id = kPathIdCount}),
   };
   for (std::size_t index = 0; index < frames.size(); ++index) EXPECT_FALSE(is_well_formed(frames[index])) << index;
 }

@@ -19,13 +19,17 @@ class AllocationReporter {
   // Call before the path's log has the frame.
   void count_frame(InboundPath& inbound, const FrameHeader& header, Tier tier, std::size_t wire_size,
                    TimePoint receive_time);
+  // Call after `ack` has given `path` a delay sample. Tells its controller whether the path is private.
+  void review_privacy(PeerPath& path, const AckRecord& ack);
   void handle_record(const DemandRecord& record);
   void handle_record(const UsageRecord& record);
+  void handle_record(const LoadRecord& record);
 
  private:
   // Returns the allocator of the link on which the peer's path `path_id` arrives, or null.
   [[nodiscard]] CapacityAllocator* find_allocator(std::uint8_t path_id) const;
   void review_shared_queue(const InboundPath& inbound);
+  void append_load_reports(PeerPath& path);
   void append_yield_requests(PeerPath& path);
   template <typename AllocationRecord>
   bool try_append(PeerPath& path, const AllocationRecord& record);
@@ -36,6 +40,7 @@ class AllocationReporter {
   TimePoint peer_demand_time_ = kDistantPast;
   TimePoint grant_time_ = kDistantPast;
   TimePoint usage_time_ = kDistantPast;
+  TimePoint load_report_time_ = kDistantPast;
   TimePoint yield_time_ = kDistantPast;
   TimePoint inbound_elastic_time_ = kDistantPast;
   TimePoint inbound_command_time_ = kDistantPast;

@@ -39,6 +39,9 @@ class Connection final : private FrameWriter::Piggyback {
   void request_ping(const PeerPath& path) { prober_.request_ping(path); }
   const ClassPaths& get_paths(TrafficClass traffic_class);
 
+  // Sends `record` once on each live path, or on every path if none is alive. Call outside a pass.
+  void send_extension(const ExtensionRecord& record);
+
   // Frames are sealed with `session` from now on.
   void set_session(Session& session);
 

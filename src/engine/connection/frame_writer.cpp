@@ -99,6 +99,7 @@ void FrameWriter::charge_record(PeerPath& path, std::size_t size, std::size_t pa
     frame.urgency = urgency;
   }
   frame.urgency->deadline = std::max(frame.urgency->deadline, urgency.deadline);
+  frame.kind = std::min(frame.kind, use == ByteUse::kSource ? FrameKind::kOriginal : FrameKind::kCopy);
   const Tier tier = get_tier(urgency.traffic_class);
   frame.sent.tier = std::max(frame.sent.tier, tier);
   frame.has_urgent_load |= tier == Tier::kUrgent && urgency.traffic_class != TrafficClass::kCommand;
@@ -188,6 +189,7 @@ void FrameWriter::append_data(PeerPath& path, const ParityRecord& record, const 
 
 void FrameWriter::append_data(PeerPath& path, const RelayRecord& record) {
   append_control(path, record, ByteUse::kRelayed);
+  frames_[path.id]->kind = std::min(frames_[path.id]->kind, FrameKind::kRelayed);
   std::optional<TrafficClass>& relayed_class = frames_[path.id]->relayed_class;
   relayed_class = std::min(relayed_class.value_or(record.traffic_class), record.traffic_class);
   keep_minimum(frames_[path.id]->ack_allowance, kMaxAckDelays[to_index(get_tier(record.traffic_class))]);
@@ -196,6 +198,7 @@ void FrameWriter::append_data(PeerPath& path, const RelayRecord& record) {
 void FrameWriter::append_ping(PeerPath& path, PingRecord record) {
   append_control(path, record);
   OpenFrame& frame = *frames_[path.id];
+  frame.kind = std::min(frame.kind, FrameKind::kProbe);
   keep_minimum(frame.ack_allowance, 0us);
 }
 
@@ -204,6 +207,7 @@ void FrameWriter::send_padding(PeerPath& path, std::size_t wire_size, std::optio
   open_frame(path, wire_size);
   append_control(path, PaddingRecord{get_free_space(path)});
   OpenFrame& frame = *frames_[path.id];
+  frame.kind = FrameKind::kProbe;
   if (tier) {
     frame.ack_allowance = kMaxAckDelays[to_index(Tier::kVideo)];
     frame.sent.tier = *tier;
@@ -270,7 +274,7 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
     path.urgent_load.add_bytes(static_cast<double>(wire_size), state_.get_now());
     path.link.urgent_load.add_bytes(static_cast<double>(wire_size), state_.get_now());
   }
-  if (is_sealed) path.link.send_frame(state_.peer, endpoint, bytes, urgency);
+  if (is_sealed) path.link.send_frame(frame.kind, endpoint, bytes, urgency);
   frames_[path.id].reset();
 }
 

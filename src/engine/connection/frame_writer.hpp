@@ -74,6 +74,7 @@ class FrameWriter {
     std::size_t capacity = 0;  // For the header and the records.
     SentFrame sent;
     std::optional<FrameUrgency> urgency;
+    FrameKind kind = FrameKind::kFeedback;
     bool has_urgent_load = false;               // Voice or positions.
     std::optional<TrafficClass> relayed_class;  // The highest of the frames that it relays.
     std::optional<Duration> ack_allowance;

@@ -77,6 +77,7 @@ void PathProber::check_paths() {
     state_.schedule_wakeup(path->model.check_liveness(now - state_.node.backlog_age) + state_.node.backlog_age);
     log_state_change(*path);
     report_queue_delay(*path);
+    path->link.silence.add_answer(path->model.liveness.get_progress_time());
   }
 }
 
@@ -328,6 +329,7 @@ void PathProber::send_ping(PeerPath& path, const Needs& needs) {
   const bool is_overdue = liveness.get_overdue_time() <= std::exchange(schedule.ping_time, now);
   writer_.reserve_space(path, kMaxControlRecordSize);
   writer_.append_ping(path, {is_overdue});
+  if (path.is_alive()) path.link.silence.add_probe(state_.peer, now + path.model.get_feedback_delay());
   // A learned endpoint may be stale while the configured one works.
   const bool tries_configured = path.get_state(now) == PathState::kDead && path.configured_endpoint &&
                                 path.configured_endpoint != path.endpoint && schedule.phase < 0.5;

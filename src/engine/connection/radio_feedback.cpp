@@ -8,7 +8,7 @@ void raise_radio_delay(PeerPath& path, const RadioDelayRecord& record, TimePoint
   const Duration rise = delay - path.model.reference.get_base(now);
   if (rise <= 0us) return;
   path.model.reference.raise_base(delay, now);
-  path.link.handle_delay_rise(rise);
+  path.link.get_scheduler().handle_radio_delay_rise(rise);
 }
 
 }  // namespace
@@ -35,11 +35,12 @@ void handle_radio_ack(PeerPath& path, PeerId peer, std::span<const Record> recor
     model.set_air_rate(path.link.get_radio_delay().get_air_rate());
     queue_delay = model.get_latest_net_delay() - model.reference.get_base(now) - idle_wait;
   } else if (model.reference.get_step_time() == now) {
-    path.link.handle_delay_rise(path.get_delay_rise(now));
+    path.link.get_scheduler().handle_radio_delay_rise(path.get_delay_rise(now));
   }
-  path.link.add_queue_sample(
+  path.link.get_scheduler().add_radio_sample(
       {peer, model.get_acknowledged_send_time(), std::max(0us, queue_delay),
-       path.link.is_direct_radio() ? std::optional(model.get_latest_net_delay()) : std::nullopt});
+       path.link.is_direct_radio() ? std::optional(model.get_latest_net_delay()) : std::nullopt},
+      path.link.get_turn_wait());
   model.set_fixed_rate(path.link.get_rate());
 }
 

@@ -108,8 +108,8 @@ void OutboundFlows::find_predecessor(Flow& flow) {
   }
 }
 
-void OutboundFlows::find_position_predecessor(Flow& flow) {
-  const Key key{.flow = flow.key.flow, .traffic_class = TrafficClass::kPosition};
+void OutboundFlows::find_class_predecessor(Flow& flow, TrafficClass previous_class) {
+  const Key key{.flow = flow.key.flow, .traffic_class = previous_class};
   if (const Flow* other = find_flow(key)) {
     flow.predecessor = {other->sender->get_description().id, other->get_end_sequence()};
   } else {
@@ -208,7 +208,9 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
   } else if (flow.get_end_sequence() == 0) {
     find_shared_predecessor(flow, flow.key);
   }
-  if (classification.follows_position && flow.key.flow == info.key) find_position_predecessor(flow);
+  if (classification.previous_class && flow.key.flow == info.key) {
+    find_class_predecessor(flow, *classification.previous_class);
+  }
   if (std::exchange(flow.rule_version, state_.node.rule_version) != state_.node.rule_version && !flow.is_active &&
       flow.key.flow == info.key) {
     find_predecessor(flow);

@@ -112,7 +112,7 @@ class OutboundFlows final : public ItemListener {
   void find_predecessor(Flow& flow);
   // `key` is that of the flow in the class that its earlier packets had.
   void find_shared_predecessor(Flow& flow, Key key);
-  void find_position_predecessor(Flow& flow);
+  void find_class_predecessor(Flow& flow, TrafficClass previous_class);
   // Returns true while packets that `flow` must not overtake are unacknowledged.
   bool waits_for_predecessor(Flow& flow);
   void unregister_flow(const Flow& flow);

@@ -219,11 +219,13 @@ void Broadcaster::send_frame(std::span<Entry* const> entries) {
     link_.statistics.sent_bytes[to_index(use)] += size * endpoints.size();
   };
   std::size_t packet_bytes = 0;
+  FrameKind kind = entries.empty() ? FrameKind::kBeacon : FrameKind::kCopy;
   for (Entry* entry : entries) {
     entry->send_time = node_.now;
     if (!can_send) continue;
     frame.entries.push_back({entry->packet, entry->ingress_time});
     const bool is_first = entry->sent_count++ == 0;
+    if (is_first) kind = FrameKind::kOriginal;
     if (is_first) count_drops(entry->packet, DropReason::kShed, entry->endpoints.size() - endpoints.size());
     count_bytes(is_first ? ByteUse::kSource : ByteUse::kRedundancy, entry->bytes.size());
     packet_bytes += entry->bytes.size();
@@ -239,7 +241,7 @@ void Broadcaster::send_frame(std::span<Entry* const> entries) {
   GroupKey& key = keys_.find_key(entries.empty() ? std::nullopt : std::optional(entries.front()->group));
   const Bytes bytes = seal_group_frame(frame, node_.now, key);
   count_bytes(entries.empty() ? ByteUse::kReport : ByteUse::kHeader, bytes.size() + overhead - packet_bytes);
-  for (const Endpoint& endpoint : endpoints) link_.send_frame(std::nullopt, endpoint, bytes, {traffic_class});
+  for (const Endpoint& endpoint : endpoints) link_.send_frame(kind, endpoint, bytes, {traffic_class});
   if (entries.empty()) return;
   const std::size_t cost = (bytes.size() + overhead + (is_directed_ ? kTurnCost : 0)) * endpoints.size();
   pacer_.add_bytes(cost);

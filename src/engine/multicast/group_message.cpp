@@ -22,6 +22,8 @@ constexpr std::uint64_t kNeedsOwnCopiesFlag = 16;
 constexpr std::uint64_t kHasOriginFlag = 8;
 constexpr std::uint64_t kRequestsRepeatFlag = 16;
 constexpr std::uint64_t kHasTemplateFlag = 4;
+constexpr std::uint64_t kIsLimitedFlag = 1;
+constexpr std::uint64_t kHasExtensionsFlag = 2;
 constexpr std::size_t kMaxPrefixSize = kMaxVarintSize + kMaxTemplateSize;
 constexpr std::size_t kMaxEntryOverhead = 40;
 constexpr Duration kBeaconIntervalUnit = 100ms;
@@ -69,6 +71,7 @@ void write_packet(ByteWriter& writer, const GroupPacket& packet) {
     writer.write_varint(to_ticks(packet.origin->ingress_time, kCoarseTick));
     write_delay(writer, packet.origin->round_trip);
     write_delay(writer, packet.origin->reference_delay);
+    writer.write_integer(packet.origin->origin_ticks, sizeof(std::uint16_t));
   }
   writer.write_bytes(packet.bytes);
 }
@@ -80,7 +83,8 @@ GroupPacket read_packet(ByteReader& reader) {
   packet.sequence = reader.read_varint(kMaxCounter);
   if ((stream_and_class & kHasOriginFlag) != 0) {
     packet.origin = {static_cast<NodeTag>(read_id(reader)), from_ticks(read_ticks(reader), kCoarseTick),
-                     read_delay(reader), read_delay(reader)};
+                     read_delay(reader), read_delay(reader),
+                     static_cast<std::uint16_t>(reader.read_integer(sizeof(std::uint16_t)))};
   }
   packet.requests_repeat = (stream_and_class & kRequestsRepeatFlag) != 0;
   packet.bytes = reader.read_remaining_bytes();
@@ -209,7 +213,7 @@ std::optional<Grant> decode_grant(ByteView bytes) {
 }
 
 Bytes seal_group_frame(const GroupFrame& frame, TimePoint timestamp, GroupKey& key) {
-  std::size_t max_size = kGroupFrameOverhead;
+  std::size_t max_size = kGroupFrameOverhead + frame.extensions.get_sized_list_size();
   for (const GroupFrame::Entry& entry : frame.entries) {
     max_size += kMaxPrefixSize + 7 * kMaxVarintSize + entry.packet.bytes.size();
   }
@@ -218,10 +222,12 @@ Bytes seal_group_frame(const GroupFrame& frame, TimePoint timestamp, GroupKey& k
     writer.write_integer(frame.key_set_id, kKeyIdSize);
     writer.write_integer(frame.counter, kCounterSize);
     writer.write_integer(key.id, kKeyIdSize);
-    writer.write_varint(to_index(frame.link) << 1 | (frame.is_limited ? 1 : 0));
+    writer.write_varint(to_index(frame.link) << 2 | (frame.extensions.is_empty() ? 0 : kHasExtensionsFlag) |
+                        (frame.is_limited ? kIsLimitedFlag : 0));
     writer.write_varint(frame.beacon_interval / kBeaconIntervalUnit);
     writer.write_byte(frame.beacon_sequence);
     writer.write_varint(to_ticks(timestamp, kCoarseTick));
+    if (!frame.extensions.is_empty()) frame.extensions.write_sized_list(writer);
     for (const GroupFrame::Entry& entry : frame.entries) {
       writer.write_varint(to_ticks(timestamp, kCoarseTick) - to_ticks(entry.ingress_time, kCoarseTick));
       const Bytes packet = encode_group_packet(entry.packet);
@@ -249,17 +255,18 @@ std::optional<GroupFrame> open_group_frame(ByteView bytes, Aead& cipher, Mutable
     return std::nullopt;
   }
   ByteReader reader(plaintext.first(bytes.size() - kHeaderSize - kTagSize));
-  const std::uint64_t link_and_flag = reader.read_varint(UINT32_MAX);
+  const std::uint64_t link_and_flags = reader.read_varint(UINT32_MAX);
   GroupFrame frame{.key_set_id = read_key_set_id(bytes),
                    .counter = ByteReader(bytes.subspan(1 + kKeyIdSize)).read_integer(kCounterSize),
-                   .link = static_cast<LinkId>(link_and_flag >> 1),
+                   .link = static_cast<LinkId>(link_and_flags >> 2),
                    .beacon_interval = kBeaconIntervalUnit * static_cast<std::int64_t>(reader.read_varint(
                                                                 kMaxBeaconInterval / kBeaconIntervalUnit))};
   frame.is_directed = bytes[0] == kDirectedFrameType;
-  frame.is_limited = (link_and_flag & 1) != 0;
+  frame.is_limited = (link_and_flags & kIsLimitedFlag) != 0;
   frame.beacon_sequence = reader.read_byte();
   const std::int64_t ticks = read_ticks(reader);
   frame.send_time = from_ticks(ticks, kCoarseTick);
+  if ((link_and_flags & kHasExtensionsFlag) != 0) frame.extensions = ExtensionList::read_sized_list(reader);
   while (reader.get_remaining_size() > 0) {
     const TimePoint ingress_time =
         from_ticks(ticks - static_cast<std::int64_t>(reader.read_varint(ticks)), kCoarseTick);

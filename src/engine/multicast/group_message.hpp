@@ -30,10 +30,17 @@ constexpr bool is_urgent_stream(std::uint64_t stream_id) { return stream_id % 2 
 struct GroupPacket {
   // What a repeater knows about the first hop. The delays are ages counted from `ingress_time`.
   struct Origin {
+    void set_origin_time(TimePoint time) { origin_ticks = static_cast<std::uint16_t>(to_ticks(time, kCoarseTick)); }
+    // Returns the ingress time on the origin's clock, if `estimate` is within half a minute of it.
+    [[nodiscard]] TimePoint expand_origin_time(TimePoint estimate) const {
+      return from_ticks(expand_low_bits(origin_ticks, 16, to_ticks(estimate, kCoarseTick) - INT16_MAX), kCoarseTick);
+    }
+
     NodeTag tag{};
-    TimePoint ingress_time;      // On the repeater's clock, and no later than the true time.
-    Duration round_trip{};       // The age of a packet that met no queue on the quickest path ever.
-    Duration reference_delay{};  // The same for the quickest live path, with its jitter.
+    TimePoint ingress_time;          // On the repeater's clock, and no later than the true time.
+    Duration round_trip{};           // The age of a packet that met no queue on the quickest path ever.
+    Duration reference_delay{};      // The same for the quickest live path, with its jitter.
+    std::uint16_t origin_ticks = 0;  // The low bits of the ingress time on the origin's clock.
   };
 
   TrafficClass traffic_class{};
@@ -91,6 +98,7 @@ struct GroupFrame {
   bool is_limited = false;           // The link is congested, so unicast copies would not cure the gaps.
   bool is_directed = false;
   TimePoint send_time;  // On the sender's clock. Only open_group_frame sets it.
+  ExtensionList extensions;
 };
 
 // At 30% loss, chance produces this many in a row once in 1,400 beacons, and it then only costs some unicast copies.
@@ -98,7 +106,7 @@ inline constexpr int kMissedBeaconLimit = 6;
 inline constexpr Duration kMaxBeaconInterval = 25s;
 // All nodes together send a beacon at least every 500 ms, so a node that hears none for this long has left the medium.
 inline constexpr Duration kMaxMediumSilence = kMissedBeaconLimit * 500ms;
-// An upper bound on what a frame adds to its entries.
+// An upper bound on what a frame adds to its entries and extensions.
 inline constexpr std::size_t kGroupFrameOverhead = 50;
 
 // Returns an upper bound on the size of `packet` in a frame.

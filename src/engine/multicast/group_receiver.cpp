@@ -1,6 +1,7 @@
 #include "engine/multicast/group_receiver.hpp"
 
-#include "engine/multicast/repeat_deadline.hpp"
+#include "engine/multicast/contention.hpp"
+#include "engine/multicast/origin_paths.hpp"
 
 namespace kestrel {
 namespace {
@@ -12,9 +13,10 @@ constexpr int kMissedSpeechBeaconLimit = 3;
 constexpr Duration kCongestedQueueDelay = 25ms;
 // A delay that lasts longer without the sender's mark is the link's own, and unicast copies get a longer deadline.
 constexpr Duration kMaxSenderReaction = 400ms;
-constexpr Duration kOriginProbeInterval = 35ms;
-// For the probes that show whether a fast path has failed.
+// For the probes that show whether a quicker path has failed.
 constexpr Duration kMaxRepeatWait = 400ms;
+// Outlasts the confirmation of a rise, and a queue that the talkers answer by slowing down.
+constexpr Duration kMaxLateSpeechDuration = 1500ms;
 constexpr std::size_t kMaxWaitingCount = 64;
 
 // `send_time` is on the clock of `source`.
@@ -188,59 +190,67 @@ void GroupReceiver::handle_unicast_packet(const Delivery& delivery) {
   if (source == nullptr) return node_.count_rejected_frame(FrameError::kMalformed);
   record_inbound_load(delivery.peer, delivery.link, delivery.bytes.size() + kCopyOverhead, true);
   if (packet->origin) return add_repeated_packet(*source, *packet, delivery.link);
-  source->own_copy_time = node_.now;
-  // While broadcasts arrive too, they may still bring the packets before this one.
-  source->merger.add_packet(*packet, delivery, source->link || packet->requests_repeat);
+  Delivery copy = delivery;
+  copy.is_own_copy = true;
+  if (!is_urgent_stream(packet->stream_id)) {
+    copy.expiry_time = compute_copy_expiry_time(source->peer.get_connection()->get_state(), delivery);
+  }
+  // Broadcasts may still bring the packets before this one, and so may repeats, if it is a command in a vehicle's flow.
+  const bool may_overtake_repeats =
+      packet->traffic_class == TrafficClass::kPosition && !source->needs_own_copies &&
+      node_.now - source->repeated_position_time < node_.get_class(TrafficClass::kPosition).max_deadline;
+  source->merger.add_packet(*packet, copy, source->link || packet->requests_repeat || may_overtake_repeats);
+  if (packet->requests_repeat && packet->traffic_class == TrafficClass::kPosition) {
+    source->repeated_position_time = node_.now;
+  }
   if (!std::exchange(packet->requests_repeat, false)) return;
   packet->origin = describe_first_hop(source->peer.get_connection()->get_state(), delivery);
   packet->origin->tag = make_node_tag(source->peer.get_settings().public_key);
   sender_.repeat_packet(delivery.peer, *packet);
 }
 
-// The paths from the origin are idle while a repeater serves this node, so they may have failed unnoticed.
-bool GroupReceiver::probe_origin(Source& origin, const WaitingRepeat& waiting) {
-  const ConnectionState& state = origin.peer.get_connection()->get_state();
-  const auto is_fast = [&](const auto& path) {
-    return is_fast_alternative(state, *path, waiting.packet, waiting.repeat.repeater, true);
-  };
-  const auto has_answered = [&](const auto& path) {
-    return is_fast(path) && path->model.get_acknowledged_send_time() >= waiting.receive_time;
-  };
-  if (std::ranges::any_of(state.paths, has_answered) ||
-      (origin.needs_own_copies && node_.now - origin.own_copy_time < kConfirmationTime)) {
-    return true;
-  }
-  for (const auto& path : state.paths) {
-    if (!is_fast(path) || node_.now - path->model.liveness.get_send_time() < kOriginProbeInterval) continue;
-    origin.peer.get_connection()->request_ping(*path);
-    origin.peer.schedule_pass();
-  }
-  return false;
+void GroupReceiver::request_own_copies(Source& origin) {
+  origin.late_repeat_time = node_.now;
+  if (!std::exchange(origin.needs_own_copies, true)) change_subscription(origin);
+}
+
+// A hop does not verify a rise that only makes the sum of both late, but the origin's own copies verify theirs.
+void GroupReceiver::track_late_speech(Source& origin, bool is_late) {
+  if (!is_late || node_.now - origin.repeated_voice_time > kConfirmationTime) origin.late_speech_start = node_.now;
+  origin.repeated_voice_time = node_.now;
+  if (node_.now - origin.late_speech_start >= kMaxLateSpeechDuration) request_own_copies(origin);
 }
 
 bool GroupReceiver::resolve_repeat(Source& origin, const WaitingRepeat& waiting) {
-  const Repeat& repeat = waiting.repeat;
-  const ConnectionState& state = origin.peer.get_connection()->get_state();
+  Delivery delivery = waiting.repeat.delivery;
   // The repeats that waited through a failover are old, and would expire before the failure is confirmed.
-  const bool can_wait = repeat.extended_delivery.expiry_time - node_.now > kOriginProbeInterval;
-  const bool is_fast = has_fast_path(state, waiting.packet, repeat.repeater, can_wait);
-  const Delivery& delivery = is_fast ? repeat.strict_delivery : repeat.extended_delivery;
-  const bool may_be_extended = repeat.extended_delivery.expiry_time > waiting.receive_time;
-  if (is_fast && delivery.expiry_time <= node_.now && !origin.link &&
-      (may_be_extended || is_detour(state, repeat.round_trip))) {
-    if (probe_origin(origin, waiting)) {
+  const bool can_wait = delivery.expiry_time - node_.now > kOriginProbeInterval;
+  OriginPaths paths(*origin.peer.get_connection(), waiting.packet, waiting.repeat, can_wait);
+  const TimePoint direct_expiry_time = paths.compute_expiry_time();
+  // A queue that all ways share is no reason for more copies.
+  if (direct_expiry_time <= node_.now && !origin.link &&
+      (delivery.expiry_time > waiting.receive_time || paths.is_detour())) {
+    if (paths.has_working_quicker_path()) {
       // Only a copy on that path can meet the deadline, and the repeat leaves its sequence number open for one.
-      origin.late_repeat_time = node_.now;
-      if (!std::exchange(origin.needs_own_copies, true)) change_subscription(origin);
+      request_own_copies(origin);
       return true;
     }
+    if (paths.probe_quicker_paths()) origin.peer.schedule_pass();
     if (node_.now - waiting.receive_time < kMaxRepeatWait && origin.waiting_repeats.size() <= kMaxWaitingCount) {
       return false;
     }
   }
+  if (waiting.repeat.is_slow && waiting.repeat.min_expiry_time <= node_.now && paths.probe_idle_paths()) {
+    origin.peer.schedule_pass();
+  }
+  delivery.expiry_time = std::min(delivery.expiry_time, direct_expiry_time);
+  if (delivery.traffic_class == TrafficClass::kVoice && direct_expiry_time != kNever && !origin.link) {
+    track_late_speech(origin, delivery.expiry_time <= node_.now);
+  }
   if (node_.now - origin.late_repeat_time > kUnicastDuration && std::exchange(origin.needs_own_copies, false)) {
     change_subscription(origin);
   }
+  if (delivery.expiry_time <= node_.now && origin.needs_own_copies) return true;
   origin.merger.add_packet(waiting.packet, delivery, true);
   return true;
 }
@@ -252,7 +262,8 @@ void GroupReceiver::resolve_repeats(Source& origin) {
 
 void GroupReceiver::merge_repeated_packet(PeerId origin, const GroupPacket& packet, const Repeat& repeat) {
   Source* source = find_source(origin);
-  if (source == nullptr) return find_merger(origin).add_packet(packet, repeat.extended_delivery, true);
+  if (source == nullptr) return find_merger(origin).add_packet(packet, repeat.delivery, true);
+  if (packet.traffic_class == TrafficClass::kPosition) source->repeated_position_time = node_.now;
   WaitingRepeat& waiting = source->waiting_repeats.emplace_back(packet, copy_bytes(packet.bytes), repeat, node_.now);
   waiting.packet.bytes = waiting.bytes;
   resolve_repeats(*source);
@@ -262,25 +273,15 @@ void GroupReceiver::merge_repeated_packet(PeerId origin, const GroupPacket& pack
 void GroupReceiver::add_repeated_packet(const Source& repeater, const GroupPacket& packet, LinkId link) {
   const std::optional<PeerId> origin = node_.directory.find_peer(packet.origin->tag);
   if (!origin || packet.origin->ingress_time <= repeater.grant_time) return;
-  const ConnectionState& state = repeater.peer.get_connection()->get_state();
-  const auto make_delivery = [&](bool is_fast) {
-    Delivery delivery{.peer = *origin, .traffic_class = packet.traffic_class, .bytes = packet.bytes, .link = link};
-    if (!set_repeated_times(delivery, *packet.origin, state, is_fast)) return std::optional<Delivery>();
-    if (is_urgent_stream(packet.stream_id)) {
-      const Duration max_age = node_.get_class(packet.traffic_class).max_deadline - kDeliveryMargin;
-      delivery.expiry_time = std::max(delivery.expiry_time, delivery.ingress_time + max_age);
-    }
-    return std::optional(delivery);
-  };
-  const std::optional<Delivery> extended = make_delivery(false);
-  const std::optional<Delivery> strict = make_delivery(true);
-  if (!extended || !strict) return;
-  const Repeat repeat{make_node_tag(repeater.peer.get_settings().public_key),
-                      packet.origin->round_trip + find_min_round_trip(state).value_or(0us), *extended, *strict};
-  if (node_.shards.owns_peer(*origin)) return merge_repeated_packet(*origin, packet, repeat);
-  // The origin's shard removes duplicates, and only it knows which of the two deadlines applies.
+  std::optional<Repeat> repeat = describe_repeat(packet, repeater.peer.get_connection()->get_state());
+  if (!repeat) return;
+  repeat->repeater = make_node_tag(repeater.peer.get_settings().public_key);
+  repeat->delivery.peer = *origin;
+  repeat->delivery.link = link;
+  if (node_.shards.owns_peer(*origin)) return merge_repeated_packet(*origin, packet, *repeat);
+  // The origin's shard removes duplicates, and only it has the paths from the origin.
   const auto merge = [origin = *origin, packet, bytes = copy_bytes(packet.bytes),
-                      repeat](const ShardComponents& shard) {
+                      repeat = *repeat](const ShardComponents& shard) {
     GroupReceiver& receiver = shard.group_receiver;
     if (!receiver.peers_[to_index(origin)]) return;
     GroupPacket copy = packet;
@@ -321,7 +322,10 @@ void GroupReceiver::handle_broadcast_frame(const ReceivedFrame& received) {
     // The sender learns of a queue only after the gaps that it causes.
     if (queue_delay <= kCongestedQueueDelay) source.prompt_time = node_.now;
     frame->is_limited |= queue_delay > kCongestedQueueDelay && node_.now - source.prompt_time < kMaxSenderReaction;
-    if (!frame->is_directed) track_link(source, *frame, received.link.get_id());
+    if (!frame->is_directed) {
+      track_link(source, *frame, received.link.get_id());
+      record_broadcast(received.link, source.peer.get_connection()->get_state(), frame->send_time);
+    }
     source.peer.get_connection()->handle_contact(received.link);
   }
   std::erase_if(frame->entries, [&](const GroupFrame::Entry& frame_entry) {

@@ -8,6 +8,7 @@
 
 #include "base/averages.hpp"
 #include "engine/multicast/group_sender.hpp"
+#include "engine/multicast/repeat_deadline.hpp"
 #include "engine/multicast/stream_merger.hpp"
 #include "engine/node/peer.hpp"
 
@@ -32,13 +33,6 @@ class GroupReceiver {
   void handle_broadcast_frame(const ReceivedFrame& frame);
 
  private:
-  // What the connection to a repeater says about one of its packets.
-  struct Repeat {
-    NodeTag repeater{};
-    Duration round_trip{};       // Of both hops.
-    Delivery extended_delivery;  // Applies unless a path from the origin is fast.
-    Delivery strict_delivery;
-  };
   struct WaitingRepeat {
     GroupPacket packet;  // Views `bytes`.
     Bytes bytes;
@@ -76,8 +70,10 @@ class GroupReceiver {
     // The repeats of this peer's packets that are late if a path from it still works.
     std::list<WaitingRepeat> waiting_repeats;
     Timer repeat_timer;
-    TimePoint late_repeat_time = kDistantPast;  // When such a path last answered.
-    TimePoint own_copy_time = kDistantPast;     // Of the last unicast copy from the peer itself.
+    TimePoint late_repeat_time = kDistantPast;        // When a repeat last showed the need for the peer's own copies.
+    TimePoint repeated_position_time = kDistantPast;  // By a repeater, or by this node as one.
+    TimePoint repeated_voice_time = kDistantPast;
+    TimePoint late_speech_start;  // Every repeat of voice since then has been late.
     bool needs_own_copies = false;
   };
 
@@ -94,8 +90,8 @@ class GroupReceiver {
   void track_link(Source& source, const GroupFrame& frame, LinkId local_link);
   void add_repeated_packet(const Source& repeater, const GroupPacket& packet, LinkId link);
   void merge_repeated_packet(PeerId origin, const GroupPacket& packet, const Repeat& repeat);
-  // Returns true if a fast path has answered since the repeat arrived, and otherwise pings each one.
-  bool probe_origin(Source& origin, const WaitingRepeat& waiting);
+  void request_own_copies(Source& origin);
+  void track_late_speech(Source& origin, bool is_late);
   // Merges or drops the repeat, or returns false if it has to wait for the probes.
   bool resolve_repeat(Source& origin, const WaitingRepeat& waiting);
   void resolve_repeats(Source& origin);

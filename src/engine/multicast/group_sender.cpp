@@ -147,7 +147,8 @@ std::optional<DropReason> GroupSender::offer_packet(ByteView packet, const Packe
                                                     const Classification& classification, TimePoint ingress_time) {
   const FlowKey key = info.key;
   const TrafficClass traffic_class = classification.traffic_class;
-  if (!is_broadcast_class(traffic_class)) members_.connect_targets(traffic_class);
+  const bool needs_own_copies = classification.needs_own_copies;
+  if (!is_broadcast_class(traffic_class) || needs_own_copies) members_.connect_targets(traffic_class);
   if (traffic_class == TrafficClass::kVoice) members_.connect_unknown_peers();
   if (members_.find_audiences(key.destination) == nullptr && !members_.has_remote_member(key.destination)) {
     return DropReason::kNoRoute;
@@ -167,22 +168,30 @@ std::optional<DropReason> GroupSender::offer_packet(ByteView packet, const Packe
   header.udp_template = extract_udp_template(packet, info);
   // A member discards a packet that another of its stream has overtaken, so each stream stays in order.
   const PacketTraits traits{.supersession_key = classification.supersession_key,
-                            .is_urgent = classification.is_urgent,
+                            .is_urgent = classification.is_urgent || needs_own_copies,
                             .replaces_queued_state = classification.is_unordered && !classification.is_urgent};
   if (traits.replaces_queued_state) header.supersession_key = traits.supersession_key;
-  send_on_all_shards(traffic_class, header.udp_template ? info.payload : packet,
-                     [=](GroupSender& sender, ByteView bytes) {
-                       sender.send_group_packet(replace_bytes(header, bytes), key.destination, traits, ingress_time);
-                     });
+  send_on_all_shards(
+      traffic_class, header.udp_template ? info.payload : packet, [=](GroupSender& sender, ByteView bytes) {
+        const GroupPacket copy = replace_bytes(header, bytes);
+        needs_own_copies ? sender.send_copies(sender.list_members(key.destination), copy, ingress_time, traits)
+                         : sender.send_group_packet(copy, key.destination, traits, ingress_time);
+      });
   return std::nullopt;
+}
+
+std::vector<PeerId> GroupSender::list_members(const IpAddress& group) {
+  std::vector<PeerId> members;
+  if (const MemberTable::Audiences* audiences = members_.find_audiences(group)) {
+    for (const auto& [link, audience] : *audiences) std::ranges::copy(audience, std::back_inserter(members));
+  }
+  return members;
 }
 
 void GroupSender::send_unicast_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                                       TimePoint ingress_time) {
-  const MemberTable::Audiences* audiences = members_.find_audiences(info.key.destination);
-  if (audiences == nullptr) return;
-  std::vector<PeerId> members;
-  for (const auto& [link, audience] : *audiences) std::ranges::copy(audience, std::back_inserter(members));
+  std::vector<PeerId> members = list_members(info.key.destination);
+  if (members.empty()) return;
   limit_copies(members, classification.traffic_class, packet.size(), classification.is_urgent);
   for (const PeerId member : members) {
     if (classification.traffic_class == TrafficClass::kVideo && members.size() > 1) {

@@ -35,6 +35,8 @@ class GroupSender {
   void send_group_packet(GroupPacket packet, const IpAddress& group, PacketTraits traits, TimePoint ingress_time);
   void send_repeated_packet(const GroupPacket& packet, const IpAddress& group, const MemberTable::Audience& targets);
 
+  // Of this shard.
+  std::vector<PeerId> list_members(const IpAddress& group);
   Stream& find_stream(FlowKey key, TrafficClass traffic_class, bool is_urgent);
   // Sends `packet` in directed frames on each link with many of `members`, and removes those members.
   void send_directed(const GroupPacket& packet, const IpAddress& group, TimePoint ingress_time,

@@ -151,9 +151,27 @@ void Node::apply_peers(const std::vector<PeerSettings>& peers) {
     peer->update_settings(settings, std::move(paths), multipoint_links);
     if (auto entry = previous_paths.extract(settings.public_key)) peer->inherit_paths(std::move(entry.mapped()));
   }
+  connection_pool_.update_peers();
   relays_.update_peers();
   group_members_.update_members(links_);
   group_receiver_.update_groups();
+}
+
+void Node::restore_endpoint(const LearnedEndpoint& entry) {
+  const std::optional<PeerId> id = context_.directory.find_peer(entry.public_key);
+  Peer* peer = id ? find_peer(*id) : nullptr;
+  Link* link = find_link(entry.link_name);
+  if (peer == nullptr || peer->get_connection() != nullptr || link == nullptr || link->is_serial()) return;
+  link->ports.select_port(entry.endpoint, entry.is_on_alternate_port);
+  peer->restore_endpoint(*link, entry.endpoint);
+}
+
+std::vector<LearnedEndpoint> Node::list_learned_endpoints() const {
+  std::vector<LearnedEndpoint> endpoints;
+  for (const auto& peer : peers_) {
+    if (peer) peer->append_learned_endpoints(endpoints);
+  }
+  return endpoints;
 }
 
 Link* Node::find_link(LinkId id) const { return to_index(id) < links_.size() ? links_[to_index(id)].get() : nullptr; }
@@ -179,6 +197,9 @@ void Node::set_link_state(Link& link, bool is_up, std::size_t mtu) {
   link.set_state(is_up, mtu);
   // Peers with a learned path on the link notice at their next timer.
   for (const PeerId id : peers_by_link_[to_index(link.get_id())]) find_peer(id)->schedule_pass();
+  for (const auto& peer : peers_) {
+    if (peer && peer->has_inherited_paths()) peer->schedule_pass();
+  }
 }
 
 void Node::forget_remote_index(PeerId peer, std::optional<std::uint32_t> index) {
@@ -188,8 +209,15 @@ void Node::forget_remote_index(PeerId peer, std::optional<std::uint32_t> index) 
 }
 
 void Node::handle_connection(Peer& peer) {
+  connection_pool_.handle_connection();
   group_members_.remove_member(peer.get_id());
   group_receiver_.handle_connection(peer);
+}
+
+void Node::handle_disconnection(Peer& peer, std::optional<std::uint32_t> previous_index) {
+  forget_remote_index(peer.get_id(), previous_index);
+  handle_connection(peer);
+  relays_.get_neighbors().update_peer(peer);
 }
 
 void Node::handle_session_change(Peer& peer, std::optional<std::uint32_t> previous_index) {
@@ -249,13 +277,18 @@ std::optional<DropReason> Node::handle_ip_packet(const Delivery& delivery) {
   } else {
     deliver(delivery.bytes, delivery.expiry_time);
   }
+  // The origin of a repeated group packet may belong to another shard.
+  if (Peer* peer = find_peer(delivery.peer); peer != nullptr && is_real_time(delivery.traffic_class)) {
+    peer->measure_delivery(delivery, *info);
+  }
   return std::nullopt;
 }
 
-// Any member could have forged a packet under a group key, so it must not be a command or a unicast packet.
+// Any member could have forged a packet under a group key, and a repeater its repeats, so those must not be commands.
 std::optional<DropReason> Node::deliver_group_packet(const Delivery& delivery) {
   std::optional<PacketInfo> info = parse_ip_packet(delivery.bytes);
-  if (!info || !info->key.destination.is_multicast() || context_.classifier.is_command(*info)) {
+  if (!info || !info->key.destination.is_multicast() ||
+      (!delivery.is_own_copy && context_.classifier.is_command(*info))) {
     return DropReason::kWrongSource;
   }
   return handle_ip_packet(delivery);
@@ -277,8 +310,11 @@ void Node::handle_service_packet(Service service, const Delivery& delivery) {
 
 void Node::handle_relay_record(PeerId peer, std::uint8_t return_path_id, const RelayRecord& record,
                                TimePoint receive_time) {
+  find_peer(peer)->mark_used();
   relays_.queue_record(*find_peer(peer), return_path_id, record, receive_time);
 }
+
+void Node::handle_extension(PeerId peer, const Extension& extension) { find_peer(peer)->handle_extension(extension); }
 
 void Node::handle_frame(const ReceivedFrame& frame) {
   frame.link.statistics.received_bytes += frame.bytes.size() + frame.link.get_overhead(frame.source);

@@ -4,6 +4,7 @@
 #include "engine/multicast/duplicate_filter.hpp"
 #include "engine/multicast/group_receiver.hpp"
 #include "engine/multicast/group_sender.hpp"
+#include "engine/node/connection_pool.hpp"
 #include "engine/node/route_table.hpp"
 #include "engine/relay/relay_service.hpp"
 #include "traffic/fragment_buffer.hpp"
@@ -21,6 +22,8 @@ class Node final : private DeliveryHandler, private PeerObserver {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
   void apply_settings(const EngineSettings& settings);
+  [[nodiscard]] std::vector<LearnedEndpoint> list_learned_endpoints() const;
+  void restore_endpoint(const LearnedEndpoint& entry);
 
   // Each returns null if there is none.
   [[nodiscard]] Link* find_link(LinkId id) const;
@@ -49,7 +52,9 @@ class Node final : private DeliveryHandler, private PeerObserver {
   void handle_service_packet(Service service, const Delivery& delivery) override;
   void handle_relay_record(PeerId peer, std::uint8_t return_path_id, const RelayRecord& record,
                            TimePoint receive_time) override;
+  void handle_extension(PeerId peer, const Extension& extension) override;
   void handle_connection(Peer& peer) override;
+  void handle_disconnection(Peer& peer, std::optional<std::uint32_t> previous_index) override;
   void handle_session_change(Peer& peer, std::optional<std::uint32_t> previous_index) override;
   void handle_pass(Peer& peer) override;
 
@@ -78,6 +83,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   std::vector<std::unique_ptr<Link>> links_;
   RelayService relays_;  // Owns links, so it outlives the peers.
   PeerList peers_;
+  ConnectionPool connection_pool_{context_, peers_};
   MemberTable group_members_{context_, peers_,
                              [this](std::optional<PeerId> peer) { group_receiver_.renew_subscriptions(peer); }};
   GroupSender group_sender_{context_, peers_, group_members_};

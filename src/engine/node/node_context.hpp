@@ -1,13 +1,13 @@
 // What the peers and links of one node share.
 #pragma once
 
+#include "base/timer_queue.hpp"
 #include "congestion/pacer.hpp"
 #include "crypto/session_table.hpp"
 #include "deadline/outage_detector.hpp"
 #include "engine/engine.hpp"
 #include "engine/node/peer_directory.hpp"
 #include "engine/node/shard_router.hpp"
-#include "engine/node/timer_queue.hpp"
 #include "traffic/classifier.hpp"
 #include "wire/frame_header.hpp"
 #include "wire/records.hpp"
@@ -29,6 +29,8 @@ struct Delivery {
   TimePoint ingress_time;  // On the local clock, and no later than the true time. Real-time classes only.
   TimePoint expiry_time = kNever;
   LinkId link{};  // Of the frame that arrived last.
+  bool is_own_copy =
+      false;  // A group packet that came on the session with its origin, so no member can have forged it.
 };
 
 // The calls from a connection to the node. They may queue packets on any connection, but must not send frames.
@@ -41,6 +43,19 @@ class DeliveryHandler {
   // `return_path_id` leads back to where the record came from.
   virtual void handle_relay_record(PeerId peer, std::uint8_t return_path_id, const RelayRecord& record,
                                    TimePoint receive_time) = 0;
+  virtual void handle_extension(PeerId peer, const Extension& extension) = 0;
+};
+
+// Counts the optional connections that this node is not releasing. See ConnectionPool.
+struct PoolCounts {
+  // The node sends handshakes to idle peers.
+  [[nodiscard]] bool seeks_neighbors() const { return neighbor_count < target_count; }
+  // It also searches for relays to them.
+  [[nodiscard]] bool seeks_routes() const { return connection_count < target_count; }
+
+  std::size_t target_count = SIZE_MAX;
+  std::size_t connection_count = 0;
+  std::size_t neighbor_count = 0;  // Those with a live direct path.
 };
 
 struct NodeContext {
@@ -65,6 +80,7 @@ struct NodeContext {
   SessionTable sessions;
   TimerQueue timers;
   Classifier classifier{{}};
+  PoolCounts pool;
   std::uint64_t rule_version = 0;  // Counts the reloads that changed the rules.
 
   TimePoint now;
@@ -72,6 +88,7 @@ struct NodeContext {
   Duration backlog_age{};
   Duration pass_interval{};  // See TimeoutOptions.
   TimePoint next_pass_time = kDistantPast;
+  TimePoint restore_turn_time = kDistantPast;  // The last time reserved for an initiation to a restored endpoint.
   // When the daemon last resumed after a pause. Silence before this time is its own, and says nothing about a link.
   TimePoint resume_time = kDistantPast;
   // A packet that waited during a pause is late by no fault of the fast paths. To a peer the pause looks like an

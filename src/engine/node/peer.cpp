@@ -15,6 +15,14 @@ constexpr std::uint64_t kRekeyFrameCount = std::uint64_t{1} << 26;
 constexpr Duration kHandshakeRequestLifetime = 3s;
 constexpr unsigned kFirstContactAttemptCount = 2;
 constexpr unsigned kPromptAttemptCount = 12;
+// The peers at restored endpoints were connected a moment ago, and their own initiations after a restart would take as
+// many frames. So the first attempts have a rate of their own, which takes two fifths of a CPU, outside the link's
+// budget.
+constexpr Duration kRestoreTurnInterval = 500us;
+constexpr Duration kRestoreAttemptInterval = 200ms;
+constexpr unsigned kPromptRestoreAttemptCount = 8;
+// The address may since belong to another host.
+constexpr unsigned kMaxRestoreAttemptCount = 40;
 // No daemon restarts within this time.
 constexpr Duration kMinRestartDuration = 20ms;
 constexpr Duration kMinSparseGap = 1s;
@@ -131,6 +139,26 @@ void Peer::inherit_paths(PreviousPaths paths) {
   inherited_paths_ = std::move(paths);
 }
 
+void Peer::restore_endpoint(Link& link, const Endpoint& endpoint) {
+  if (inherited_paths_.entries.size() >= kMaxPathsPerPeer) return;
+  inherited_paths_.entries.push_back({.link = &link, .endpoint = endpoint, .is_alive = true, .is_restored = true});
+  schedule_pass();
+}
+
+void Peer::append_learned_endpoints(std::vector<LearnedEndpoint>& endpoints) const {
+  const auto append_endpoint = [&](const Link& link, const Endpoint& endpoint) {
+    endpoints.push_back(
+        {settings_.public_key, link.get_settings().name, endpoint, link.ports.uses_alternate_port(endpoint)});
+  };
+  for (const PreviousPaths::Entry& entry : inherited_paths_.entries) {
+    if (entry.is_restored) append_endpoint(*entry.link, entry.endpoint);
+  }
+  if (!connection_) return;
+  for (const auto& path : connection_->get_state().paths) {
+    if (path->has_learned_endpoint()) append_endpoint(path->link, *path->endpoint);
+  }
+}
+
 // A configured endpoint is replaced only by one that was alive.
 void Peer::restore_paths(const PreviousPaths& paths) {
   std::vector<const Link*> restored_links;
@@ -163,6 +191,8 @@ void Peer::remove_link(const Link& link) {
 void Peer::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                            TimePoint ingress_time) {
   prefetch_state();
+  // The peer may already have closed the connection, and the packet can wait for a new one.
+  if (release_) close_connection();
   if (classification.radio_class && connection_ && connection_->get_outbound_flows().has_only_command_radios()) {
     Classification lower{.traffic_class = *classification.radio_class};
     if (is_real_time(lower.traffic_class)) static_cast<PacketTraits&>(lower) = classification;
@@ -182,11 +212,18 @@ void Peer::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classi
 
 void Peer::add_demand(TrafficClass traffic_class) {
   offer_times_[to_index(traffic_class)] = node_.now;
+  mark_used();
   schedule_pass();
+}
+
+void Peer::run_after_connection(std::function<void()> callback) {
+  if (connection_callbacks_.size() == kMaxHeldPacketCount) connection_callbacks_.erase(connection_callbacks_.begin());
+  connection_callbacks_.push_back(std::move(callback));
 }
 
 // A backlog can wait for hours, so only its start counts as traffic, with that pace of handshakes and queries.
 void Peer::handle_backlog() {
+  mark_used();
   if (is_reachable()) return;
   if (!has_stranded_backlog()) add_demand(TrafficClass::kBulk);
   stranded_backlog_time_ = node_.now;
@@ -239,6 +276,7 @@ bool Peer::offer_service_packet(const ServicePacket& packet) {
     const bool is_routine = packet.service == Service::kGroupPacket && packet.policy == Policy::kBest;
     offer_times_[to_index(is_routine ? TrafficClass::kPosition : packet.traffic_class)] = node_.now;
   }
+  mark_used();
   connection_->get_outbound_flows().offer_service_packet(packet);
   schedule_pass();
   return true;
@@ -295,15 +333,23 @@ void Peer::handle_handshake_result(const HandshakeResult& result, const Received
     frame.link.get_overhead_budget().charge_connection();
     frame.link.ports.select_port(frame.source, frame.is_on_alternate_port);
     const bool is_known = connection_ && connection_->owns_session(*result.session);
+    PreviousPaths answered_paths;
+    std::ranges::copy_if(inherited_paths_.entries, std::back_inserter(answered_paths.entries), [&](const auto& entry) {
+      return entry.is_restored && entry.link == &frame.link && entry.endpoint == frame.source;
+    });
     adopt_session(*result.session);
     if (!is_known) release_held_packets();
     // The responder waits for a frame, which needs a path.
+    restore_paths(answered_paths);
     if (frame.link.get_settings().is_multipoint && find_path(frame.link) == nullptr) {
       connection_->get_path_table().add_path(frame.link);
     }
     return;
   }
   frame.link.send_unscheduled_frame(id_, frame.source, result.reply);
+  // Closing now would destroy the new session, and lose the packet for which the peer has started it.
+  release_.reset();
+  if (connection_) mark_used();
   // Repeated initiations suggest that the way back has failed, so some replies take every path.
   if (++reply_count_ % 6 != 0) return;
   for (const ConfiguredPath& path : configured_paths_) {
@@ -334,6 +380,9 @@ void Peer::adopt_session(Session& session) {
     // Whatever was queued for the old incarnation is stale, and may have been delivered to it.
     connection_.reset();
     has_obsolete_connection_ = false;
+    release_.reset();
+    has_release_request_ = false;
+    refusal_time_ = kDistantPast;
     peer_incarnation_ = session.get_peer_incarnation();
     initial_bulk_bytes_ = counters_[to_index(TrafficClass::kBulk)].offered_bytes;
     connection_ = std::make_unique<Connection>(node_, session, settings_.name, counters_);
@@ -345,11 +394,13 @@ void Peer::adopt_session(Session& session) {
     unconfirmed_packet_.reset();
   }
   connection_->set_session(session);
+  has_release_feature_ = session.has_feature(Feature::kRelease);
   observer_.handle_session_change(*this, std::exchange(remote_index_, session.get_remote_index()));
   schedule_pass();
 }
 
 void Peer::request_handshake() {
+  if (release_) release_->close_time = node_.now;
   if (node_.now - handshake_request_time_ > kHandshakeRequestLifetime) attempts_.clear();
   // An answer within one round trip leaves no time for the old incarnation to deliver the packet and then restart. The
   // packet is sent again only if a handshake does find a new incarnation.
@@ -367,7 +418,8 @@ void Peer::request_handshake() {
 }
 
 bool Peer::needs_handshake() const {
-  if (!connection_ || node_.now - handshake_request_time_ < kHandshakeRequestLifetime) return true;
+  if (!connection_) return needs_contact();
+  if (node_.now - handshake_request_time_ < kHandshakeRequestLifetime) return true;
   if (connection_->has_clock_step() || has_obsolete_connection_) return true;
   const ConnectionState& state = connection_->get_state();
   // The responder waits longer, so that the two do not rekey at once.
@@ -439,7 +491,11 @@ TimePoint Peer::send_initiation(Link& link, std::span<const ConfiguredPath> targ
   Attempts& attempts = find_attempts(link);
   const std::optional<TrafficClass> waiting_class = get_waiting_class();
   const bool is_routine = is_reachable() && node_.now - handshake_request_time_ >= kHandshakeRequestLifetime;
+  const auto is_restored = [&](const PreviousPaths::Entry& entry) { return entry.is_restored && entry.link == &link; };
+  const bool is_restoring =
+      attempts.count < kPromptRestoreAttemptCount && std::ranges::any_of(inherited_paths_.entries, is_restored);
   const auto get_interval = [&]() -> Duration {
+    if (is_restoring) return kRestoreAttemptInterval;
     // A routine rekey leaves room for the commands on a radio.
     if (link.get_traits().is_reserved_for_commands && is_routine) return 1500ms;
     if (attempts.count < kPromptAttemptCount) return link.get_settings().is_multipoint ? 250ms : 80ms;
@@ -461,7 +517,16 @@ TimePoint Peer::send_initiation(Link& link, std::span<const ConfiguredPath> targ
   OverheadPurpose purpose = is_routine ? OverheadPurpose::kKeepalive : OverheadPurpose::kRecovery;
   if (!is_routine && attempts.count < kFirstContactAttemptCount) purpose = OverheadPurpose::kFirstContact;
   if (waiting_class) purpose = get_overhead_purpose(*waiting_class);
-  if (!link.get_overhead_budget().acquire_turn(id_, purpose)) return kNever;
+  if (is_restoring) {
+    if (!attempts.restore_turn_time) {
+      node_.restore_turn_time = std::max(node_.restore_turn_time + kRestoreTurnInterval, node_.now);
+      attempts.restore_turn_time = node_.restore_turn_time;
+    }
+    if (node_.now < *attempts.restore_turn_time) return *attempts.restore_turn_time;
+    attempts.restore_turn_time.reset();
+  } else if (!link.get_overhead_budget().acquire_turn(id_, purpose)) {
+    return kNever;
+  }
 
   const ByteView initiation = node_.sessions.get_initiation(id_, node_.now);
   const auto send = [&](const Endpoint& endpoint) { link.send_unscheduled_frame(id_, endpoint, initiation); };
@@ -473,7 +538,7 @@ TimePoint Peer::send_initiation(Link& link, std::span<const ConfiguredPath> targ
       link.ports.use_other_ports(*target.endpoint, attempts.count / 2, send);
     }
   }
-  ++attempts.count;
+  if (++attempts.count >= kMaxRestoreAttemptCount) std::erase_if(inherited_paths_.entries, is_restored);
   attempts.time = node_.now;
   return node_.now + get_interval();
 }
@@ -486,10 +551,24 @@ void Peer::prefetch_state() {
 
 void Peer::run_pass() {
   prefetch_state();
-  TimePoint wakeup_time = connection_ ? std::min(connection_->run_pass(), node_.now + 5s) : kNever;
+  if (!connection_callbacks_.empty() && is_reachable()) {
+    for (const std::function<void()>& callback : std::exchange(connection_callbacks_, {})) callback();
+  }
+  TimePoint wakeup_time = connection_ ? review_release() : kNever;
+  if (connection_) wakeup_time = std::min({wakeup_time, connection_->run_pass(), node_.now + 5s});
   if (needs_handshake()) wakeup_time = std::min(wakeup_time, send_initiations());
+  // Sent again later, the initiation would get a cached response, whose age would pass for a recent start of the peer.
+  if (!connection_ && !needs_contact()) node_.sessions.cancel_initiation(id_);
   timer_.schedule(std::max(wakeup_time, node_.now + kMinPassInterval));
   observer_.handle_pass(*this);
+}
+
+void Peer::measure_delivery(const Delivery& delivery, const PacketInfo& info) {
+  if (delivery.traffic_class == TrafficClass::kVideo) delivery_meter_.add_video_packet(info, node_.now);
+  // The ingress time is the earliest possible one, which is half a round trip before the most likely one.
+  if (const auto bounds = connection_ ? connection_->get_state().clock.get_inbound_bounds(node_.now) : std::nullopt) {
+    delivery_meter_.add_delay(delivery.traffic_class, node_.now - delivery.ingress_time - bounds->get_round_trip() / 2);
+  }
 }
 
 PeerStatus Peer::get_status() const {
@@ -497,11 +576,14 @@ PeerStatus Peer::get_status() const {
   for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
     status.deadlines[index] = node_.settings.classes[index].deadline;
   }
+  delivery_meter_.fill_status(status, node_.now);
   if (node_.now - other_version_time_ < kOtherVersionTimeout) status.other_protocol_version = other_version_;
   if (connection_) {
     connection_->fill_status(status);
     return status;
   }
+  status.is_idle = !needs_route() && !status.other_protocol_version;
+  if (status.is_idle) return status;
   status.command_warning = "commands cannot be delivered: the peer has not answered a handshake";
   for (const ConfiguredPath& path : configured_paths_) {
     PathStatus& path_status = status.paths.emplace_back(PathStatus{.link_name = path.link->get_settings().name});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/connection/connection.hpp"
+#include "engine/node/delivery_meter.hpp"
 
 namespace kestrel {
 
@@ -15,6 +16,8 @@ class PeerObserver {
   virtual ~PeerObserver() = default;
   // The peer has connected for the first time, or has restarted.
   virtual void handle_connection(Peer& peer) = 0;
+  // The connection was idle, and has been closed. `previous_index` is the peer's index for its send session.
+  virtual void handle_disconnection(Peer& peer, std::optional<std::uint32_t> previous_index) = 0;
   // The send session has changed. `previous_index` is the peer's index for the old one.
   virtual void handle_session_change(Peer& peer, std::optional<std::uint32_t> previous_index) = 0;
   // Called after each pass, in which paths may have changed state.
@@ -29,6 +32,7 @@ struct PreviousPaths {
     Endpoint endpoint;
     bool is_configured = false;
     bool is_alive = false;
+    bool is_restored = false;  // The daemon's previous run learned it.
   };
 
   std::uint64_t peer_incarnation = 0;
@@ -42,7 +46,7 @@ class Peer {
 
   [[nodiscard]] PeerId get_id() const { return id_; }
   [[nodiscard]] const PeerSettings& get_settings() const { return settings_; }
-  // Returns null before the first handshake.
+  // Returns null before the first handshake, and after an idle connection was closed.
   [[nodiscard]] Connection* get_connection() const { return connection_.get(); }
   [[nodiscard]] std::optional<std::uint32_t> get_remote_index() const { return remote_index_; }
   [[nodiscard]] bool is_reachable() const;
@@ -63,6 +67,10 @@ class Peer {
   [[nodiscard]] PreviousPaths list_direct_paths() const;
   // For the paths that the same key had under another name. Call after update_settings.
   void inherit_paths(PreviousPaths paths);
+  [[nodiscard]] bool has_inherited_paths() const { return !inherited_paths_.entries.empty(); }
+  // Requires that there is no connection.
+  void restore_endpoint(Link& link, const Endpoint& endpoint);
+  void append_learned_endpoints(std::vector<LearnedEndpoint>& endpoints) const;
   void add_relayed_link(Link& link);
   void remove_link(const Link& link);
 
@@ -81,10 +89,35 @@ class Peer {
   // The peer, or someone else, says that it does not know the current session.
   void request_handshake();
 
+  // A peer that is not pinned is connected on demand. See ConnectionPool.
+  void set_pinned(bool is_pinned);
+  [[nodiscard]] bool is_pinned() const { return is_pinned_; }
+  // True if a direct path is alive.
+  [[nodiscard]] bool is_neighbor() const;
+  // True if the node should search for relays to this peer while there is no connection.
+  [[nodiscard]] bool needs_route() const;
+  // Starts handshakes on the direct paths, and no search for relays, because another node asks for a route to the peer.
+  void request_contact();
+  // Calls `callback` once the peer is reachable, unless too many later ones wait too.
+  void run_after_connection(std::function<void()> callback);
+  // Call periodically, so that the use time follows the traffic counters.
+  void review_use();
+  void mark_used() { use_time_ = node_.now; }
+  [[nodiscard]] TimePoint get_use_time() const { return use_time_; }
+  // True if both ends need the connection only while it has traffic, and this one could open it again.
+  [[nodiscard]] bool has_optional_connection() const;
+  [[nodiscard]] bool is_releasing() const { return release_.has_value(); }
+  // Both require an optional connection.
+  [[nodiscard]] bool may_request_release() const;
+  void request_release();
+  void handle_extension(const Extension& extension);
+
   // Makes the peer run before process_timeouts returns.
   void schedule_pass() { timer_.schedule(node_.now); }
   void run_pass();
 
+  // Call for each real-time packet from this peer that goes to the host.
+  void measure_delivery(const Delivery& delivery, const PacketInfo& info);
   [[nodiscard]] PeerStatus get_status() const;
 
  private:
@@ -101,7 +134,22 @@ class Peer {
     const Link* link = nullptr;
     unsigned count = 0;
     TimePoint time = kDistantPast;
+    std::optional<TimePoint> restore_turn_time;  // Reserved for the next one.
   };
+
+  // This node's request to close the connection.
+  struct Release {
+    TimePoint send_time;
+    TimePoint close_time;  // Unless the peer refuses.
+  };
+
+  [[nodiscard]] std::uint64_t count_traffic() const;
+  [[nodiscard]] bool is_used_within(Duration duration) const;
+  // True if the node should send handshakes while there is no connection.
+  [[nodiscard]] bool needs_contact() const;
+  // Requires a connection, which it may close. Returns when to call again.
+  TimePoint review_release();
+  void close_connection();
 
   void prefetch_state();
   void hold_packet(HeldPacket packet);
@@ -142,9 +190,19 @@ class Peer {
   std::vector<Attempts> attempts_;
   std::uint64_t initial_bulk_bytes_ = 0;  // Offered before the current connection.
   int reply_count_ = 0;
+  bool is_pinned_ = true;
+  bool has_release_feature_ = false;  // Of connection_, whose session may be destroyed first.
+  bool has_release_request_ = false;  // From the peer, until the next pass.
+  std::optional<Release> release_;
+  TimePoint refusal_time_ = kDistantPast;  // When the peer last refused a release.
+  TimePoint use_time_ = kDistantPast;
+  std::uint64_t traffic_count_ = 0;  // At the last review_use.
+  TimePoint contact_end_ = kDistantPast;
+  std::vector<std::function<void()>> connection_callbacks_;
   // Of the last initiation that had another protocol version.
   std::uint8_t other_version_ = 0;
   TimePoint other_version_time_ = kDistantPast;
+  DeliveryMeter delivery_meter_;
 };
 
 }  // namespace kestrel

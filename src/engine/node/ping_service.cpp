@@ -22,6 +22,11 @@ bool send_message(NodeContext& node, Peer& peer, PingType type, TrafficClass tra
 
 bool send_ping_request(NodeContext& node, Peer& peer, TrafficClass traffic_class, std::optional<LinkId> link,
                        std::uint64_t request_id) {
+  if (peer.get_connection() == nullptr && !peer.is_pinned()) {
+    peer.add_demand(traffic_class);
+    peer.run_after_connection([=, &node, &peer] { send_ping_request(node, peer, traffic_class, link, request_id); });
+    return true;
+  }
   const auto is_on_link = [&](const auto& path) { return !link || path->link.get_id() == *link; };
   return peer.get_connection() != nullptr &&
          std::ranges::any_of(peer.get_connection()->get_state().paths, is_on_link) &&

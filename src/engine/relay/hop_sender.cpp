@@ -93,7 +93,7 @@ void HopSender::serve_queue(TrafficClass link_class, Queue& queue) {
         return state_.schedule_wakeup(hold_end);
       }
       if (path->link.get_ready_time(link_class) > state_.get_now()) {
-        return path->link.add_waiter(state_.peer, link_class);
+        return path->link.get_scheduler().add_waiter(state_.peer, link_class);
       }
       send_entry(*path, entry);
     } else {

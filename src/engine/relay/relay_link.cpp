@@ -82,9 +82,10 @@ void RelayLink::refresh_settings() {
 
 bool RelayLink::admit_frame() { return !is_serial() || serial_frame_limit_.try_add_bytes(1, context_.now); }
 
-void RelayLink::send_frame(std::optional<PeerId> /*peer*/, const Endpoint& endpoint, ByteView frame,
-                           FrameUrgency urgency) {
-  charge_frame(frame.size() + get_overhead(endpoint));
+void RelayLink::send_frame(FrameKind kind, const Endpoint& endpoint, ByteView frame, FrameUrgency urgency) {
+  const std::size_t wire_size = frame.size() + get_overhead(endpoint);
+  count_frame(wire_size);
+  get_scheduler().charge_frame({kind, urgency.traffic_class}, wire_size);
   RelayMessage message{.onward_hops = HopList(hops_.begin() + 1, hops_.end()),
                        .renews_route = context_.now - need_time_ < kRenewalDuration,
                        .is_train_ping = is_sending_train,

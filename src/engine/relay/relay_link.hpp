@@ -17,7 +17,7 @@ class RelayLink final : public Link {
   [[nodiscard]] Link& get_first_hop_link() override;
   [[nodiscard]] std::size_t get_mtu() const override { return properties_.max_frame_size + get_overhead({}); }
   [[nodiscard]] std::size_t get_overhead(const Endpoint& endpoint) const override;
-  void send_frame(std::optional<PeerId> peer, const Endpoint& endpoint, ByteView frame, FrameUrgency urgency) override;
+  void send_frame(FrameKind kind, const Endpoint& endpoint, ByteView frame, FrameUrgency urgency) override;
 
   [[nodiscard]] const HopList& get_hops() const { return hops_; }
   // Returns the relay that is next to the peer.

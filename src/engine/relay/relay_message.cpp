@@ -19,6 +19,7 @@ enum Flag : std::uint8_t {
 };
 
 constexpr std::uint8_t kKindMask = 0x03;
+constexpr std::uint8_t kHasExtensionsFlag = 0x80;  // In the byte with the hop counts.
 constexpr std::size_t kFrameSizeUnit = 8;
 constexpr double kRateUnitKbit = 2;
 constexpr Duration kRemainingTimeUnit = 8ms;
@@ -50,19 +51,22 @@ bool has_valid_route(const RelayMessage& message) {
 }  // namespace
 
 Bytes encode_relay_message(const RelayMessage& message) {
-  Bytes bytes(get_relay_header_size(kMaxRelayCount) + sizeof(NodeTag) + message.frame.size());
+  Bytes bytes(get_relay_header_size(kMaxRelayCount) + sizeof(NodeTag) + message.extensions.get_sized_list_size() +
+              message.frame.size());
   ByteWriter writer(bytes);
   const RouteProperties& properties = message.properties;
   writer.write_byte(static_cast<std::uint8_t>(message.kind) | (properties.is_metered ? kMetered : 0) |
                     (message.renews_route ? kRenewsRoute : 0) | (message.allows_second_relay ? kAllowsSecondRelay : 0) |
                     (message.allows_serial ? kAllowsSerial : 0) | (message.allows_metered ? kAllowsMetered : 0) |
                     (message.is_train_ping ? kTrainPing : 0));
-  writer.write_byte(message.onward_hops.size() << 2 | message.return_hops.size());
+  writer.write_byte((message.extensions.is_empty() ? 0 : kHasExtensionsFlag) | message.onward_hops.size() << 2 |
+                    message.return_hops.size());
   writer.write_byte(properties.max_frame_size / kFrameSizeUnit);
   const double rate_code = std::clamp<double>(properties.serial_rate_kbit / kRateUnitKbit, 1, UINT8_MAX);
   writer.write_byte(properties.serial_rate_kbit > 0 ? static_cast<std::uint8_t>(rate_code) : 0);
   write_hops(writer, message.onward_hops);
   write_hops(writer, message.return_hops);
+  if (!message.extensions.is_empty()) message.extensions.write_sized_list(writer);
   switch (message.kind) {
     case Kind::kFrame:
       // Rounded up, so that a relay never drops a frame that could still be on time.
@@ -97,9 +101,10 @@ std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
                        .allows_second_relay = (flags & kAllowsSecondRelay) != 0,
                        .allows_serial = (flags & kAllowsSerial) != 0,
                        .allows_metered = (flags & kAllowsMetered) != 0};
-  if (counts >> 4 != 0) return std::nullopt;
+  if ((counts & ~kHasExtensionsFlag) >> 4 != 0) return std::nullopt;
   message.onward_hops = read_hops(reader, counts >> 2 & 3);
   message.return_hops = read_hops(reader, counts & 3);
+  if ((counts & kHasExtensionsFlag) != 0) message.extensions = ExtensionList::read_sized_list(reader);
   switch (message.kind) {
     case Kind::kFrame:
       if (const std::uint8_t code = reader.read_byte(); code != kNoDeadline) {

@@ -8,6 +8,7 @@
 #include "base/bytes.hpp"
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
+#include "wire/extensions.hpp"
 
 namespace kestrel {
 
@@ -63,9 +64,11 @@ struct RelayMessage {
   bool allows_metered = false;
 
   Duration cost{};  // kOffer only: of the route back to the origin.
+
+  ExtensionList extensions;  // A relay forwards those that it does not know.
 };
 
-// Returns the size of a kFrame message without its frame.
+// Returns the size of a kFrame message without its frame and extensions.
 constexpr std::size_t get_relay_header_size(std::size_t relay_count) { return 5 + relay_count * (sizeof(NodeTag) + 1); }
 
 Bytes encode_relay_message(const RelayMessage& message);

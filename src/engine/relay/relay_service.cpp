@@ -102,6 +102,8 @@ void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) 
   const PeerId sender = *node_.directory.find_peer(query.return_hops.front().node);
   const std::optional<PeerId> target = node_.directory.find_peer(query.target);
   const HopList hops = target ? neighbors_.list_hops(*target, query) : HopList{};
+  // Only a search for waiting traffic allows metered hops. It asks again, and this node may then have a hop.
+  if (target && hops.empty() && query.allows_metered) contact_target(*target);
   const auto is_admitted = [&](const Hop& hop) {
     return radios_.admit_pair(*neighbors_.find_link(hop), {query.return_hops.back().node, query.target},
                               traffic_class == TrafficClass::kCommand, node_.now);
@@ -129,6 +131,15 @@ void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) 
       neighbors_.send_message(relay_hops.front(), query, {traffic_class});
     }
   }
+}
+
+void RelayService::contact_target(PeerId target) {
+  if (node_.shards.owns_peer(target)) {
+    if (peers_[to_index(target)]) peers_[to_index(target)]->request_contact();
+    return;
+  }
+  node_.shards.post_to_owner(target, {TrafficClass::kDefault,
+                                      [target](const ShardComponents& shard) { shard.relays.contact_target(target); }});
 }
 
 void RelayService::forward_message(RelayMessage message, TrafficClass traffic_class) {

@@ -48,6 +48,7 @@ class RelayService {
   void answer_query(RelayMessage query, TrafficClass traffic_class);
   void forward_message(RelayMessage message, TrafficClass traffic_class);
   void deliver_message(const RelayMessage& message, TrafficClass traffic_class, TimePoint receive_time);
+  void contact_target(PeerId target);
 
   NodeContext& node_;
   const PeerList& peers_;

@@ -72,7 +72,7 @@ bool RouteSet::needs_standby() const {
 
 // Some direct path is alive, and each class with traffic has one that is fast and not mostly lossy.
 bool RouteSet::has_adequate_direct_paths() const {
-  if (peer_.get_connection() == nullptr) return false;
+  if (peer_.get_connection() == nullptr) return !peer_.needs_route();
   const ConnectionState& state = peer_.get_connection()->get_state();
   const auto is_direct = [](const auto& path) { return !path->link.is_relayed() && path->is_alive(); };
   for (std::size_t index = 0; index < kClassCount; ++index) {

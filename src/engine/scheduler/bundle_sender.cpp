@@ -373,7 +373,9 @@ void BundleSender::probe_failed_path(PeerPath& path) {
                          std::max(interval, from_seconds(static_cast<double>(progress.probe_size) / kMaxProbeRate))});
   };
   if (get_probe_time() > get_now()) return state_.schedule_wakeup(get_probe_time());
-  if (path.link.get_ready_time(get_class()) > get_now()) return path.link.add_waiter(state_.peer, get_class());
+  if (path.link.get_ready_time(get_class()) > get_now()) {
+    return path.link.get_scheduler().add_waiter(state_.peer, get_class());
+  }
   progress.send_time = get_now();
   progress.probe_size = 0;
   for (std::uint64_t sequence = path.link.get_traits().repeats_with_parity ? packets_.get_end() - 1 : get_scan_start();

@@ -32,6 +32,7 @@ struct Block {
   std::uint64_t group_index = 0;
   double value = 1;  // The number of frames that are lost with this block.
   bool is_reference = false;
+  bool is_keyframe = false;
   std::size_t source_count = 0;
   std::size_t symbol_size = 0;
   TimePoint close_time;

@@ -41,7 +41,10 @@ class BlockSender final : public FlowSender {
 
   [[nodiscard]] StreamLoad get_load() const;
   void close_newest_block();
+  // True if the block at `first_index` has hardly begun a keyframe that the paths cannot carry by its deadline.
+  [[nodiscard]] bool is_hopeless_keyframe(std::uint64_t first_index) const;
   void review_block(Block& block);
+  void finish_block(Block& block, ParityPlanner::Outcome outcome);
   void release_block(Block& block, std::optional<DropReason> reason);
   void drop_dependent_blocks(const Block& lost);
   bool send_shard(Block& block, std::uint64_t block_index);

@@ -37,6 +37,8 @@ class FrameShedder {
     return is_picture_damaged_ && (!reason_ || reason_ == ShedReason::kLostReference || reason_ == ShedReason::kNoPath);
   }
 
+  // True if the newest packet is part of a keyframe.
+  [[nodiscard]] bool is_in_keyframe() const { return is_keyframe_; }
   [[nodiscard]] std::uint64_t get_group_index() const { return group_index_; }
 
   // Returns how many frames are lost with the current one, itself included.

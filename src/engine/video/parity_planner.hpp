@@ -19,6 +19,8 @@ class ParityPlanner {
   [[nodiscard]] bool has_spare_capacity() const { return conditions_.has_spare_capacity; }
   [[nodiscard]] Duration get_backlog_delay() const { return conditions_.backlog_delay; }
 
+  // False only if every path has recently been full, and even their recent peak rate is too low for `byte_count`.
+  [[nodiscard]] bool can_send_in_time(std::size_t byte_count, TimePoint deadline) const;
   // Sets the pending parity of a closed block, and when to review it again.
   Outcome review_block(Block& block);
   // True if the shard that was just sent changes what review_block would decide.

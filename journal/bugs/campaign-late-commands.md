@@ -1,0 +1,21 @@
+# Commands are late on a mesh of several hops that groups fill (WRONG125)
+
+Open.
+
+**Found by.** The first runs of the family `campaign`; [campaign-lab.md](../campaign-lab.md) has their figures.
+
+**How it shows.** 42 moving nodes share two talkers and their positions on a mesh of about five hops, and eight of them send commands to a post. Means of three simulated seeds:
+
+| Routes | Commands on time | Late commands | Voice on time | Packets a second |
+| --- | --- | --- | --- | --- |
+| Up to three hops | 42% | 209 | 40% | 5,200 |
+| [Up to eight hops](../long-routes.md) | 32% | 1,080 | 26% | 6,500 |
+
+**Cause.** Members beyond a sender's broadcast get unicast copies over relayed routes, which fill the mesh. Probably a route that is first measured behind that queue takes it for
+its delay, and its deadline grows; that was not traced. Longer routes make it worse: commands that had no route now cross the queue several times, and the group copies use their routes too.
+
+**Tried.** A congested link passes no query beyond a second relay. That raised the commands from 20% to 32%, and is part of the eight-hop routes, which are not in the daemon yet. Also ending long searches at an origin on a congested link gave 35%, and as many late commands.
+
+**Fix.** Groups need [forwarding without pairwise copies](../tree.md), and a route must not extend its deadline on a delay that it has not verified.
+
+**Test.** The case `overload-groups-on-multihop-mesh` is expected to fail.

@@ -1,0 +1,12 @@
+# A member gets no group voice although a link could carry it (HANG101)
+
+**Open. Found** by `GroupAsymmetryTest`, in one of 3,000 seeds, after the fix of [the repeats' deadline](repeats-outlive-direct-deadline.md). That fix removed six other such runs.
+
+**Symptom.** The links are idle, and their delays differ in each direction and change every 6 s. In one of these phases a member gets less than a quarter of the speech that is sent 3.5 to 5.2 s after
+its start. The satellite could carry all of it within `max_deadline_ms`.
+
+**Cause.** Not traced.
+
+**Test.** There is no expected-to-fail case yet, and the test's default of 90 seeds does not include this one. A change to the engine can move the failure to another seed, so judge a fix on all 3,000.
+
+    KESTREL_SEED_COUNT=3000 build/release/bin/engine_test --gtest_filter='Seeds/GroupAsymmetryTest.*/2389'

@@ -1,0 +1,46 @@
+// Keeps the endpoints that the engine has learned in the state directory, for the daemon's next run.
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "engine/engine.hpp"
+
+namespace kestrel {
+
+// One line for each entry: the public key, the endpoint, 1 for the alternate port or 0, and the link's name.
+std::string format_endpoint_file(std::span<const LearnedEndpoint> endpoints);
+// Skips malformed lines, because a peer without an entry still reconnects with its next keepalive.
+std::vector<LearnedEndpoint> parse_endpoint_file(std::string_view text);
+
+// Reads and writes on a thread of its own, so that a stalled disk delays nothing else.
+class EndpointFile {
+ public:
+  using LoadHandler = std::function<void(std::vector<LearnedEndpoint>)>;
+
+  explicit EndpointFile(const std::filesystem::path& state_directory) : path_(state_directory / "endpoints") {}
+  ~EndpointFile() { stop(); }
+
+  // Calls `handle_load` once, on the file's thread.
+  void start(LoadHandler handle_load);
+  // Writes a pending change first.
+  void stop();
+  // Replaces the entries of `shard`, and writes the file if they differ. May be called from any thread.
+  void update_endpoints(std::size_t shard, std::vector<LearnedEndpoint> endpoints);
+
+ private:
+  void write_changes();
+
+  const std::filesystem::path path_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::map<std::size_t, std::vector<LearnedEndpoint>> endpoints_by_shard_;
+  bool has_change_ = false;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace kestrel

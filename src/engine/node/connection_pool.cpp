@@ -1,0 +1,88 @@
+#include "engine/node/connection_pool.hpp"
+
+#include "base/arithmetic.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kReviewInterval = 1s;
+// A node that seeks neighbors must stop soon after it has enough.
+constexpr Duration kConnectionReviewDelay = 100ms;
+// Other nodes connect to this one too, so a release at the number that it seeks would start another handshake.
+constexpr std::size_t kReleaseFactor = 2;
+constexpr std::size_t kMaxReleasesPerReview = 16;
+
+}  // namespace
+
+// A link with few peers is how a vehicle reaches its posts, which may have no other way to find it. A group's senders
+// need a session with each member, and the choice among peers with one prefix needs measured paths.
+void ConnectionPool::update_peers() {
+  const EngineSettings& settings = node_.settings;
+  std::map<std::string_view, std::size_t> peer_counts_by_link;
+  std::map<std::pair<IpAddress, std::uint8_t>, std::size_t> peer_counts_by_prefix;
+  const auto get_peer_count = [&](const IpPrefix& prefix) -> std::size_t& {
+    return peer_counts_by_prefix[{prefix.get_network_address(), prefix.length}];
+  };
+  for (const PeerSettings& peer : settings.peers) {
+    for (const PathSettings& path : peer.paths) ++peer_counts_by_link[path.link_name];
+    for (const IpPrefix& prefix : peer.allowed_ips) ++get_peer_count(prefix);
+  }
+  const auto has_few_peers = [&](const PathSettings& path) {
+    return peer_counts_by_link[path.link_name] <= settings.idle_peer_count;
+  };
+  const auto is_shared = [&](const IpPrefix& prefix) { return get_peer_count(prefix) > 1; };
+  has_unpinned_peers_ = false;
+  for (const auto& peer : peers_) {
+    if (!peer) continue;
+    const bool is_pinned = settings.peers.size() <= settings.idle_peer_count || !settings.groups.empty() ||
+                           std::ranges::any_of(peer->get_settings().paths, has_few_peers) ||
+                           std::ranges::any_of(peer->get_settings().allowed_ips, is_shared);
+    peer->set_pinned(is_pinned);
+    has_unpinned_peers_ |= !is_pinned;
+  }
+  if (has_unpinned_peers_) timer_.schedule(node_.now);
+}
+
+void ConnectionPool::handle_connection() {
+  if (has_unpinned_peers_ && node_.pool.seeks_neighbors()) timer_.schedule(node_.now + kConnectionReviewDelay);
+}
+
+void ConnectionPool::review_connections() {
+  if (!has_unpinned_peers_) return;
+  timer_.schedule(node_.now + kReviewInterval);
+  const std::size_t target_count = (node_.settings.idle_peer_count + node_.shards.count - 1) / node_.shards.count;
+  const auto is_counted = [](const auto& peer) {
+    return peer && peer->has_optional_connection() && !peer->is_releasing();
+  };
+  std::vector<Peer*> idle_peers;
+  for (const auto& peer : peers_) {
+    if (peer) peer->review_use();
+    if (is_counted(peer) && peer->may_request_release()) idle_peers.push_back(peer.get());
+  }
+  const std::size_t excess_count = subtract_saturating(idle_peers.size(), kReleaseFactor * target_count);
+  release_connections(std::move(idle_peers), std::min(excess_count, kMaxReleasesPerReview));
+
+  const PoolCounts previous = std::exchange(node_.pool, {target_count});
+  for (const auto& peer : peers_) {
+    if (!is_counted(peer)) continue;
+    ++node_.pool.connection_count;
+    node_.pool.neighbor_count += peer->is_neighbor() ? 1 : 0;
+  }
+  if (node_.pool.seeks_neighbors() == previous.seeks_neighbors() &&
+      node_.pool.seeks_routes() == previous.seeks_routes()) {
+    return;
+  }
+  for (const auto& peer : peers_) {
+    if (peer && peer->get_connection() == nullptr) peer->schedule_pass();
+  }
+}
+
+void ConnectionPool::release_connections(std::vector<Peer*> idle_peers, std::size_t count) {
+  const auto end = idle_peers.begin() + static_cast<std::ptrdiff_t>(count);
+  std::ranges::partial_sort(idle_peers, end, {}, [](const Peer* peer) {
+    return std::tuple(peer->is_reachable(), peer->is_neighbor(), peer->get_use_time(), peer->get_id());
+  });
+  std::for_each(idle_peers.begin(), end, [](Peer* peer) { peer->request_release(); });
+}
+
+}  // namespace kestrel

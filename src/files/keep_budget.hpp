@@ -1,0 +1,38 @@
+// How much of a file system the sent files may keep.
+#pragma once
+
+#include <algorithm>
+
+#include "files/space_budget.hpp"
+
+namespace kestrel {
+
+// Kept files leave free both reserves of an inbox, and as much again as they use, up to a quarter of the file system.
+// The second part is for programs that write faster than the files are evicted.
+class KeepBudget {
+ public:
+  KeepBudget(const struct statvfs& status, const DiskUsage& kept)
+      : total_{status.f_blocks * status.f_frsize, status.f_files},
+        reserve_(compute_reserve(status)),
+        usable_{status.f_bavail * status.f_frsize + kept.size, status.f_favail + kept.inode_count} {}
+
+  // Whether the kept files may use `kept`, while another file needs `needed_bytes`.
+  [[nodiscard]] bool can_keep(const DiskUsage& kept, std::uint64_t needed_bytes = 0) const {
+    const std::uint64_t size_margin = std::max(std::min(kept.size, total_.size / 4), needed_bytes);
+    const std::uint64_t inode_margin = std::min(kept.inode_count, total_.inode_count / 4);
+    // A file system that allocates inodes on demand reports none.
+    return kept.size + size_margin + 2 * reserve_.size <= usable_.size &&
+           (total_.inode_count == 0 ||
+            kept.inode_count + inode_margin + 2 * reserve_.inode_count <= usable_.inode_count);
+  }
+
+  // Whether an inbox could take `size` bytes if no file were kept.
+  [[nodiscard]] bool could_receive(std::uint64_t size) const { return size + reserve_.size <= usable_.size; }
+
+ private:
+  DiskUsage total_;
+  DiskUsage reserve_;
+  DiskUsage usable_;  // Free, or used by kept files.
+};
+
+}  // namespace kestrel

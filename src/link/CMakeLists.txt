@@ -1,0 +1,1 @@
+add_kestrel_module(link kestrel_base kestrel_wire kestrel_congestion)

@@ -1,0 +1,12 @@
+// The test program replaces renameat2 and unlinkat.
+#pragma once
+
+#include <functional>
+
+namespace kestrel {
+
+// If set, each runs before its call, and returns errno or 0.
+extern std::function<int(unsigned flags)> handle_rename;
+extern std::function<int()> handle_unlink;
+
+}  // namespace kestrel
