@@ -79,12 +79,13 @@ std::vector<GroupSettings> read_groups(const TomlValue& value) {
 void read_node(const TomlValue& value, const std::optional<Key>& private_key, Config& config) {
   const TomlTable table(value, {"name", "private_key_file", "address", "interface", "mtu", "state_directory", "shards",
                                 "control_socket", "dashboard", "relay", "groups", "lan", "clock_error_ms",
-                                "rekey_interval_s", "idle_peers", "congestion_control"});
+                                "rekey_interval_s", "idle_peers", "congestion_control", "role"});
   NodeConfig& node = config.node;
   EngineSettings& engine = config.engine;
   engine.name = read_name(table.require_value("name", "\"engine-7\" under [node]")).value_or("");
   read_private_key(table.require_value("private_key_file", "\"/etc/kestrel/private.key\" under [node]"), private_key,
                    config);
+  engine.role = read_role(table.find_value("role"));
   read_addresses(table.require_value("address", "\"10.99.0.7/16\" under [node]"), node);
   node.interface = read_interface_name(table.find_value("interface")).value_or(node.interface);
   const bool has_ipv6 =

@@ -49,6 +49,7 @@ struct FleetNode {
   std::vector<std::string> served_prefixes;  // As TOML strings.
   std::set<std::size_t> peer_indexes;
   Key public_key{};
+  std::optional<Role> role;
 };
 
 // Remembers the line of the fleet file from which each generated line came.
@@ -106,6 +107,7 @@ class FleetReader {
     if (!node.name.empty()) node_names_.add_value(node.name, name, "give each node its own name");
     merge_entries(node.entries, defaults_);
     merge_entries(node.entries, table);
+    if (const auto role = node.entries.find("role"); role != node.entries.end()) node.role = read_role(role->second);
     for (const TomlValue& item : table.require_value("address", "\"10.99.0.7/16\"").list_items()) {
       const auto prefix = read_interface_address(item);
       if (!prefix) continue;
@@ -194,6 +196,7 @@ void write_peer(ConfigWriter& writer, const std::set<std::string_view>& link_nam
     writer.write_lines(link.line, fmt::format("  {{ link = {}{} }},", quote_toml_string(link.name), endpoint));
   }
   writer.write_lines(peer.line, "]");
+  if (peer.role) writer.write_lines(peer.line, fmt::format("role = \"{}\"", get_role_name(*peer.role)));
 }
 
 ConfigWriter write_config(const TomlTable& root, const std::vector<FleetNode>& nodes, const FleetNode& node) {

@@ -38,7 +38,7 @@ class PeerReader {
   }
 
   void read_peer(const TomlValue& value) {
-    const TomlTable table(value, {"name", "public_key", "allowed_ips", "paths"});
+    const TomlTable table(value, {"name", "public_key", "allowed_ips", "paths", "role"});
     PeerSettings& peer = config_.engine.peers.emplace_back();
     const TomlValue name = table.require_value("name", "\"post-1\"");
     if (const auto text = read_name(name)) {
@@ -47,6 +47,7 @@ class PeerReader {
       if (*text == config_.engine.name) name.report_error("{:?} is this node's own name; remove this peer", *text);
     }
     read_public_key(table.require_value("public_key", "\"...\", from `kestrel pubkey` on the peer"), peer);
+    peer.role = read_role(table.find_value("role"));
     const TomlValue allowed_ips = table.require_value("allowed_ips", "[\"10.99.0.1/32\"]");
     peer.allowed_ips = read_networks(allowed_ips);
     if (config_.node.mtu < kMinIpv6Mtu &&

@@ -6,35 +6,23 @@
 #include <sstream>
 
 namespace kestrel {
-namespace {
-
-bool has_control_character(std::string_view text) {
-  for (std::size_t index = 0; index < text.size(); ++index) {
-    const auto byte = static_cast<unsigned char>(text[index]);
-    const bool is_c1_control = index > 0 && text[index - 1] == '\xc2' && byte < 0xa0;
-    if (byte < 0x20 || byte == 0x7f || is_c1_control) return true;
-  }
-  return false;
-}
-
-bool is_file_name(std::string_view text, std::size_t max_size) {
-  return !text.empty() && text.size() <= max_size && text != "." && text != ".." &&
-         text.find('/') == std::string_view::npos && !has_control_character(text);
-}
-
-}  // namespace
 
 std::optional<std::string> read_name(const TomlValue& value) {
   auto name = value.get_string();
-  if (!name || is_file_name(*name, kMaxNameSize)) return name;
+  if (!name || is_valid_name(*name)) return name;
   value.report_error("{:?} is not a valid name; use 1 to {} bytes without \"/\" or control characters", *name,
                      kMaxNameSize);
   return std::nullopt;
 }
 
+std::optional<Role> read_role(const TomlValue& value) {
+  const auto index = value.get_choice(kRoleNames);
+  return index ? std::optional(static_cast<Role>(*index)) : std::nullopt;
+}
+
 std::optional<std::string> read_interface_name(const TomlValue& value) {
   auto name = value.get_string();
-  if (!name || (is_file_name(*name, IFNAMSIZ - 1) && name->find_first_of(" :%") == std::string::npos)) return name;
+  if (!name || (is_valid_name(*name, IFNAMSIZ - 1) && name->find_first_of(" :%") == std::string::npos)) return name;
   value.report_error("{:?} is not an interface name; use 1 to {} bytes without spaces, \"/\", \":\" or \"%\"", *name,
                      IFNAMSIZ - 1);
   return std::nullopt;

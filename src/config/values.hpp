@@ -5,13 +5,14 @@
 
 #include "base/address.hpp"
 #include "config/toml_reader.hpp"
+#include "identity/name.hpp"
+#include "identity/role.hpp"
 
 namespace kestrel {
 
-inline constexpr std::size_t kMaxNameSize = 128;
-
 // The name of a node or a link. It is also valid as a file name.
 std::optional<std::string> read_name(const TomlValue& value);
+std::optional<Role> read_role(const TomlValue& value);
 std::optional<std::string> read_interface_name(const TomlValue& value);
 std::optional<IpAddress> read_address(const TomlValue& value);
 // The address of an interface, which keeps its host bits.

@@ -8,6 +8,7 @@
 #include "base/address.hpp"
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
+#include "identity/trust_store.hpp"
 #include "traffic/rule.hpp"
 #include "wire/extensions.hpp"
 
@@ -55,7 +56,9 @@ struct PeerSettings {
   Key public_key{};
   std::vector<IpPrefix> allowed_ips;  // Several peers may list one prefix; the best live one is used.
   std::vector<PathSettings> paths;    // At most one for each link.
+  std::optional<Role> role;
 
+  [[nodiscard]] Member get_member() const { return {name, public_key, allowed_ips, role}; }
   bool operator==(const PeerSettings&) const = default;
 };
 
@@ -79,6 +82,10 @@ struct GroupSettings {
 struct EngineSettings {
   std::string name;
   Key private_key{};
+  std::optional<Role> role;  // That of the certificate, if there is one.
+  // Both are set or neither. A node with them accepts every peer whose certificate `trust_store` verifies.
+  std::optional<Certificate> certificate;
+  std::shared_ptr<const TrustStore> trust_store;
   std::vector<LinkSettings> links;
   std::vector<PeerSettings> peers;
   std::vector<Rule> rules;

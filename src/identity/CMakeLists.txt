@@ -1,0 +1,1 @@
+add_kestrel_module(identity kestrel_crypto)

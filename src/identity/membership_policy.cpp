@@ -1,0 +1,60 @@
+#include "identity/membership_policy.hpp"
+
+#include "crypto/kdf.hpp"
+#include "identity/signed_document.hpp"
+#include "wire/extensions.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr std::string_view kDomain = "kestrel policy 1";
+
+}  // namespace
+
+bool MembershipPolicy::supersedes_policy(const MembershipPolicy& other) const {
+  return authority_id == other.authority_id && std::tie(version, digest) >= std::tie(other.version, other.digest) &&
+         std::ranges::includes(revoked_keys, other.revoked_keys);
+}
+
+Result<MembershipPolicy> sign_policy(const MembershipPolicy& fields, const SigningKey& key) {
+  DocumentWriter writer(key);
+  writer.write_varint(fields.version);
+  writer.write_varint(fields.revoked_keys.size());
+  for (const KeyId id : fields.revoked_keys) writer.write_key_id(id);
+  writer.write_varint(fields.command_rules.size());
+  for (const CommandRule& rule : fields.command_rules) {
+    writer.write_name(rule.target_pattern);
+    writer.write_names(rule.source_patterns);
+  }
+  const Bytes bytes = writer.sign_document(kDomain);
+  if (bytes.size() > kMaxPolicySize) {
+    return make_error("the policy would have {} bytes, and the limit is {}; create a new authority", bytes.size(),
+                      kMaxPolicySize);
+  }
+  return parse_policy(bytes);
+}
+
+Result<MembershipPolicy> parse_policy(ByteView bytes) {
+  ByteReader reader = open_document(bytes, kMaxPolicySize);
+  MembershipPolicy policy;
+  policy.authority_id = read_key_id(reader);
+  policy.version = reader.read_varint(INT64_MAX);
+  for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_valid(); --count) {
+    policy.revoked_keys.insert(read_key_id(reader));
+  }
+  for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_valid(); --count) {
+    policy.command_rules.push_back({read_name(reader), read_names(reader)});
+  }
+  ExtensionList::read_list(reader);
+  if (!reader.is_valid() || policy.version == 0) return make_error("the policy is malformed");
+  const Digest digest = compute_digest(to_bytes(kDomain), bytes);
+  policy.digest = ByteReader(digest).read_integer(sizeof(policy.digest));
+  policy.bytes = copy_bytes(bytes);
+  return policy;
+}
+
+bool is_signed_by(const MembershipPolicy& policy, const Authority& authority) {
+  return verify_document(authority.public_key, kDomain, policy.bytes);
+}
+
+}  // namespace kestrel

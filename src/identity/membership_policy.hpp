@@ -1,0 +1,43 @@
+// An authority's signed list of revoked keys and command rules. docs/protocol.md has the format.
+#pragma once
+
+#include <set>
+
+#include "base/result.hpp"
+#include "crypto/signature.hpp"
+#include "identity/authority.hpp"
+
+namespace kestrel {
+
+// Holds 8,000 revocations.
+inline constexpr std::size_t kMaxPolicySize = 65'536;
+
+// A node whose name matches `target_pattern` accepts commands only from names that match `source_patterns`.
+struct CommandRule {
+  std::string target_pattern;
+  std::vector<std::string> source_patterns;
+
+  bool operator==(const CommandRule&) const = default;
+};
+
+struct MembershipPolicy {
+  std::uint64_t version = 0;
+  std::set<KeyId> revoked_keys;
+  std::vector<CommandRule> command_rules;
+  // sign_policy sets these three.
+  KeyId authority_id{};
+  std::uint64_t digest = 0;  // Of `bytes`. It orders two policies of one version.
+  Bytes bytes;               // The encoding, with the signature.
+
+  // True if `other` is of the same authority, is not newer, and revokes no other key.
+  [[nodiscard]] bool supersedes_policy(const MembershipPolicy& other) const;
+  bool operator==(const MembershipPolicy&) const = default;
+};
+
+// Fails if a field is invalid, or the encoding exceeds kMaxPolicySize.
+Result<MembershipPolicy> sign_policy(const MembershipPolicy& fields, const SigningKey& key);
+// Checks the format only. TrustStore::add_policy checks the signature.
+Result<MembershipPolicy> parse_policy(ByteView bytes);
+bool is_signed_by(const MembershipPolicy& policy, const Authority& authority);
+
+}  // namespace kestrel
