@@ -25,9 +25,11 @@ void run_input(ByteView input) {
   std::filesystem::permissions(key_path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
   const std::string text(input.begin(), input.end());
   decode_key(text);
-  static_cast<void>(generate_fleet(directory.write_file("fleet.toml", text),
-                                   [&](const std::string&) -> Result<Key> { return generate_private_key(random); }));
-  // TOML forbids a second value for a key, so the input cannot name another file to read.
+  static_cast<void>(generate_fleet(
+      directory.write_file("fleet.toml", text),
+      [&](const std::string&, const std::optional<Key>&) -> Result<Key> { return generate_private_key(random); }));
+  // TOML forbids a second value for a key, so the input cannot name another private key to read.
+  if (text.find("_file") != std::string::npos) return;
   const Result<Config> config =
       load_config(directory.write_file("kestrel.toml", "[node]\nprivate_key_file = 'private.key'\n" + text));
   KESTREL_CHECK(config || !config.error().message.empty());

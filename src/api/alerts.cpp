@@ -94,6 +94,7 @@ std::vector<Problem> list_problems(const Snapshot& snapshot) {
   add_bulk_problems(snapshot, problems);
   add_command_problems(snapshot, problems);
   for (const PeerStatus& peer : snapshot.engine.peers) add_peer_problems(snapshot, peer, problems);
+  add_membership_problems(snapshot.engine, problems);
   std::ranges::copy(snapshot.fleet->problems, std::back_inserter(problems));
   std::ranges::copy(snapshot.daemon.problems, std::back_inserter(problems));
   for (const LinkStatus& link : snapshot.engine.links) {

@@ -59,6 +59,9 @@ class Snapshot {
 std::string format_status_json(const Snapshot& snapshot);
 Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer);
 Json encode_bulk_usage(const BulkUsage& usage);
+// Null on a node without a certificate.
+Json encode_membership(const EngineStatus& engine);
+void add_membership_problems(const EngineStatus& engine, std::vector<Problem>& problems);
 // The standing of the four promises.
 Json encode_promises(const Snapshot& snapshot);
 // Everything that needs the operator's attention now, with one entry for each peer or link.

@@ -13,6 +13,8 @@ Json encode_milliseconds(std::optional<Duration> duration) {
 
 Json encode_optional_text(std::string_view text) { return text.empty() ? Json() : Json(text); }
 
+Json encode_role(std::optional<Role> role) { return role ? Json(get_role_name(*role)) : Json(); }
+
 double round_rate(double rate) { return std::round(rate * 10) / 10; }
 
 // Omits zeros, which are most of the counters of most peers.
@@ -170,6 +172,7 @@ Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer) {
   const CommandVerdict& verdict = snapshot.get_verdict(peer);
   Json result;
   result["name"] = peer.name;
+  result["role"] = encode_role(peer.role);
   result["connected"] = peer.is_connected;
   result["contact"] = kContactNames[to_index(snapshot.get_contact(peer))];
   result["other_protocol_version"] = peer.other_protocol_version ? Json(*peer.other_protocol_version) : Json();
@@ -200,6 +203,7 @@ Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer) {
 std::string format_status_json(const Snapshot& snapshot) {
   const EngineStatus& engine = snapshot.engine;
   std::string text = format_json({{"name", engine.name},
+                                  {"role", encode_role(engine.role)},
                                   {"version", KESTREL_VERSION},
                                   {"time_ms", read_event_time().time_since_epoch().count()},
                                   {"uptime_ms", encode_milliseconds(snapshot.uptime)},
@@ -207,6 +211,7 @@ std::string format_status_json(const Snapshot& snapshot) {
                                   {"event_revision", snapshot.event_revision},
                                   {"promises", encode_promises(snapshot)},
                                   {"alerts", encode_alerts(snapshot)},
+                                  {"membership", encode_membership(engine)},
                                   {"links", encode_links(engine)},
                                   {"classes", encode_classes(engine.classes)},
                                   {"rejected_frames", encode_counters(kFrameErrorNames, engine.rejected_frames)},

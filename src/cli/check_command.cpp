@@ -10,7 +10,9 @@ namespace {
 // The keys are not written anywhere.
 Result<int> check_fleet_file(const CommandContext& context, const std::string& path) {
   SystemRandom random;
-  const auto make_key = [&](const std::string&) { return derive_public_key(generate_private_key(random)); };
+  const auto make_key = [&](const std::string&, const std::optional<Key>& listed_key) {
+    return listed_key.value_or(derive_public_key(generate_private_key(random)));
+  };
   return generate_fleet(path, make_key).map([&](const GeneratedFleet& fleet) {
     context.print_result(
         {{"node_count", fleet.configs.size()}, {"warnings", fleet.warnings}},
@@ -22,6 +24,8 @@ Result<int> check_fleet_file(const CommandContext& context, const std::string& p
 Result<int> check_configs(const CommandContext& context, const std::vector<std::string>& paths) {
   TopologyChecker checker(list_local_prefixes());
   std::vector<std::pair<Json, std::string>> results;
+  std::vector<std::string> warnings;
+  bool has_certificate = false;
   for (const std::string& path : paths) {
     const Result<Config> config = load_config(path);
     if (!config) return tl::unexpected(config.error());
@@ -37,9 +41,16 @@ Result<int> check_configs(const CommandContext& context, const std::vector<std::
         fmt::format("valid: node {} with {}, {} and {}; public key {}", escape_text(engine.name),
                     format_count(engine.links.size(), "link"), format_count(engine.peers.size(), "peer"),
                     format_count(engine.rules.size(), "rule"), encode_key(public_key)));
+    if (!engine.certificate) continue;
+    has_certificate = true;
+    if (const Finding finding = diagnose_certificate(engine); finding.remedy.empty()) {
+      results.back().second += "; " + finding.message;
+    } else {
+      warnings.push_back(finding.message + "; " + finding.remedy);
+    }
   }
   auto& [last_value, last_text] = results.back();
-  const std::vector<std::string> warnings = checker.list_warnings();
+  std::ranges::move(checker.list_warnings(has_certificate), std::back_inserter(warnings));
   const std::vector<std::string> unchecked_peers = checker.list_unchecked_peers();
   last_value["warnings"] = warnings;
   last_value["peers_without_path"] = unchecked_peers;

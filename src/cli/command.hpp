@@ -16,6 +16,7 @@ using CommandAction = std::function<Result<int>(CommandContext&)>;
 using CommandDefinition = CommandAction(CLI::App& command);
 
 CommandDefinition define_bulk_command;
+CommandDefinition define_ca_command;
 CommandDefinition define_check_command;
 CommandDefinition define_completion_command;
 CommandDefinition define_doctor_command;
@@ -24,6 +25,7 @@ CommandDefinition define_fleet_command;
 CommandDefinition define_genkey_command;
 CommandDefinition define_init_command;
 CommandDefinition define_ping_command;
+CommandDefinition define_policy_command;
 CommandDefinition define_pubkey_command;
 CommandDefinition define_send_command;
 CommandDefinition define_status_command;
@@ -39,6 +41,13 @@ inline CLI::Option* add_seconds_option(CLI::App& command, const std::string& nam
       ->type_name("SECONDS")
       ->capture_default_str()
       ->check(check_range);
+}
+
+inline CLI::Option* add_duration_option(CLI::App& command, const std::string& name, std::string& value,
+                                        const std::string& description) {
+  return command.add_option(name, value, description)->type_name("DURATION")->check([](const std::string& text) {
+    return parse_duration(text) ? "" : "must be whole numbers with the units s, m, h or d, such as 1h30m";
+  });
 }
 
 inline CLI::Option* add_choice_option(CLI::App& command, const std::string& name, std::string& value,

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/file_descriptor.hpp"
+#include "cli/authority_directory.hpp"
 #include "cli/status_view.hpp"
 #include "cli/text.hpp"
 #include "config/topology_checker.hpp"
@@ -345,6 +346,18 @@ Findings diagnose_routes(const Config& config) {
   return findings;
 }
 
+Finding diagnose_certificate(const EngineSettings& settings) {
+  const Result<Certificate> certificate =
+      settings.trust_store->check_certificate(settings.certificate.value(), read_wall_time());
+  if (!certificate) {
+    return {"certificate", "failing", certificate.error().message,
+            "check the date, or sign a new certificate with `kestrel ca sign`; a revoked node also needs a new key"};
+  }
+  return {"certificate", "ok",
+          fmt::format("role {}, by authority {}", get_role_name(settings.role.value()),
+                      format_key_id(certificate->authority_id))};
+}
+
 Findings diagnose_daemon(const Json& status, const Config* config) {
   Findings findings = {{"daemon", "ok",
                         fmt::format("kestreld {} answers as {}", status.at("version").get<std::string>(),
@@ -362,7 +375,13 @@ Findings diagnose_daemon(const Json& status, const Config* config) {
                                                 : alert.at("remedy").get<std::string>()});
   }
   const Json& running_peers = status.at("peers");
-  if (running_peers.empty()) findings.push_back({"peers", "warning", "no peer is configured", "add a [[peer]] table"});
+  if (running_peers.empty() && status.value("membership", Json()).is_null()) {
+    findings.push_back({"peers", "warning", "no peer is configured", "add a [[peer]] table"});
+  } else if (running_peers.empty()) {
+    findings.push_back(
+        {"peers", "warning", "no peer has been found",
+         "move into range of a node of the same authority, or set `posts` on a link that cannot broadcast"});
+  }
   if (std::ranges::count(findings, "peers", &Finding::check) == 0) {
     const auto connected_count =
         std::ranges::count_if(running_peers, [](const Json& peer) { return peer.at("connected").get<bool>(); });

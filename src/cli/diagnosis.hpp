@@ -20,6 +20,8 @@ std::string format_warnings(const std::vector<std::string>& warnings);
 // The subnets of this host's interfaces.
 std::vector<IpPrefix> list_local_prefixes();
 
+// Whether peers would accept the node's certificate now. Requires that there is one.
+Finding diagnose_certificate(const EngineSettings& settings);
 // Whether an endpoint is a broadcast address.
 Findings diagnose_endpoints(const Config& config);
 // The TUN device, the links and the disk. `sysctl_directory` is normally /proc/sys.

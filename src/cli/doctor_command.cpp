@@ -12,6 +12,7 @@ Findings collect_findings(CommandContext& context, const std::string& config_pat
   std::optional<DaemonProcess> process;
   if (config) {
     findings.push_back({"configuration", "ok", fmt::format("{:?} is valid", config_path)});
+    if (config->engine.certificate) findings.push_back(diagnose_certificate(config->engine));
     add_findings(diagnose_endpoints(*config));
     if (context.socket_path.empty()) context.socket_path = config->node.control_socket;
     process = find_daemon_process(context.socket_path);

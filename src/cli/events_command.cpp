@@ -6,22 +6,6 @@
 namespace kestrel {
 namespace {
 
-// Accepts one or more numbers with a unit, such as "90s" or "1h30m". Returns nothing for over a hundred years.
-std::optional<std::int64_t> parse_duration_ms(std::string_view text) {
-  constexpr std::string_view kUnits = "smhd";
-  constexpr std::array<std::int64_t, kUnits.size()> kUnitMs = {1s / 1ms, 1min / 1ms, 1h / 1ms, 24h / 1ms};
-  constexpr std::int64_t kMaxMs = 36'500 * kUnitMs.back();
-  std::int64_t total_ms = 0;
-  do {
-    const std::size_t unit_index = text.find_first_of(kUnits);
-    const auto count = parse_integer<std::int64_t>(text.substr(0, unit_index), 0, kMaxMs / kUnitMs.front());
-    if (unit_index == std::string_view::npos || !count) return std::nullopt;
-    total_ms += *count * kUnitMs[kUnits.find(text[unit_index])];
-    text.remove_prefix(unit_index + 1);
-  } while (!text.empty() && total_ms <= kMaxMs);
-  return total_ms <= kMaxMs ? std::optional(total_ms) : std::nullopt;
-}
-
 Row make_event_row(const Json& event) {
   const std::time_t time = event.at("time_ms").get<std::int64_t>() / 1000;
   Row row = {fmt::format("{:%F %T %z}", fmt::localtime(time))};
@@ -38,7 +22,7 @@ Row make_event_row(const Json& event) {
 }
 
 Result<int> show_events(CommandContext& context, const std::string& since) {
-  const std::string query = since.empty() ? "" : fmt::format("?max_age_ms={}", parse_duration_ms(since).value());
+  const std::string query = since.empty() ? "" : fmt::format("?max_age_ms={}", parse_duration(since).value() / 1ms);
   return context.get_client().request_json("GET", "/v1/events" + query).map([&](const Json& log) {
     const Json& events = log.at("events");
     if (context.is_json) {
@@ -60,11 +44,7 @@ Result<int> show_events(CommandContext& context, const std::string& since) {
 
 CommandAction define_events_command(CLI::App& command) {
   const auto since = std::make_shared<std::string>();
-  command.add_option("--since", *since, "Show only this much of the past, such as 90s, 15m, 1h30m or 2d")
-      ->type_name("DURATION")
-      ->check([](const std::string& text) {
-        return parse_duration_ms(text) ? "" : "must be whole numbers with the units s, m, h or d, such as 1h30m";
-      });
+  add_duration_option(command, "--since", *since, "Show only this much of the past, such as 90s, 15m, 1h30m or 2d");
   return [since](CommandContext& context) { return show_events(context, *since); };
 }
 

@@ -3,6 +3,7 @@
 #include "base/file_output.hpp"
 #include "cli/command.hpp"
 #include "cli/diagnosis.hpp"
+#include "cli/fleet_authority.hpp"
 #include "cli/revoked_keys.hpp"
 #include "config/fleet.hpp"
 #include "config/text_file.hpp"
@@ -35,17 +36,26 @@ std::vector<std::string> list_node_addresses(Result<TomlDocument> config) {
 // Collects the files, so that nothing is written unless the whole fleet is valid.
 class FleetOutput {
  public:
-  FleetOutput(filesystem::path directory, std::set<Key> revoked_keys)
-      : directory_(std::move(directory)), revoked_keys_(std::move(revoked_keys)) {}
+  FleetOutput(filesystem::path directory, std::set<Key> revoked_keys, FleetAuthority& authority)
+      : directory_(std::move(directory)), revoked_keys_(std::move(revoked_keys)), authority_(authority) {}
 
-  // Replaces a revoked key.
-  Result<Key> get_public_key(const std::string& name) {
+  // Replaces a revoked key, unless the fleet file lists it.
+  Result<Key> get_public_key(const std::string& name, const std::optional<Key>& listed_key) {
     const auto private_path = directory_ / name / kPrivateKeyFileName;
     const auto public_path = directory_ / name / kPublicKeyFileName;
     Result<std::optional<Key>> key = find_public_key(name);
     if (!key) return tl::unexpected(key.error());
     std::optional<Key>& public_key = *key;
-    if (!public_key || revoked_keys_.contains(*public_key)) {
+    if (listed_key) {
+      if (is_revoked(*listed_key)) {
+        return make_error("the public_key of {:?} is revoked; make a new key on the node", name);
+      }
+      if (public_key != listed_key && filesystem::exists(private_path)) {
+        return make_error("{:?} is not the key of the node's public_key; delete it, or remove public_key",
+                          private_path.string());
+      }
+      public_key = listed_key;
+    } else if (!public_key || is_revoked(*public_key)) {
       const Key private_key = generate_private_key(random_);
       files_.push_back({private_path, encode_key(private_key) + "\n", kPrivateFileMode,
                         public_key ? ExistingFile::kReplace : ExistingFile::kFail});
@@ -61,14 +71,33 @@ class FleetOutput {
     return *public_key;
   }
 
-  Result<> add_config(NodeConfigText config) {
-    names_.insert(config.name);
-    const auto path = get_config_path(config.name);
-    if (new_names_.contains(config.name)) {
-      for (std::string& address : list_node_addresses(TomlDocument::parse(config.text, path))) {
-        new_names_by_address_[std::move(address)] = config.name;
+  // Call after revoke_removed_nodes, and before add_config.
+  Result<> add_certificates(const GeneratedFleet& fleet) {
+    if (auto result = authority_.revoke_keys(revoked_keys_, listed_keys_); !result) return result;
+    for (const NodeConfigText& config : fleet.configs) {
+      const auto files = authority_.make_node_files(directory_ / config.name, config.certificate_fields);
+      if (!files) return tl::unexpected(files.error());
+      for (const auto& [path, text] : *files) {
+        auto old_text = read_text_file(path);
+        if (old_text) std::erase(*old_text, '\r');
+        if (old_text && *old_text == text) continue;
+        files_.push_back({path, text});
+        rekeyed_.insert(config.name);
       }
     }
+    return {};
+  }
+
+  void add_node(const NodeConfigText& config) {
+    names_.insert(config.name);
+    if (!new_names_.contains(config.name)) return;
+    for (std::string& address : list_node_addresses(TomlDocument::parse(config.text, get_config_path(config.name)))) {
+      new_names_by_address_[std::move(address)] = config.name;
+    }
+  }
+
+  Result<> add_config(NodeConfigText config) {
+    const auto path = get_config_path(config.name);
     if (filesystem::exists(path)) {
       auto old_text = read_text_file(path);
       if (!old_text) return tl::unexpected(old_text.error());
@@ -97,7 +126,7 @@ class FleetOutput {
       removed_.push_back(name);
     }
     // This file goes first, so that an interrupted run forgets no revocation.
-    files_.insert(files_.begin(), {directory_ / kRevokedKeysFileName, format_revoked_keys(revoked_keys_)});
+    files_.insert(files_.begin(), {directory_ / kRevokedKeysFileName, format_key_list(revoked_keys_)});
     return {};
   }
 
@@ -119,15 +148,25 @@ class FleetOutput {
     add_line("new keys", created_);
     add_line("changed; copy each node's directory to its /etc/kestrel and reload kestreld", changed_);
     add_line("not in the fleet file, so revoked; their directories are kept", removed_);
+    const std::optional<filesystem::path> policy_path = authority_.find_new_policy();
+    if (policy_path) {
+      text += fmt::format("\nto revoke at once on every node, run `kestrel policy apply` on any one with {:?}",
+                          policy_path->string());
+    }
     context.print_result({{"node_count", names_.size()},
                           {"new_keys", created_},
                           {"changed", changed_},
                           {"revoked", removed_},
+                          {"new_policy_file", policy_path ? Json(policy_path->string()) : Json()},
                           {"warnings", warnings}},
                          text + format_warnings(warnings));
   }
 
  private:
+  [[nodiscard]] bool is_revoked(const Key& key) const {
+    return revoked_keys_.contains(key) || authority_.is_revoked(key);
+  }
+
   [[nodiscard]] filesystem::path get_config_path(const std::string& name) const {
     return directory_ / name / filesystem::path(kDefaultConfigPath).filename();
   }
@@ -157,6 +196,7 @@ class FleetOutput {
 
   filesystem::path directory_;
   std::set<Key> revoked_keys_;
+  FleetAuthority& authority_;
   std::set<Key> listed_keys_;
   std::set<std::string> new_names_;  // They have no directory, or only a retired node's.
   std::map<std::string, std::string> new_names_by_address_;
@@ -164,22 +204,29 @@ class FleetOutput {
   std::vector<PendingFile> files_;
   std::set<std::string> names_;
   std::vector<std::string> created_;
-  std::set<std::string> rekeyed_;
+  std::set<std::string> rekeyed_;  // A file beside their configuration has changed.
   std::vector<std::string> changed_;
   std::vector<std::string> removed_;
 };
 
 Result<int> write_fleet(const CommandContext& context, const filesystem::path& fleet_path,
-                        const filesystem::path& directory) {
+                        const filesystem::path& directory, const std::string& authority_directory) {
   Result<std::set<Key>> revoked_keys = load_revoked_keys(directory);
   if (!revoked_keys) return tl::unexpected(revoked_keys.error());
-  FleetOutput output(directory, std::move(*revoked_keys));
-  auto fleet = generate_fleet(fleet_path, [&](const std::string& name) { return output.get_public_key(name); });
+  FleetAuthority authority(directory, authority_directory);
+  if (const Result<> result = authority.open_directory(); !result) return tl::unexpected(result.error());
+  FleetOutput output(directory, std::move(*revoked_keys), authority);
+  auto fleet = generate_fleet(fleet_path, std::bind_front(&FleetOutput::get_public_key, &output));
   if (!fleet) return tl::unexpected(fleet.error());
+  for (const NodeConfigText& config : fleet->configs) output.add_node(config);
+  Result<> result = output.revoke_removed_nodes();
+  if (result && fleet->has_certificates) result = output.add_certificates(*fleet);
   for (NodeConfigText& config : fleet->configs) {
-    if (const auto result = output.add_config(std::move(config)); !result) return tl::unexpected(result.error());
+    if (result) result = output.add_config(std::move(config));
   }
-  return output.revoke_removed_nodes().and_then([&] { return output.write_files(); }).map([&] {
+  // The authority goes first, so that it knows every certificate that an interrupted run has left.
+  if (result && fleet->has_certificates) result = authority.save_files();
+  return result.and_then([&] { return output.write_files(); }).map([&] {
     output.print_summary(context, fleet->warnings);
     return 0;
   });
@@ -191,6 +238,7 @@ CommandAction define_fleet_command(CLI::App& command) {
   struct Options {
     std::string path;
     std::string directory;
+    std::string authority_directory;
   };
   const auto options = std::make_shared<Options>();
   command.add_option("FILE", options->path, "The fleet file")->required();
@@ -198,11 +246,16 @@ CommandAction define_fleet_command(CLI::App& command) {
       .add_option("-o,--output", options->directory,
                   "Holds a directory for each node; existing keys are kept (default: nodes/ beside FILE)")
       ->type_name("PATH");
+  command
+      .add_option(
+          "--authority", options->authority_directory,
+          "The directory of the authority that signs the certificates (default: ca/ in the output, created once)")
+      ->type_name("PATH");
   return [options](CommandContext& context) {
     const filesystem::path path = options->path;
-    return write_fleet(
-        context, path,
-        options->directory.empty() ? path.parent_path() / "nodes" : filesystem::path(options->directory));
+    return write_fleet(context, path,
+                       options->directory.empty() ? path.parent_path() / "nodes" : filesystem::path(options->directory),
+                       options->authority_directory);
   };
 }
 

@@ -35,9 +35,10 @@ std::string get_host_name() {
 }
 
 std::string format_config(const InitOptions& options) {
-  std::string text =
-      fmt::format("[node]\nname = {}\nprivate_key_file = \"{}\"\naddress = {}\n# dashboard = \"127.0.0.1:7471\"\n",
-                  quote_toml_string(options.name), kPrivateKeyFileName, quote_toml_string(options.address));
+  std::string text = fmt::format(
+      "[node]\nname = {}\nprivate_key_file = \"{}\"\naddress = {}\n# dashboard = \"127.0.0.1:7471\"\n"
+      "# certificate_file = \"node.crt\"\n# authority_files = [\"ca.crt\"]\n",
+      quote_toml_string(options.name), kPrivateKeyFileName, quote_toml_string(options.address));
   if (options.interfaces.empty()) text += "\n[[link]]\nname = \"udp\"\ntype = \"udp\"\n";
   for (const std::string& interface : options.interfaces) {
     text += fmt::format("\n[[link]]\nname = {0}\ntype = \"udp\"\ninterface = {0}\n", quote_toml_string(interface));

@@ -22,6 +22,8 @@ constexpr CommandEntry kCommands[] = {
     {"bulk", "List, retry or purge the messages in the store", define_bulk_command},
     {"init", "Create a key and a configuration for this node", define_init_command},
     {"fleet", "Create every node's key and configuration from one fleet file", define_fleet_command},
+    {"ca", "Create an authority, and sign or revoke certificates", define_ca_command},
+    {"policy", "Give a signed policy to the daemon", define_policy_command},
     {"check", "Validate a configuration", define_check_command},
     {"genkey", "Print a new private key", define_genkey_command},
     {"pubkey", "Read a private key from standard input and print its public key", define_pubkey_command},

@@ -72,7 +72,10 @@ std::vector<std::string> list_node_directories(const filesystem::path& output_di
 
 Result<std::set<Key>> load_revoked_keys(const filesystem::path& output_directory) {
   const filesystem::path path = output_directory / kRevokedKeysFileName;
-  if (!filesystem::exists(path)) return find_unlisted_keys(output_directory);
+  return filesystem::exists(path) ? read_key_list(path) : find_unlisted_keys(output_directory);
+}
+
+Result<std::set<Key>> read_key_list(const filesystem::path& path) {
   const Result<std::string> text = read_text_file(path);
   if (!text) return tl::unexpected(text.error());
   std::set<Key> keys;
@@ -87,7 +90,7 @@ Result<std::set<Key>> load_revoked_keys(const filesystem::path& output_directory
   return keys;
 }
 
-std::string format_revoked_keys(const std::set<Key>& keys) {
+std::string format_key_list(const std::set<Key>& keys) {
   std::string text;
   for (const Key& key : keys) text += encode_key(key) + '\n';
   return text;

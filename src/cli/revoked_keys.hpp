@@ -17,6 +17,8 @@ std::vector<std::string> list_node_directories(const std::filesystem::path& outp
 
 // Without the file, derives the keys from the nodes' configurations.
 Result<std::set<Key>> load_revoked_keys(const std::filesystem::path& output_directory);
-std::string format_revoked_keys(const std::set<Key>& keys);
+// One key on each line.
+Result<std::set<Key>> read_key_list(const std::filesystem::path& path);
+std::string format_key_list(const std::set<Key>& keys);
 
 }  // namespace kestrel

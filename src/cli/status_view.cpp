@@ -322,6 +322,24 @@ Rows list_summary(const Json& status) {
   return rows;
 }
 
+Rows list_membership(const Json& status) {
+  const Json membership = status.value("membership", Json());
+  if (membership.is_null()) return {};
+  Rows rows = {{fmt::format("Role {}, by authority {}.", get_text(status, "role"), get_text(membership, "authority"))}};
+  for (const Json& policy : membership.at("policies")) {
+    rows.push_back({fmt::format("Policy version {} of authority {}: {}, {}.", policy.at("version").dump(),
+                                get_text(policy, "authority"), format_count(policy.at("revoked_count"), "revoked key"),
+                                format_count(policy.at("command_rule_count"), "command rule"))});
+  }
+  if (const Json& names = membership.at("peers_without_newest_policy"); !names.empty()) {
+    rows.push_back(
+        {Cell("Not known to have the newest policy: " + format_names(names, names.size()), Style::kWarning)});
+  } else if (!membership.at("policies").empty()) {
+    rows.push_back({"Every peer has the newest policy."});
+  }
+  return rows;
+}
+
 Rows list_alerts(const Json& alerts) {
   Rows rows;
   for (auto alert = alerts.begin(); alert != alerts.end(); ++alert) {
@@ -366,12 +384,12 @@ std::string format_node_status(const Json& status, const StatusViewOptions& opti
   const Json& peers = status.at("peers");
   const LinkColumns columns(status);
   const bool shows_paths = options.shows_paths || peers.size() <= kMaxDetailedPeerCount;
-  return join_tables(
-      {list_summary(status), list_alerts(status.at("alerts")), list_peers(peers, shows_paths ? nullptr : &columns),
-       shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_streams(peers),
-       list_incoming_streams(peers), list_classes(status.at("classes"), Json()),
-       list_links(status.at("links"), columns), list_store(status)},
-      options.uses_color);
+  return join_tables({list_summary(status), list_alerts(status.at("alerts")), list_membership(status),
+                      list_peers(peers, shows_paths ? nullptr : &columns),
+                      shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_streams(peers),
+                      list_incoming_streams(peers), list_classes(status.at("classes"), Json()),
+                      list_links(status.at("links"), columns), list_store(status)},
+                     options.uses_color);
 }
 
 std::string format_peer_status(const Json& peer, bool uses_color) {

@@ -6,6 +6,8 @@
 #include <array>
 #include <span>
 
+#include "base/strings.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -41,6 +43,21 @@ std::string escape_text(std::string_view text) {
     result += quoted[index];
   }
   return result;
+}
+
+std::optional<std::chrono::seconds> parse_duration(std::string_view text) {
+  constexpr std::string_view kUnits = "smhd";
+  constexpr std::array<std::int64_t, kUnits.size()> kUnitSeconds = {1, 60, 3600, 86'400};
+  constexpr std::int64_t kMaxSeconds = 36'500 * kUnitSeconds.back();
+  std::int64_t total = 0;
+  do {
+    const std::size_t unit_index = text.find_first_of(kUnits);
+    const auto count = parse_integer<std::int64_t>(text.substr(0, unit_index), 0, kMaxSeconds);
+    if (unit_index == std::string_view::npos || !count) return std::nullopt;
+    total += *count * kUnitSeconds[kUnits.find(text[unit_index])];
+    text.remove_prefix(unit_index + 1);
+  } while (!text.empty() && total <= kMaxSeconds);
+  return total <= kMaxSeconds ? std::optional(std::chrono::seconds(total)) : std::nullopt;
 }
 
 std::string format_bytes(std::uint64_t size) {

@@ -1,7 +1,9 @@
 // Text for terminals.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,6 +11,9 @@ namespace kestrel {
 
 // Replaces control characters, other unprintable code points and invalid UTF-8 with backslash escapes.
 std::string escape_text(std::string_view text);
+
+// Accepts one or more numbers with a unit, such as "90s" or "1h30m". Returns nothing for over a hundred years.
+std::optional<std::chrono::seconds> parse_duration(std::string_view text);
 
 std::string format_bytes(std::uint64_t size);
 std::string format_rate(double rate_kbit);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/identity_files.hpp"
 #include "config/sections.hpp"
 #include "config/text_file.hpp"
 #include "config/values.hpp"
@@ -76,10 +77,27 @@ std::vector<GroupSettings> read_groups(const TomlValue& value) {
   return groups;
 }
 
-void read_node(const TomlValue& value, const std::optional<Key>& private_key, Config& config) {
-  const TomlTable table(value, {"name", "private_key_file", "address", "interface", "mtu", "state_directory", "shards",
-                                "control_socket", "dashboard", "relay", "groups", "lan", "clock_error_ms",
-                                "rekey_interval_s", "idle_peers", "congestion_control", "role"});
+void read_node(const TomlValue& value, const std::optional<Key>& private_key, bool reads_files, Config& config) {
+  const TomlTable table(value, {"name",
+                                "private_key_file",
+                                "address",
+                                "interface",
+                                "mtu",
+                                "state_directory",
+                                "shards",
+                                "control_socket",
+                                "dashboard",
+                                "relay",
+                                "groups",
+                                "lan",
+                                "clock_error_ms",
+                                "rekey_interval_s",
+                                "idle_peers",
+                                "congestion_control",
+                                "role",
+                                "certificate_file",
+                                "authority_files",
+                                "policy_file"});
   NodeConfig& node = config.node;
   EngineSettings& engine = config.engine;
   engine.name = read_name(table.require_value("name", "\"engine-7\" under [node]")).value_or("");
@@ -87,6 +105,7 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, Co
                    config);
   engine.role = read_role(table.find_value("role"));
   read_addresses(table.require_value("address", "\"10.99.0.7/16\" under [node]"), node);
+  if (reads_files) read_identity_files(table, config);
   node.interface = read_interface_name(table.find_value("interface")).value_or(node.interface);
   const bool has_ipv6 =
       std::ranges::any_of(node.addresses, [](const IpPrefix& prefix) { return prefix.address.is_ipv6; });
@@ -170,7 +189,7 @@ void read_bulk(const TomlValue& value, Config& config) {
 Result<Config> read_config(TomlDocument& document, const std::optional<Key>& private_key) {
   const TomlTable root(document.get_root(), {"node", "link", "peer", "rule", "class", "bulk"});
   Config config;
-  read_node(root.find_value("node"), private_key, config);
+  read_node(root.find_value("node"), private_key, /*reads_files=*/!private_key, config);
   read_links(root.find_value("link"), config);
   read_peers(root.find_value("peer"), config);
   config.engine.rules = read_rules(root.find_value("rule"));
@@ -186,7 +205,7 @@ Result<Config> load_config(const std::filesystem::path& path) {
       TomlDocument::parse(*text, path).and_then([](TomlDocument document) { return read_config(document); });
   if (config) {
     const std::string public_key = encode_key(derive_public_key(config->engine.private_key));
-    config->digest = fmt::format("{:016x}", std::hash<std::string>()(*text + public_key));
+    config->digest = fmt::format("{:016x}", std::hash<std::string>()(*text + public_key + config->digest));
   }
   return config;
 }

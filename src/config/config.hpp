@@ -69,7 +69,7 @@ struct Config {
   std::vector<DnsEndpoint> dns_endpoints;
   EngineSettings engine;
   BulkSettings bulk;
-  std::string digest;  // Of the file's text and the node's public key.
+  std::string digest;  // Of the file's text, the node's public key, and its certificate, authorities and policy_file.
   // The keys that keep an earlier file's values until the daemon restarts.
   std::vector<std::string_view> deferred_keys;
   // Files placed here are sent without a client. Off (empty) by default, because whoever can write to the directory

@@ -7,6 +7,7 @@
 #include <map>
 #include <sstream>
 
+#include "config/identity_files.hpp"
 #include "config/sections.hpp"
 #include "config/topology_checker.hpp"
 #include "config/values.hpp"
@@ -19,8 +20,11 @@ namespace {
 constexpr std::size_t kMaxNodeCount = 10'000;
 constexpr std::size_t kMaxPeerTableCount = 2'000'000;
 constexpr std::size_t kMaxPatternCount = 1000;
+constexpr std::size_t kMaxCertificatePatternSize = 256;
 
 using Entries = std::map<std::string_view, TomlValue>;
+
+bool has_wildcard(std::string_view pattern) { return pattern.find_first_of("*?[\\") != std::string_view::npos; }
 
 // Later tables override earlier ones.
 void merge_entries(Entries& entries, const TomlTable& table) {
@@ -46,7 +50,9 @@ struct FleetNode {
   std::uint32_t line = 0;
   Entries entries;
   std::vector<FleetLink> links;
-  std::vector<std::string> served_prefixes;  // As TOML strings.
+  std::vector<IpPrefix> served_prefixes;
+  std::vector<std::string> peer_patterns;  // As in Certificate.
+  std::optional<Key> listed_key;
   std::set<std::size_t> peer_indexes;
   Key public_key{};
   std::optional<Role> role;
@@ -113,18 +119,29 @@ class FleetReader {
       if (!prefix) continue;
       addresses_.add_value(format_address(prefix->address), item, "give each node its own address");
       const IpPrefix host{prefix->address, static_cast<std::uint8_t>(prefix->address.get_bytes().size() * 8)};
-      node.served_prefixes.push_back(quote_toml_string(format_prefix(host)));
+      node.served_prefixes.push_back(host);
     }
     for (const TomlValue& item : take_items(node.entries, "lan_prefixes")) {
-      for (const IpPrefix& prefix : read_networks(item)) {
-        node.served_prefixes.push_back(quote_toml_string(format_prefix(prefix)));
-      }
+      std::ranges::copy(read_networks(item), std::back_inserter(node.served_prefixes));
     }
+    if (const auto entry = node.entries.extract("public_key")) node.listed_key = read_listed_key(entry.mapped());
     for (const TomlValue& item : take_items(node.entries, "links")) node.links.push_back(read_link(item));
     return node;
   }
 
  private:
+  std::optional<Key> read_listed_key(const TomlValue& value) {
+    const std::optional<std::string> text = value.get_string();
+    if (!text) return std::nullopt;
+    const std::optional<Key> key = decode_key(*text);
+    if (key && is_valid_public_key(*key)) {
+      public_keys_.add_value(encode_key(*key), value, "give each node its own key from `kestrel genkey`");
+    } else {
+      value.report_error("is not a public key; copy the output of `kestrel pubkey` on the node");
+    }
+    return key;
+  }
+
   FleetLink read_link(const TomlValue& value) {
     const TomlTable table(value);
     const TomlValue name = table.require_value("name", "\"mesh\"");
@@ -146,7 +163,21 @@ class FleetReader {
   std::map<std::string, TomlTable> link_templates_;
   UniqueValues node_names_;
   UniqueValues addresses_;
+  UniqueValues public_keys_;
 };
+
+// The [[peer]] tables have every pair, so a pattern that does not fit only leaves later nodes to those tables.
+std::vector<std::string> select_certificate_patterns(std::vector<std::string> patterns, const std::string& own_name) {
+  std::ranges::stable_partition(patterns, [](const std::string& pattern) { return has_wildcard(pattern); });
+  std::vector<std::string> selection;
+  std::size_t size = 0;
+  for (std::string& pattern : patterns) {
+    size += pattern.size() + 2;
+    if (size <= kMaxCertificatePatternSize && is_valid_name(pattern)) selection.push_back(std::move(pattern));
+  }
+  if (selection.empty()) selection.push_back(own_name);  // An empty list would match every name.
+  return selection;
+}
 
 // Two nodes are peers if either one's `peers` matches the other. Without `peers`, a node matches all.
 void pair_nodes(std::vector<FleetNode>& nodes, const TomlValue& node_list) {
@@ -157,7 +188,7 @@ void pair_nodes(std::vector<FleetNode>& nodes, const TomlValue& node_list) {
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const auto add_peers = [&](const std::string& pattern) {
       std::vector<std::size_t>& matches = matches_by_pattern[pattern];
-      if (pattern.find_first_of("*?[\\") != std::string::npos && expanded_patterns.insert(pattern).second &&
+      if (has_wildcard(pattern) && expanded_patterns.insert(pattern).second &&
           expanded_patterns.size() <= kMaxPatternCount) {
         for (std::size_t other = 0; other < nodes.size(); ++other) {
           if (fnmatch(pattern.c_str(), nodes[other].name.c_str(), 0) == 0) matches.push_back(other);
@@ -170,15 +201,19 @@ void pair_nodes(std::vector<FleetNode>& nodes, const TomlValue& node_list) {
       }
       return !matches.empty();
     };
-    if (!nodes[index].entries.contains("peers")) add_peers("*");
+    const bool has_patterns = nodes[index].entries.contains("peers");
+    if (!has_patterns) add_peers("*");
+    std::vector<std::string> patterns;
     for (const TomlValue& item : take_items(nodes[index].entries, "peers")) {
       const auto pattern = item.get_string();
+      if (pattern) patterns.push_back(*pattern);
       if (!pattern || add_peers(*pattern)) continue;
       if (expanded_patterns.size() > kMaxPatternCount) {
         return item.report_error("the file has over {} different patterns; use names instead", kMaxPatternCount);
       }
       item.report_error("{:?} matches no node; write a name, or a pattern like \"drone-*\"", *pattern);
     }
+    if (has_patterns) nodes[index].peer_patterns = select_certificate_patterns(std::move(patterns), nodes[index].name);
     if (table_count > kMaxPeerTableCount) {
       return node_list.report_error("the fleet has over {} pairs; set peers, like peers = \"post-*\" under [defaults]",
                                     kMaxPeerTableCount / 2);
@@ -187,9 +222,11 @@ void pair_nodes(std::vector<FleetNode>& nodes, const TomlValue& node_list) {
 }
 
 void write_peer(ConfigWriter& writer, const std::set<std::string_view>& link_names, const FleetNode& peer) {
-  writer.write_lines(peer.line, fmt::format("\n[[peer]]\nname = {}\npublic_key = \"{}\"\nallowed_ips = [{}]\npaths = [",
-                                            quote_toml_string(peer.name), encode_key(peer.public_key),
-                                            fmt::join(peer.served_prefixes, ", ")));
+  std::vector<std::string> prefixes;
+  std::ranges::transform(peer.served_prefixes, std::back_inserter(prefixes), format_prefix);
+  writer.write_lines(
+      peer.line, fmt::format("\n[[peer]]\nname = {}\npublic_key = \"{}\"\nallowed_ips = [\"{}\"]\npaths = [",
+                             quote_toml_string(peer.name), encode_key(peer.public_key), fmt::join(prefixes, "\", \"")));
   for (const FleetLink& link : peer.links) {
     if (!link_names.contains(link.name) || !(link.is_serial || link.endpoint)) continue;
     const std::string endpoint = link.endpoint ? ", endpoint = " + quote_toml_string(*link.endpoint) : "";
@@ -199,9 +236,30 @@ void write_peer(ConfigWriter& writer, const std::set<std::string_view>& link_nam
   if (peer.role) writer.write_lines(peer.line, fmt::format("role = \"{}\"", get_role_name(*peer.role)));
 }
 
-ConfigWriter write_config(const TomlTable& root, const std::vector<FleetNode>& nodes, const FleetNode& node) {
+// The fleet's own authority comes first, and then those that the fleet file adds.
+void write_identity_keys(ConfigWriter& writer, const FleetNode& node, Entries& entries) {
+  std::vector<std::string> authority_files = {quote_toml_string(kAuthorityFileName)};
+  for (const TomlValue& item : take_items(entries, "authority_files")) {
+    if (const auto path = item.get_string()) authority_files.push_back(quote_toml_string(*path));
+  }
+  for (const std::string_view key : {"certificate_file", "policy_file"}) {
+    if (const auto entry = entries.extract(key)) {
+      entry.mapped().report_error("is written by this command; remove it, or set certificates = false");
+    }
+  }
+  writer.write_table(node.line, "[node]", entries);
+  writer.write_lines(node.line, fmt::format("certificate_file = \"{}\"\nauthority_files = [{}]\npolicy_file = \"{}\"",
+                                            kCertificateFileName, fmt::join(authority_files, ", "), kPolicyFileName));
+}
+
+ConfigWriter write_config(const TomlTable& root, const std::vector<FleetNode>& nodes, const FleetNode& node,
+                          bool has_certificates) {
   ConfigWriter writer{std::string(kGeneratedHeader), {1}};
-  writer.write_table(node.line, "[node]", node.entries);
+  if (Entries entries = node.entries; has_certificates) {
+    write_identity_keys(writer, node, entries);
+  } else {
+    writer.write_table(node.line, "[node]", entries);
+  }
   if (!node.entries.contains("private_key_file")) {
     writer.write_lines(node.line, fmt::format("private_key_file = \"{}\"", kPrivateKeyFileName));
   }
@@ -228,11 +286,11 @@ bool is_fleet_file(const std::filesystem::path& path) {
   return node != nullptr && node->is_array();
 }
 
-Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path,
-                                      const std::function<Result<Key>(const std::string&)>& get_public_key) {
+Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key) {
   auto document = TomlDocument::load(path);
   if (!document) return tl::unexpected(document.error());
-  const TomlTable root(document->get_root(), {"defaults", "link", "node", "rule", "class", "bulk"});
+  const TomlTable root(document->get_root(), {"defaults", "link", "node", "rule", "class", "bulk", "certificates"});
+  const bool has_certificates = root.find_value("certificates").get_boolean().value_or(true);
   FleetReader reader(root);
   std::vector<FleetNode> nodes;
   const TomlValue node_list = root.require_value("node", "[...], or one [[node]] table for each node");
@@ -241,10 +299,14 @@ Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path,
   } else {
     for (const TomlValue& item : items) nodes.push_back(reader.read_node(item));
   }
+  // A [[peer]] without a role may command a drone.
+  if (has_certificates && std::ranges::any_of(nodes, [](const FleetNode& node) { return node.role.has_value(); })) {
+    for (FleetNode& node : nodes) node.role = node.role.value_or(Role::kCrew);
+  }
   pair_nodes(nodes, node_list);
   if (const auto result = document->check_errors(); !result) return tl::unexpected(result.error());
   for (FleetNode& node : nodes) {
-    const auto key = get_public_key(node.name);
+    const auto key = get_public_key(node.name, node.listed_key);
     if (!key) return tl::unexpected(key.error());
     node.public_key = *key;
   }
@@ -252,17 +314,18 @@ Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path,
   std::vector<NodeConfigText> configs;
   TopologyChecker checker;
   for (const FleetNode& node : nodes) {
-    ConfigWriter writer = write_config(root, nodes, node);
+    ConfigWriter writer = write_config(root, nodes, node, has_certificates);
     if (const auto result = document->check_errors(); !result) return tl::unexpected(result.error());
     const auto config =
         TomlDocument::parse(writer.text, path, std::move(writer.source_lines)).and_then([](TomlDocument generated) {
           return read_config(generated, Key{});  // The private key may exist only on the node.
         });
     if (!config) return make_error("{}\nin the configuration of node {:?}", config.error().message, node.name);
-    configs.push_back({node.name, std::move(writer.text)});
+    const Member member{node.name, node.public_key, node.served_prefixes, node.role.value_or(Role::kCrew)};
+    configs.push_back({node.name, std::move(writer.text), {.member = member, .peer_patterns = node.peer_patterns}});
     checker.add_node(*config, node.public_key);
   }
-  return GeneratedFleet{std::move(configs), checker.list_warnings()};
+  return GeneratedFleet{std::move(configs), checker.list_warnings(has_certificates), has_certificates};
 }
 
 }  // namespace kestrel

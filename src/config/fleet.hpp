@@ -5,8 +5,7 @@
 #include <functional>
 #include <vector>
 
-#include "base/bytes.hpp"
-#include "base/result.hpp"
+#include "identity/certificate.hpp"
 
 namespace kestrel {
 
@@ -17,19 +16,23 @@ inline constexpr std::string_view kPrivateKeyFileName = "private.key";
 
 struct NodeConfigText {
   std::string name;
-  std::string text;  // Valid for load_config.
+  std::string text;                // Valid for load_config.
+  Certificate certificate_fields;  // Not signed.
 };
 
 struct GeneratedFleet {
   std::vector<NodeConfigText> configs;
   std::vector<std::string> warnings;  // See TopologyChecker.
+  bool has_certificates = true;       // The configurations name a certificate, an authority and a policy beside them.
 };
 
 // True if the file has a list of nodes, where a configuration has one table.
 bool is_fleet_file(const std::filesystem::path& path);
 
-// Calls `get_public_key` once for each node's name. Errors name lines of the fleet file.
-Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path,
-                                      const std::function<Result<Key>(const std::string&)>& get_public_key);
+// `listed_key` is the node's public_key in the fleet file.
+using PublicKeySource = std::function<Result<Key>(const std::string& name, const std::optional<Key>& listed_key)>;
+
+// Calls `get_public_key` once for each node. Errors name lines of the fleet file.
+Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key);
 
 }  // namespace kestrel

@@ -16,7 +16,7 @@ void read_peers(const TomlValue& value, Config& config);
 std::vector<Rule> read_rules(const TomlValue& value);
 void read_classes(const TomlValue& value, std::array<ClassSettings, kClassCount>& classes);
 
-// `private_key` replaces the content of node.private_key_file, if it is set.
+// If `private_key` is set, it replaces the content of node.private_key_file, and no other file is read.
 Result<Config> read_config(TomlDocument& document, const std::optional<Key>& private_key = std::nullopt);
 
 }  // namespace kestrel

@@ -117,7 +117,7 @@ std::vector<std::string> TopologyChecker::list_unchecked_peers() const {
   return names;
 }
 
-std::vector<std::string> TopologyChecker::list_warnings() const {
+std::vector<std::string> TopologyChecker::list_warnings(bool has_discovery) const {
   const std::size_t node_count = nodes_.size();
   std::vector<NodeSet> peers(node_count, NodeSet(node_count));
   std::vector<NodeSet> neighbors = peers;
@@ -162,9 +162,11 @@ std::vector<std::string> TopologyChecker::list_warnings() const {
   }
   std::vector<std::string> warnings = list_endpoint_warnings();
   one_sided_pairs.append_warning("only one of two nodes has the other's key", "add the [[peer]] table", warnings);
-  constexpr std::string_view kPathRemedy = "give one of the two an endpoint on a link that both have";
-  unreachable_pairs.append_warning("peers cannot reach each other", kPathRemedy, warnings);
-  relayed_pairs.append_warning("peers reach each other only through a relay", kPathRemedy, warnings);
+  const std::string path_remedy =
+      fmt::format("give one of the two an endpoint on a link that both have{}",
+                  has_discovery ? ", unless they discover each other on one that can broadcast" : "");
+  unreachable_pairs.append_warning("peers cannot reach each other", path_remedy, warnings);
+  relayed_pairs.append_warning("peers reach each other only through a relay", path_remedy, warnings);
 
   for (const auto& [group, members] : members_by_group_) {
     InstanceList pairs;

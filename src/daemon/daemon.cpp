@@ -14,6 +14,7 @@
 #include "daemon/lan_manager.hpp"
 #include "daemon/link_manager.hpp"
 #include "daemon/overlay_filter.hpp"
+#include "daemon/policy_manager.hpp"
 #include "daemon/slowdown_marker.hpp"
 #include "daemon/tun_routes.hpp"
 #include "files/service.hpp"
@@ -51,6 +52,7 @@ class Daemon {
   Result<> start_bulk_service();
   void handle_signal();
   Result<> reload_config();
+  void apply_config(Config config);
   void publish_daemon_status();
   void update_dns_hosts();
   void handle_dns_addresses(const std::string& host, const std::vector<IpAddress>& addresses);
@@ -72,6 +74,15 @@ class Daemon {
   bool is_reload_refused_ = false;
   SlowdownMarker slowdown_marker_{config_.node.state_directory};
   EndpointFile endpoint_file_{config_.node.state_directory};
+  PolicyManager policies_{loop_,
+                          config_,
+                          {.handle_change = [this] { apply_config(config_); },
+                           .handle_status_change = [this] { publish_daemon_status(); },
+                           .add_event =
+                               [this](EventKind kind, std::string message) {
+                                 spdlog::info("{}", message);
+                                 fleet_.get_event_log().add_event(kind, Topic::kPeer, std::move(message));
+                               }}};
   DataPlane data_plane_;
   LinkManager link_manager_;
   LanManager lan_manager_{loop_, std::bind_front(&DataPlane::set_lan_device, &data_plane_)};
@@ -110,7 +121,9 @@ Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr
                [this](bool is_slowed) {
                  loop_.post_task([this, is_slowed] { slowdown_marker_.record_change(is_slowed); });
                },
-           .has_inherited_autopilot_slowdown = [this] { return slowdown_marker_.is_inherited(); }}),
+           .has_inherited_autopilot_slowdown = [this] { return slowdown_marker_.is_inherited(); },
+           .handle_policy = std::bind_front(&PolicyManager::submit_peer_policy, &policies_),
+           .handle_policy_confirmation = [this] { policies_.submit_confirmation(); }}),
       link_manager_(loop_,
                     {.set_link_state = std::bind_front(&DataPlane::set_link_state, &data_plane_),
                      .set_loop_filter = std::bind_front(&DataPlane::set_loop_filter, &data_plane_),
@@ -124,6 +137,7 @@ Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr
 Daemon::~Daemon() {
   data_plane_.stop();
   fleet_.stop();
+  policies_.stop();
   endpoint_file_.stop();  // A later change of the state directory would void the store's record of a clean stop.
   if (bulk_) bulk_->stop();
 }
@@ -142,6 +156,7 @@ Result<> Daemon::start() {
   schedule_network_update();  // The network may have changed since open_tunnel.
 
   if (Result<> result = start_bulk_service(); !result) return result;
+  config_ = policies_.apply_to_config(std::move(config_));
   published_config_ = std::make_shared<const Config>(resolve_config(config_, dns_addresses_));
   data_plane_.start(*published_config_, *bulk_, file_channel_);
   endpoint_file_.start(std::bind_front(&DataPlane::restore_endpoints, &data_plane_));
@@ -154,11 +169,16 @@ Result<> Daemon::start() {
   files_.emplace(file_channel_, *bulk_, get_file_settings(config_),
                  [](std::string_view text) { spdlog::info("files: {}", text); });
   fleet_.start(*bulk_, std::bind_front(&FileService::list_problems, &*files_));
-  auto api = ApiServer::start(
-      {config_.node.control_socket, config_.node.dashboard,
-       std::bind_front(&FileService::handle_readable_stream, &*files_), config_.node.state_directory,
-       std::bind_front(&FileService::add_routes, &*files_), std::bind_front(&FileService::list_problems, &*files_)},
-      data_plane_, fleet_, bulk_.get());
+  policies_.save_configured_policies();
+  const auto add_routes = [this](Router& router, const std::shared_ptr<TaskQueue>& task_queue) {
+    files_->add_routes(router, task_queue);
+    policies_.add_routes(router, task_queue);
+  };
+  auto api =
+      ApiServer::start({config_.node.control_socket, config_.node.dashboard,
+                        std::bind_front(&FileService::handle_readable_stream, &*files_), config_.node.state_directory,
+                        add_routes, std::bind_front(&FileService::list_problems, &*files_)},
+                       data_plane_, fleet_, bulk_.get());
   if (!api) return tl::unexpected(api.error());
   api_ = std::move(*api);
   sd_notify(0, "READY=1");
@@ -183,13 +203,14 @@ Result<> Daemon::start_bulk_service() {
 Result<> Daemon::run_loop() {
   while (!exit_result_) {
     loop_.dispatch_events(std::min({link_manager_.get_next_timeout(), network_update_time_, backlog_report_time_,
-                                    endpoint_save_time_, watchdog_time_}),
+                                    endpoint_save_time_, watchdog_time_, policies_.get_next_timeout()}),
                           read_clock());
     const TimePoint now = read_clock();
     if (now >= link_manager_.get_next_timeout()) link_manager_.refresh_links();
     if (now >= network_update_time_) update_network();
     if (now >= backlog_report_time_) report_backlogs(now);
     if (now >= endpoint_save_time_) save_endpoints(now);
+    if (now >= policies_.get_next_timeout()) policies_.apply_policies();
     if (now >= watchdog_time_) notify_watchdog(now);
   }
   return *exit_result_;
@@ -228,8 +249,15 @@ Result<> Daemon::reload_config() {
   if (config->engine.private_key != config_.engine.private_key) {
     spdlog::info("the private key changed, so every session starts again");
   }
-  const Config previous_config = std::exchange(config_, std::move(*config));
+  policies_.update_config(*config);
+  policies_.save_configured_policies();
+  apply_config(std::move(*config));
+  return {};
+}
 
+void Daemon::apply_config(Config config) {
+  policies_.report_revoked_peers(published_config_->engine.peers);
+  const Config previous_config = std::exchange(config_, policies_.apply_to_config(std::move(config)));
   link_manager_.update_config(config_);
   update_dns_hosts();
   publish_config(resolve_config(config_, dns_addresses_));
@@ -237,12 +265,11 @@ Result<> Daemon::reload_config() {
   link_manager_.refresh_links();
   lan_manager_.update_config(config_);
   update_tunnel(previous_config.node.addresses);
-  return {};
 }
 
 // The error of a reload can quote the file, so only the log has it.
 void Daemon::publish_daemon_status() {
-  DaemonStatus status{config_.digest};
+  DaemonStatus status{config_.digest, policies_.list_problems()};
   if (!tunnel_error_.empty()) {
     status.problems.push_back(
         {.topic = Topic::kDaemon,

@@ -32,6 +32,8 @@ struct DataPlaneCallbacks {
   // See EngineOutput.
   std::function<void(bool)> record_autopilot_slowdown = [](bool) {};
   std::function<bool()> has_inherited_autopilot_slowdown = [] { return false; };
+  std::function<void(Bytes policy, std::string peer_name)> handle_policy;
+  std::function<void()> handle_policy_confirmation;
 };
 
 // Returns the number of CPUs on which this thread may run.
@@ -89,6 +91,10 @@ class Shard final : private EngineOutput {
   [[nodiscard]] bool has_inherited_autopilot_slowdown() const override {
     return shared_.callbacks.has_inherited_autopilot_slowdown();
   }
+  void handle_policy(ByteView policy, std::string_view peer_name) override {
+    shared_.callbacks.handle_policy(copy_bytes(policy), std::string(peer_name));
+  }
+  void handle_policy_confirmation() override { shared_.callbacks.handle_policy_confirmation(); }
   void post_shard_task(std::size_t shard, ShardTask&& task) override;
 
   [[nodiscard]] bool is_primary() const { return id_.index == kPrimaryShard; }

@@ -115,7 +115,7 @@ std::vector<PeerId> Engine::list_peers() const { return node_->list_peers(); }
 std::optional<PeerStatus> Engine::get_peer_status(PeerId peer, TimePoint now) const {
   node_->advance_time(now);
   const Peer* target = node_->find_peer(peer);
-  return target != nullptr ? std::optional(target->get_status()) : std::nullopt;
+  return target != nullptr ? std::optional(node_->get_peer_status(*target)) : std::nullopt;
 }
 
 }  // namespace kestrel

@@ -60,6 +60,12 @@ class EngineOutput : public FrameOutput {
 
   virtual void handle_ping_reply(const PingReply& /*reply*/) {}
 
+  // A peer has sent a policy that the trust store lacks. The driver verifies and stores it, and then passes a trust
+  // store with it to Engine::update_settings, without the [[peer]] entries that it revokes.
+  virtual void handle_policy(ByteView /*policy*/, std::string_view /*peer_name*/) {}
+  // A post or two peers have confirmed the policies. After a restart, the driver sets PolicyStanding::kStored.
+  virtual void handle_policy_confirmation() {}
+
   // RADIO_STATUS has begun to slow a local autopilot, or has restored the last one. Calls alternate, starting with
   // true.
   virtual void record_autopilot_slowdown(bool /*is_slowed*/) {}

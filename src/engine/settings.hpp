@@ -57,6 +57,7 @@ struct PeerSettings {
   std::vector<IpPrefix> allowed_ips;  // Several peers may list one prefix; the best live one is used.
   std::vector<PathSettings> paths;    // At most one for each link.
   std::optional<Role> role;
+  bool is_certified = false;
 
   [[nodiscard]] Member get_member() const { return {name, public_key, allowed_ips, role}; }
   bool operator==(const PeerSettings&) const = default;
@@ -79,6 +80,13 @@ struct GroupSettings {
   bool operator==(const GroupSettings&) const = default;
 };
 
+// Whether the policies of the trust store are known to be current. See engine/membership/command_guard.hpp.
+enum class PolicyStanding : std::uint8_t {
+  kUnknown,    // Nobody has confirmed them since the disk was empty.
+  kStored,     // They were confirmed once, but the disk may be an old copy.
+  kConfirmed,  // The operator has applied one since the daemon started.
+};
+
 struct EngineSettings {
   std::string name;
   Key private_key{};
@@ -86,6 +94,7 @@ struct EngineSettings {
   // Both are set or neither. A node with them accepts every peer whose certificate `trust_store` verifies.
   std::optional<Certificate> certificate;
   std::shared_ptr<const TrustStore> trust_store;
+  PolicyStanding policy_standing = PolicyStanding::kUnknown;
   std::vector<LinkSettings> links;
   std::vector<PeerSettings> peers;
   std::vector<Rule> rules;

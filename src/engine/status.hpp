@@ -19,9 +19,11 @@ enum class DropReason : std::uint8_t {
   kLate,             // It reached the receiver after its deadline.
   kWrongSource,      // Its source address is not in the sending peer's allowed_ips.
   kDiscardedByPeer,  // The peer received it and did not deliver it. It also counts as acknowledged.
+  kUnauthorized,     // It is for a command flow, and the sending peer may not command this node.
 };
-inline constexpr std::array<std::string_view, 9> kDropReasonNames = {
-    "no_route", "no_session", "expired", "shed", "policed", "superseded", "late", "wrong_source", "discarded_by_peer"};
+inline constexpr std::array<std::string_view, 10> kDropReasonNames = {
+    "no_route", "no_session",   "expired",           "shed",        "policed", "superseded",
+    "late",     "wrong_source", "discarded_by_peer", "unauthorized"};
 
 enum class FrameError : std::uint8_t { kMalformed, kUnknownSession, kForged, kReplayed, kRateLimited };
 inline constexpr std::array<std::string_view, 5> kFrameErrorNames = {"malformed", "unknown_session", "forged",
@@ -119,6 +121,8 @@ struct DelayTotals {
 enum class WallClockUse : std::uint8_t { kUnused, kUsed, kContradicted };
 inline constexpr std::array<std::string_view, 3> kWallClockUseNames = {"unused", "used", "contradicted"};
 
+enum class CommandRefusal : std::uint8_t { kNotPermitted, kUnconfirmedPolicy };
+
 struct PeerStatus {
   std::string name;
   bool is_connected = false;                              // A session exists and some path is alive.
@@ -139,6 +143,9 @@ struct PeerStatus {
   bool is_unanswered = false;                 // A path has failed, and the peer has not been heard since on another.
   std::array<DelayTotals, kRealTimeClassCount> received_delays{};
   std::vector<IncomingStreamStatus> incoming_streams;
+  std::optional<Role> role;
+  bool has_newest_policies = true;
+  std::optional<CommandRefusal> command_refusal;  // Of the peer's recent commands to this node.
 };
 
 struct LinkStatus {
@@ -159,6 +166,11 @@ struct EngineStatus {
   std::array<ClassCounters, kClassCount> classes{};  // Of all peers, and of packets that have no peer.
   std::array<std::uint64_t, kFrameErrorNames.size()> rejected_frames{};
   std::array<std::uint64_t, kRelayDropNames.size()> relay_drops{};
+  // As in EngineSettings.
+  std::optional<Role> role;
+  std::optional<Certificate> certificate;
+  std::shared_ptr<const TrustStore> trust_store;
+  bool is_policy_confirmed = false;
 };
 
 // Adds the counters of another shard of the same node, without its peers.

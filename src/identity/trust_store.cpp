@@ -84,8 +84,9 @@ bool TrustStore::restricts_commands(const Member& target) const {
 }
 
 bool TrustStore::permits_command(const Member& source, const Member& target) const {
-  if (target.role == Role::kDrone && source.role && source.role != Role::kPost && source.role != Role::kPilot)
+  if (target.role == Role::kDrone && source.role && source.role != Role::kPost && source.role != Role::kPilot) {
     return false;
+  }
   return std::ranges::all_of(list_command_sources(target),
                              [&](const auto& patterns) { return matches_any_pattern(patterns, source.name); });
 }

@@ -9,7 +9,7 @@
 
 namespace kestrel {
 
-inline constexpr std::size_t kMaxAuthorityCount = 16;
+inline constexpr std::size_t kMaxAuthorityCount = 8;
 
 // A copy shares the policies, so it is cheap. Threads may share a const TrustStore.
 class TrustStore {

@@ -219,6 +219,21 @@ bool Classifier::is_command(const PacketInfo& info) const {
   return info.key.protocol == kProtocolUdp && may_be_mavlink(info) && has_mavlink_command(info.payload);
 }
 
+bool Classifier::may_reach_command_flow(const PacketInfo& info) const {
+  const FlowKey& key = info.key;
+  for (const Rule& rule : rules_) {
+    if (rule.traffic_class != TrafficClass::kCommand) {
+      if (!rule.dscp && rule.source_ports.empty() && matches_rule(rule, info)) break;
+    } else if (matches_rule(rule, info) || (contains_port(rule.destination_ports, key.destination_port) &&
+                                            (!rule.protocol || rule.protocol == key.protocol) &&
+                                            matches_prefixes(rule.destinations, key.destination))) {
+      return true;
+    }
+  }
+  return key.protocol == kProtocolUdp && !info.is_later_fragment() &&
+         (has_either_port(kMavlinkPorts, key) || has_mavlink_heartbeat(info.payload));
+}
+
 std::optional<Bytes> Classifier::build_radio_status(const FlowKey& flow, double fill_ratio, TimePoint now) {
   Flow* state = flows_.find_value(flow, now);
   if (state == nullptr || !state->is_mavlink() || flow.destination.is_multicast()) return std::nullopt;

@@ -54,6 +54,9 @@ class Classifier {
 
   // Returns whether the packet, taken alone, could command a vehicle. Uses and changes no flow's state.
   [[nodiscard]] bool is_command(const PacketInfo& info) const;
+  // The same for a packet whose sender is not trusted, and so could split a command, or choose its DSCP and source port
+  // to hide it. Any packet on a command flow's port counts.
+  [[nodiscard]] bool may_reach_command_flow(const PacketInfo& info) const;
 
   // Both return an IP packet for the local sender of `flow`, or nothing if none is due or the sender would not
   // understand it. They limit their own rate. `fill_ratio` is that of the flow's FlowQueue.

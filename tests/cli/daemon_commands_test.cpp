@@ -266,7 +266,8 @@ TEST_F(DaemonCommandTest, BashCompletesCommandsOptionsAndQuotedPeers) {
     words.insert(words.begin(), {"bash", "-c", script, "bash", KESTREL_PROGRAM, "--socket", socket_path});
     return run_external_program(words).output;
   };
-  EXPECT_EQ(complete_words({"p"}), "ping pubkey\n");
+  EXPECT_EQ(complete_words({"p"}), "ping policy pubkey\n");
+  EXPECT_EQ(complete_words({"ca", "sign", "--role", "p"}), "post pilot\n");
   EXPECT_EQ(complete_words({"bulk", ""}), "list retry purge redirect\n");
   EXPECT_EQ(complete_words({"status", "--w"}), "--watch\n");
   EXPECT_EQ(complete_words({"ping", "--class", "v"}), "voice video\n");

@@ -61,6 +61,20 @@ void TestHost::reload_settings() {
   });
 }
 
+void TestHost::apply_policy(ByteView policy) {
+  TrustStore store = *settings.trust_store;
+  if (!store.add_policy(policy).value_or(false)) return;
+  std::erase_if(settings.peers, [&](const PeerSettings& peer) { return store.is_revoked(peer.get_member()); });
+  settings.trust_store = std::make_shared<TrustStore>(std::move(store));
+  reload_settings();
+}
+
+void TestHost::handle_policy(ByteView policy, std::string_view /*peer_name*/) {
+  constexpr Duration kWriteDuration = 20ms;
+  ++received_policy_count;
+  network_.schedule_action(kWriteDuration, [this, bytes = copy_bytes(policy)] { apply_policy(bytes); });
+}
+
 void TestHost::remove_link(const std::string& name) {
   std::erase_if(settings.links, [&](const LinkSettings& link) { return link.name == name; });
   for (PeerSettings& peer : settings.peers) {

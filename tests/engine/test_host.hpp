@@ -29,6 +29,8 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   void resume_engine();
   void step_clock(Duration step) { clock_offset_ += step; }
   void reload_settings();
+  // Adds `policy` to the settings, removes the peers that it revokes, and reloads.
+  void apply_policy(ByteView policy);
   // Removes the link and its paths from the settings, and reloads them.
   void remove_link(const std::string& name);
   // Passes `input` to the engine now, or when it resumes. A stopped engine loses it.
@@ -62,6 +64,7 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   Duration wall_clock_error{};
   std::map<std::size_t, Channel> channels;
   std::vector<PingReply> ping_replies;
+  std::size_t received_policy_count = 0;
   bool is_autopilot_slowed = false;  // Outlives a restart.
 
  private:
@@ -71,6 +74,8 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   void deliver_packet(ByteView packet, TimePoint expiry_time) override;
   std::optional<Duration> read_wall_clock_offset() override;
   void handle_ping_reply(const PingReply& reply) override { ping_replies.push_back(reply); }
+  void handle_policy(ByteView policy, std::string_view peer_name) override;
+  void handle_policy_confirmation() override { settings.policy_standing = PolicyStanding::kStored; }
   void record_autopilot_slowdown(bool is_slowed) override { is_autopilot_slowed = is_slowed; }
   [[nodiscard]] bool has_inherited_autopilot_slowdown() const override { return is_autopilot_slowed; }
 

@@ -155,6 +155,8 @@ void Node::apply_peers(const std::vector<PeerSettings>& peers) {
   relays_.update_peers();
   group_members_.update_members(links_);
   group_receiver_.update_groups();
+  policy_service_.update_settings();
+  command_guard_.update_settings();
 }
 
 void Node::restore_endpoint(const LearnedEndpoint& entry) {
@@ -212,6 +214,7 @@ void Node::handle_connection(Peer& peer) {
   connection_pool_.handle_connection();
   group_members_.remove_member(peer.get_id());
   group_receiver_.handle_connection(peer);
+  policy_service_.handle_connection(peer);
 }
 
 void Node::handle_disconnection(Peer& peer, std::optional<std::uint32_t> previous_index) {
@@ -240,6 +243,7 @@ void Node::handle_host_packet(ByteView packet, TimePoint ingress_time) {
   }
   const Classification classification =
       info ? context_.classifier.classify_packet(*info, context_.now) : Classification{};
+  if (info) command_guard_.observe_host_packet(*info, classification);
   ClassCounters& counters = context_.counters[to_index(classification.traffic_class)];
   ++counters.offered_packets;
   counters.offered_bytes += packet.size();
@@ -265,6 +269,7 @@ std::optional<DropReason> Node::handle_ip_packet(const Delivery& delivery) {
   }
   const IpAddress& destination = info->key.destination;
   if (destination.is_multicast() && !group_receiver_.is_member(destination)) return DropReason::kNoRoute;
+  if (!command_guard_.admit_packet(find_peer(delivery.peer), *info)) return DropReason::kUnauthorized;
   if (destination.is_multicast() && route->peers.size() > 1 &&
       !group_duplicates_.admit_packet(*info, std::ranges::find(route->peers, delivery.peer) - route->peers.begin(),
                                       context_.now)) {
@@ -303,6 +308,8 @@ void Node::handle_service_packet(Service service, const Delivery& delivery) {
       return group_members_.handle_subscription(peer, delivery.bytes);
     case Service::kKeyGrant:
       return group_receiver_.handle_grant(delivery.peer, delivery.bytes);
+    case Service::kPolicy:
+      return policy_service_.handle_message(peer, delivery);
     case Service::kGroupPacket:
       return group_receiver_.handle_unicast_packet(delivery);
   }
@@ -495,11 +502,23 @@ std::optional<FrameError> Node::handle_sealed_frame(const ReceivedFrame& frame, 
   return session != nullptr ? FrameError::kForged : FrameError::kUnknownSession;
 }
 
+PeerStatus Node::get_peer_status(const Peer& peer) const {
+  PeerStatus status = peer.get_status();
+  status.role = peer.get_settings().role;
+  status.has_newest_policies = policy_service_.has_newest_policies(peer.get_id());
+  status.command_refusal = command_guard_.find_refusal(peer.get_id());
+  return status;
+}
+
 EngineStatus Node::get_status() const {
   EngineStatus status{.name = context_.settings.name,
                       .classes = context_.counters,
                       .rejected_frames = context_.rejected_frames,
-                      .relay_drops = context_.relay_drops};
+                      .relay_drops = context_.relay_drops,
+                      .role = context_.settings.role,
+                      .certificate = context_.settings.certificate,
+                      .trust_store = context_.settings.trust_store,
+                      .is_policy_confirmed = policy_service_.is_confirmed()};
   for (const LinkSettings& settings : context_.settings.links) {
     const Link& link = *find_link(settings.name);
     LinkStatus& link_status = status.links.emplace_back(link.statistics);

@@ -1,6 +1,7 @@
 // Owns a node's links and peers, and passes each input to the peer that it concerns.
 #pragma once
 
+#include "engine/membership/command_guard.hpp"
 #include "engine/multicast/duplicate_filter.hpp"
 #include "engine/multicast/group_receiver.hpp"
 #include "engine/multicast/group_sender.hpp"
@@ -17,6 +18,8 @@ class Node final : private DeliveryHandler, private PeerObserver {
        TimePoint now, ShardId shard = {});
 
   [[nodiscard]] NodeContext& get_context() { return context_; }
+  [[nodiscard]] PolicyService& get_policy_service() { return policy_service_; }
+  [[nodiscard]] CommandGuard& get_command_guard() { return command_guard_; }
   // Call with the time of each input, before the input.
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -38,6 +41,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   void run_task(const ShardTask& task);
 
   [[nodiscard]] EngineStatus get_status() const;
+  [[nodiscard]] PeerStatus get_peer_status(const Peer& peer) const;
 
  private:
   using EndpointSet = std::set<std::pair<LinkId, Endpoint>>;
@@ -90,6 +94,8 @@ class Node final : private DeliveryHandler, private PeerObserver {
   GroupReceiver group_receiver_{context_, peers_, group_members_, group_sender_,
                                 std::bind_front(&Node::deliver_group_packet, this)};
   DuplicateFilter group_duplicates_;
+  PolicyService policy_service_{context_, peers_};
+  CommandGuard command_guard_{context_, policy_service_};
   FragmentBuffer fragments_{kDefaultLifetime};
   std::map<std::string, LinkId, std::less<>> links_by_name_;
   std::vector<std::vector<PeerId>> peers_by_link_;

@@ -1,0 +1,70 @@
+// The node's certificate and policies in the status, and their alerts.
+#include "api/event.hpp"
+#include "api/snapshot.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr std::chrono::hours kExpiryNotice{72};
+
+void add_certificate_problems(const EngineStatus& engine, const Certificate& certificate,
+                              std::vector<Problem>& problems) {
+  const auto add_problem = [&](Severity severity, const char* message, std::string_view remedy) {
+    problems.push_back({Topic::kDaemon, "", "", severity, message, remedy});
+  };
+  if (engine.trust_store->is_revoked(certificate.member)) {
+    add_problem(Severity::kFailing, "this node's key is revoked", "give it a new key and a new certificate");
+  }
+  if (!certificate.expiry_time) return;
+  constexpr std::string_view kRemedy = "check the date, or replace certificate_file with `kestrel ca sign` and reload";
+  if (const EventTime now = read_event_time(); now > *certificate.expiry_time) {
+    add_problem(Severity::kFailing, "this node's certificate has expired", kRemedy);
+  } else if (now + kExpiryNotice > *certificate.expiry_time) {
+    add_problem(Severity::kWarning, "this node's certificate expires within three days", kRemedy);
+  }
+}
+
+}  // namespace
+
+void add_membership_problems(const EngineStatus& engine, std::vector<Problem>& problems) {
+  if (!engine.certificate) return;
+  add_certificate_problems(engine, *engine.certificate, problems);
+  for (const PeerStatus& peer : engine.peers) {
+    if (peer.command_refusal == CommandRefusal::kNotPermitted) {
+      problems.push_back({Topic::kCommands, peer.name, "", Severity::kWarning,
+                          "its commands are refused, because it may not command this node",
+                          "if it should, give it the role pilot or post, and see the rules in `kestrel ca list`"});
+    } else if (peer.command_refusal == CommandRefusal::kUnconfirmedPolicy) {
+      problems.push_back({Topic::kCommands, peer.name, "", Severity::kFailing,
+                          "its commands are refused, because this node may have missed a revocation",
+                          "bring a post or a second peer in range, or run `kestrel policy apply` on this node"});
+    }
+    if (!peer.has_newest_policies && engine.role == Role::kPost) {
+      problems.push_back({Topic::kPeer, peer.name, "", Severity::kWarning, "is not known to have the newest policy",
+                          "it gets the policy from the first informed peer that it meets, if it has a certificate"});
+    }
+  }
+}
+
+Json encode_membership(const EngineStatus& engine) {
+  if (!engine.certificate) return {};
+  Json policies = Json::array();
+  for (const auto& policy : engine.trust_store->get_policies()) {
+    policies.push_back({{"authority", format_key_id(policy->authority_id)},
+                        {"version", policy->version},
+                        {"revoked_count", policy->revoked_keys.size()},
+                        {"command_rule_count", policy->command_rules.size()}});
+  }
+  Json names = Json::array();
+  for (const PeerStatus& peer : engine.peers) {
+    if (!peer.has_newest_policies) names.push_back(peer.name);
+  }
+  const std::optional<std::chrono::sys_seconds>& expiry_time = engine.certificate->expiry_time;
+  return {{"authority", format_key_id(engine.certificate->authority_id)},
+          {"expiry_time_ms", expiry_time ? Json(expiry_time->time_since_epoch() / 1ms) : Json()},
+          {"policies", std::move(policies)},
+          {"policy_confirmed", engine.is_policy_confirmed},
+          {"peers_without_newest_policy", std::move(names)}};
+}
+
+}  // namespace kestrel

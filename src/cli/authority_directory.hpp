@@ -1,0 +1,53 @@
+// An authority's directory: ca.crt, its private key, every certificate that it has signed, and its newest policy.
+#pragma once
+
+#include "base/file_descriptor.hpp"
+#include "config/identity_files.hpp"
+
+namespace kestrel {
+
+// Changes stay in memory until save_files.
+class AuthorityDirectory {
+ public:
+  static bool has_authority(const std::filesystem::path& path);
+  // Draws a new key. `limits.public_key` is ignored. Fails if the directory has an authority.
+  static Result<AuthorityDirectory> create(const std::filesystem::path& path, Authority limits);
+  // Waits until no other command has the directory open.
+  static Result<AuthorityDirectory> open(const std::filesystem::path& path);
+
+  [[nodiscard]] const Authority& get_authority() const { return authority_; }
+  // In the order of signing.
+  [[nodiscard]] const std::vector<Certificate>& get_certificates() const { return certificates_; }
+  // Its version is 0 before the first change.
+  [[nodiscard]] const MembershipPolicy& get_policy() const { return policy_; }
+  [[nodiscard]] bool is_revoked(const Key& public_key) const {
+    return policy_.revoked_keys.contains(compute_key_id(public_key));
+  }
+
+  // Sets the serial. Fails for a revoked key, and outside the authority's limits.
+  Result<Certificate> issue_certificate(Certificate fields);
+  // Signs `fields` as the next version, unless it has the content of the current one.
+  Result<> update_policy(MembershipPolicy fields);
+  Result<> save_files();
+
+ private:
+  AuthorityDirectory(std::filesystem::path path, const SecretKey& private_key, Authority authority)
+      : path_(std::move(path)), private_key_(private_key), authority_(std::move(authority)) {}
+
+  Result<> read_records();
+
+  std::filesystem::path path_;
+  FileDescriptor lock_;
+  SecretKey private_key_;
+  SigningKey signing_key_{private_key_};
+  Authority authority_;
+  std::vector<Certificate> certificates_;
+  MembershipPolicy policy_;
+  bool is_new_ = false;
+  bool has_new_certificate_ = false;
+  bool has_new_policy_ = false;
+};
+
+std::chrono::sys_seconds read_wall_time();
+
+}  // namespace kestrel

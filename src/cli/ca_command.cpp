@@ -1,0 +1,274 @@
+#include <fmt/format.h>
+
+#include "cli/authority_directory.hpp"
+#include "cli/command.hpp"
+#include "crypto/keys.hpp"
+#include "identity/armor.hpp"
+#include "identity/name.hpp"
+
+namespace kestrel {
+namespace {
+
+struct CaOptions {
+  std::string directory;
+  std::string name;
+  std::vector<std::string> names;
+  std::vector<std::string> prefixes;
+  std::vector<std::string> roles;
+  std::string role;
+  std::string public_key;
+  std::string lifetime;
+};
+
+// Of a text that passed check_prefix. An address with host bits, as in node.address, stands for that one host.
+IpPrefix get_granted_prefix(const std::string& text) {
+  IpPrefix prefix = parse_prefix(text).value_or(IpPrefix{});
+  if (prefix.get_network_address() != prefix.address) prefix.length = prefix.address.get_bytes().size() * 8;
+  return prefix;
+}
+
+std::string check_prefix(const std::string& text) {
+  const std::optional<IpPrefix> prefix = parse_prefix(text);
+  return prefix && !prefix->address.is_multicast()
+             ? ""
+             : "must be an address like 10.99.0.7/16, or a network like 192.168.7.0/24";
+}
+
+std::string check_network(const std::string& text) {
+  const std::optional<IpPrefix> prefix = parse_prefix(text);
+  return prefix && prefix->get_network_address() == prefix->address ? "" : "must be a network like 10.99.128.0/17";
+}
+
+std::string check_name(const std::string& text) {
+  return is_valid_name(text)
+             ? ""
+             : fmt::format("must have 1 to {} bytes of UTF-8 without \"/\" or control characters", kMaxNameSize);
+}
+
+std::string check_public_key(const std::string& text) {
+  const std::optional<Key> key = decode_key(text);
+  return key && is_valid_public_key(*key) ? "" : "must be the 44 characters that `kestrel pubkey` prints on the node";
+}
+
+void print_document(const CommandContext& context, Json value, const char* key, std::string text) {
+  value[key] = text;
+  text.pop_back();
+  context.print_result(value, text);
+}
+
+Result<> create_authority(const CommandContext& context, const CaOptions& options) {
+  Authority limits{.name_patterns = options.names};
+  std::ranges::transform(options.prefixes, std::back_inserter(limits.prefixes), get_granted_prefix);
+  for (const std::string& role : options.roles) limits.roles.push_back(parse_role(role).value_or(Role::kGuest));
+  Result<AuthorityDirectory> directory = AuthorityDirectory::create(options.directory, std::move(limits));
+  if (!directory) return tl::unexpected(directory.error());
+  return directory->save_files().map([&] {
+    const std::string id = format_key_id(compute_key_id(directory->get_authority().public_key));
+    const std::string path = std::filesystem::path(options.directory) / kAuthorityFileName;
+    context.print_result(
+        {{"authority", id}, {"authority_file", path}},
+        fmt::format("Created authority {}. Give {:?} to every node, and keep the rest of the directory "
+                    "secret and backed up.",
+                    id, path));
+  });
+}
+
+// Neither is an error: a spare takes a name and an address, and standby posts share a prefix.
+void warn_of_conflicts(const CommandContext& context, const AuthorityDirectory& directory, const Member& member) {
+  std::set<std::string> warnings;
+  for (const Certificate& certificate : directory.get_certificates()) {
+    const Member& other = certificate.member;
+    if (other.public_key == member.public_key || directory.is_revoked(other.public_key)) continue;
+    if (other.name == member.name) {
+      warnings.insert(
+          fmt::format("the name also has the key {0}; if that is retired, run `kestrel ca revoke --public-key {0}`",
+                      encode_key(other.public_key)));
+    } else if (const auto prefix = std::ranges::find_first_of(member.prefixes, other.prefixes);
+               prefix != member.prefixes.end()) {
+      warnings.insert(fmt::format("{} is also in the certificate of {:?}", format_prefix(*prefix), other.name));
+    }
+  }
+  for (const std::string& warning : warnings) context.streams.error << "warning: " << warning << '\n';
+}
+
+Result<> sign_member(const CommandContext& context, const CaOptions& options, AuthorityDirectory& directory) {
+  Certificate fields{{options.name, decode_key(options.public_key).value_or(Key{}), {}, parse_role(options.role)}};
+  std::ranges::transform(options.prefixes, std::back_inserter(fields.member.prefixes), get_granted_prefix);
+  if (const auto lifetime = parse_duration(options.lifetime)) fields.expiry_time = read_wall_time() + *lifetime;
+  const Result<Certificate> certificate = directory.issue_certificate(std::move(fields));
+  if (!certificate) return tl::unexpected(certificate.error());
+  return directory.save_files().map([&] {
+    warn_of_conflicts(context, directory, certificate->member);
+    print_document(context, {{"name", options.name}}, "certificate",
+                   encode_armor(kCertificateLabel, certificate->bytes));
+  });
+}
+
+Result<> publish_policy(const CommandContext& context, AuthorityDirectory& directory, MembershipPolicy fields) {
+  return directory.update_policy(std::move(fields)).and_then([&] { return directory.save_files(); }).map([&] {
+    const MembershipPolicy& policy = directory.get_policy();
+    print_document(context, {{"version", policy.version}, {"revoked_count", policy.revoked_keys.size()}}, "policy",
+                   encode_armor(kPolicyLabel, policy.bytes));
+  });
+}
+
+Result<> revoke_members(const CommandContext& context, const CaOptions& options, AuthorityDirectory& directory) {
+  MembershipPolicy policy = directory.get_policy();
+  if (const auto key = decode_key(options.public_key)) policy.revoked_keys.insert(compute_key_id(*key));
+  for (const std::string& name : options.names) {
+    bool is_known = false;
+    for (const Certificate& certificate : directory.get_certificates()) {
+      if (certificate.member.name != name) continue;
+      policy.revoked_keys.insert(compute_key_id(certificate.member.public_key));
+      is_known = true;
+    }
+    if (!is_known) {
+      return make_error(
+          "this authority has signed no certificate for {:?}; see `kestrel ca list`, or pass --public-key", name);
+    }
+  }
+  return publish_policy(context, directory, std::move(policy));
+}
+
+Result<> restrict_commands(const CommandContext& context, const CaOptions& options, AuthorityDirectory& directory) {
+  MembershipPolicy policy = directory.get_policy();
+  std::vector<CommandRule>& rules = policy.command_rules;
+  const auto rule = std::ranges::find(rules, options.name, &CommandRule::target_pattern);
+  if (rule == rules.end() && options.names.empty()) {
+    return make_error("the policy has no rule for {:?}; see `kestrel ca list`", options.name);
+  }
+  if (rule == rules.end()) {
+    rules.push_back({options.name, options.names});
+  } else if (options.names.empty()) {
+    rules.erase(rule);
+  } else {
+    rule->source_patterns = options.names;
+  }
+  std::vector<std::string> patterns = options.names;
+  if (!patterns.empty()) patterns.push_back(options.name);
+  for (const std::string& pattern : patterns) {
+    const auto is_match = [&](const Certificate& other) {
+      return matches_any_pattern({&pattern, 1}, other.member.name);
+    };
+    if (std::ranges::none_of(directory.get_certificates(), is_match)) {
+      context.streams.error << fmt::format("warning: {:?} matches no name that this authority has signed\n", pattern);
+    }
+  }
+  return publish_policy(context, directory, std::move(policy));
+}
+
+void list_members(const CommandContext& context, const AuthorityDirectory& directory) {
+  Json certificates = Json::array();
+  std::vector<Row> rows = {make_heading({"NAME", "ROLE", "ADDRESSES", "STATE", "PUBLIC KEY"})};
+  for (const Certificate& certificate : directory.get_certificates()) {
+    const Member& member = certificate.member;
+    std::vector<std::string> prefixes;
+    std::ranges::transform(member.prefixes, std::back_inserter(prefixes), format_prefix);
+    const std::optional<std::chrono::sys_seconds>& expiry_time = certificate.expiry_time;
+    const char* const state = directory.is_revoked(member.public_key)          ? "revoked"
+                              : expiry_time && *expiry_time < read_wall_time() ? "expired"
+                                                                               : "valid";
+    const std::string role(get_role_name(member.role.value_or(Role::kGuest)));
+    certificates.push_back({{"name", member.name},
+                            {"role", role},
+                            {"addresses", prefixes},
+                            {"state", state},
+                            {"expiry_time_s", expiry_time ? Json(expiry_time->time_since_epoch().count()) : Json()},
+                            {"public_key", encode_key(member.public_key)}});
+    rows.push_back(
+        {member.name, role, fmt::format("{}", fmt::join(prefixes, " ")), state, encode_key(member.public_key)});
+  }
+  const MembershipPolicy& policy = directory.get_policy();
+  std::string text =
+      format_table(rows, context.uses_color()) + fmt::format("\nPolicy version {}, with {}", policy.version,
+                                                             format_count(policy.revoked_keys.size(), "revoked key"));
+  Json rules = Json::object();
+  for (const CommandRule& rule : policy.command_rules) {
+    rules[rule.target_pattern] = rule.source_patterns;
+    text += '\n' + escape_text(fmt::format("{} accepts commands only from {}", rule.target_pattern,
+                                           fmt::join(rule.source_patterns, ", ")));
+  }
+  context.print_result({{"certificates", certificates}, {"policy_version", policy.version}, {"command_rules", rules}},
+                       text);
+}
+
+}  // namespace
+
+CommandAction define_ca_command(CLI::App& command) {
+  const auto options = std::make_shared<CaOptions>();
+  const auto add_command = [&](const char* name, const char* description) {
+    CLI::App* subcommand = command.add_subcommand(name, description);
+    subcommand->add_option("--directory", options->directory, "The authority's directory")
+        ->type_name("PATH")
+        ->required()
+        ->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; });
+    return subcommand;
+  };
+  const std::vector<std::string> roles(kRoleNames.begin(), kRoleNames.end());
+
+  CLI::App* init = add_command("init", "Create an authority: ca.crt and its private key");
+  init->add_option("--prefixes", options->prefixes, "Limit it to addresses in these networks")
+      ->type_name("PREFIX")
+      ->check(check_network);
+  init->add_option("--roles", options->roles, "Limit it to these roles")
+      ->type_name(CLI::detail::join(roles, "|"))
+      ->check(CLI::IsMember(roles).description(""));
+  init->add_option("--names", options->names, "Limit it to names that match these patterns")
+      ->type_name("PATTERN")
+      ->check(check_name);
+
+  CLI::App* sign = add_command("sign", "Print a certificate for a node");
+  sign->add_option("--name", options->name, "The node's name")->type_name("NAME")->required()->check(check_name);
+  sign->add_option("--address", options->prefixes,
+                   "Its overlay addresses, such as 10.99.0.7/16, and any networks behind it")
+      ->type_name("PREFIX")
+      ->required()
+      ->check(check_prefix);
+  sign->add_option("--public-key", options->public_key, "The output of `kestrel pubkey` on the node")
+      ->type_name("KEY")
+      ->required()
+      ->check(check_public_key);
+  add_choice_option(*sign, "--role", options->role, roles, "What the node is for")->required();
+  add_duration_option(*sign, "--lifetime", options->lifetime,
+                      "Let it expire after this long, such as 14d (default: never)");
+
+  CLI::App* revoke = add_command("revoke", "Print the next policy, which has every revocation so far");
+  revoke->add_option("NAME", options->names, "Revoke every key that was signed for these names");
+  revoke->add_option("--public-key", options->public_key, "Revoke this key, which may also be that of a [[peer]]")
+      ->type_name("KEY")
+      ->check(check_public_key);
+
+  CLI::App* restrict =
+      add_command("restrict", "Print the next policy, in which only the named nodes may command TARGET");
+  restrict->add_option("TARGET", options->name, "A name, or a pattern such as 'drone-*'")
+      ->required()
+      ->check(check_name);
+  CLI::Option* sources = restrict->add_option("--from", options->names, "The names or patterns that may command it")
+                             ->type_name("PATTERN")
+                             ->check(check_name);
+  const CLI::Option* clear =
+      restrict->add_flag("--clear")->description("Remove the rule for TARGET")->excludes(sources);
+
+  add_command("list", "List the certificates that the authority has signed, and its policy");
+  command.require_subcommand(1);
+  return [=](CommandContext& context) -> Result<int> {
+    if (revoke->parsed() && options->names.empty() && options->public_key.empty()) {
+      return make_error("pass a NAME or --public-key");
+    }
+    if (restrict->parsed() && options->names.empty() && clear->count() == 0) {
+      return make_error("pass --from or --clear");
+    }
+    const auto run_subcommand = [&](AuthorityDirectory directory) -> Result<> {
+      if (sign->parsed()) return sign_member(context, *options, directory);
+      if (revoke->parsed()) return revoke_members(context, *options, directory);
+      if (restrict->parsed()) return restrict_commands(context, *options, directory);
+      list_members(context, directory);
+      return {};
+    };
+    return (init->parsed() ? create_authority(context, *options)
+                           : AuthorityDirectory::open(options->directory).and_then(run_subcommand))
+        .map([] { return 0; });
+  };
+}
+
+}  // namespace kestrel

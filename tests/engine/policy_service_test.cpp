@@ -1,0 +1,244 @@
+#include <gmock/gmock.h>
+
+#include "../identity/test_authority.hpp"
+#include "../traffic/packet_builder.hpp"
+#include "engine_network.hpp"
+#include "traffic/mavlink.hpp"
+
+namespace kestrel {
+namespace {
+
+class MembershipTest : public testing::Test {
+ protected:
+  // Each node has a certificate, and a [[peer]] entry for each other one.
+  void create_network(const std::vector<Role>& roles, std::vector<TestMedium> media = {make_mesh()},
+                      std::uint64_t seed = 1) {
+    network = std::make_unique<EngineNetwork>(roles.size(), std::move(media), seed);
+    for (std::size_t index = 0; index < roles.size(); ++index) {
+      EngineSettings& settings = get_host(index).settings;
+      settings.role = roles[index];
+      settings.certificate =
+          home.sign_member({settings.name, get_key(index), {{get_node_address(index, false), 32}}, roles[index]});
+      settings.trust_store = std::make_shared<TrustStore>(std::vector{home.authority});
+      for (std::size_t peer = 0; peer < settings.peers.size(); ++peer) {
+        settings.peers[peer].role = roles[peer + (peer >= index ? 1 : 0)];
+      }
+    }
+  }
+
+  TestHost& get_host(std::size_t index) { return network->get_host(index); }
+  Key get_key(std::size_t index) { return derive_public_key(get_host(index).settings.private_key); }
+  bool is_revoked_at(std::size_t index, const Key& key) {
+    return get_host(index).settings.trust_store->is_revoked({.public_key = key});
+  }
+
+  // Only neighbors by index hear each other.
+  void form_chain() {
+    network->filter_frame = [](const WireFrame& frame) {
+      return frame.source + 1 == frame.destination || frame.destination + 1 == frame.source;
+    };
+    for (std::size_t index = 0; index < network->get_host_count(); ++index) {
+      get_host(index).settings.relays_traffic = false;
+    }
+  }
+
+  // Returns whether the packet reaches the host of node 0.
+  bool deliver_packet(std::size_t source, const UdpTemplate& header, ByteView payload) {
+    network->faulty_index = source;
+    bool is_delivered = false;
+    network->observe_delivery = [&](ByteView) { is_delivered = true; };
+    Bytes packet(kIpv6HeaderSize + kUdpHeaderSize + payload.size());
+    packet.resize(build_udp_packet(header, 0, payload, packet));
+    get_host(source).submit_input(
+        [&](ShardedEngine& engine, TimePoint now) { engine.handle_host_packet(packet, now, now); });
+    network->run_for(100ms);
+    network->observe_delivery = [](ByteView) {};
+    return is_delivered;
+  }
+
+  bool deliver_to_port(std::size_t source, std::uint16_t port, std::uint8_t dscp = 0) {
+    UdpTemplate header = TestFlow{source, 0}.make_template();
+    header.key.destination_port = port;
+    header.traffic_class_byte = dscp << 2;
+    return deliver_packet(source, header, network->make_payload(20));
+  }
+
+  bool deliver_command(std::size_t source) { return deliver_to_port(source, get_class_port(TrafficClass::kCommand)); }
+
+  TestAuthority home;
+  Key stolen_key = make_test_key(99);
+  std::unique_ptr<EngineNetwork> network;
+};
+
+TEST_F(MembershipTest, RevocationCrossesAChainAtHeavyLoss) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    create_network(std::vector(6, Role::kCrew), {make_mesh(0.3)}, seed);
+    form_chain();
+    network->start_engines(10s);
+    get_host(0).apply_policy(home.make_policy(1, {get_key(5)}));
+    network->run_for(5s);
+    for (std::size_t index = 0; index < 5; ++index) {
+      EXPECT_FALSE(get_host(index).get_engine().find_peer(get_node_name(5))) << "seed " << seed << ", node " << index;
+    }
+  }
+}
+
+TEST_F(MembershipTest, PolicyCrossesARadioThatCommandsFillAndCostsNone) {
+  create_network({Role::kPost, Role::kDrone}, {make_radio()});
+  network->start_engines();
+  std::vector<Key> keys;
+  for (std::uint64_t seed = 100; seed < 150; ++seed) keys.push_back(make_test_key(seed));
+  get_host(0).apply_policy(home.make_policy(1, keys));
+  network->run_traffic({{0, 1}, {1, 0}}, 40, 20ms, 10s);
+  network->run_for(1s);
+  EXPECT_TRUE(is_revoked_at(1, keys.back()));
+  for (const std::size_t index : {0, 1}) {
+    EXPECT_EQ(
+        get_host(index).get_engine().get_node_status().classes[to_index(TrafficClass::kCommand)].delivered_packets,
+        500);
+  }
+}
+
+TEST_F(MembershipTest, PolicyCrossesALossySatelliteLink) {
+  create_network({Role::kPost, Role::kCrew}, {make_satellite(0.3)});
+  network->start_engines(15s);
+  get_host(0).apply_policy(home.make_policy(1, {stolen_key}));
+  network->run_for(15s);
+  EXPECT_TRUE(is_revoked_at(1, stolen_key));
+}
+
+TEST_F(MembershipTest, NodeThatWasAwayOrWipedLearnsFromAnyInformedPeer) {
+  create_network({Role::kPost, Role::kCrew, Role::kCrew});
+  const auto empty_store = get_host(2).settings.trust_store;
+  network->start_engines();
+  get_host(2).stop_engine();
+  get_host(0).apply_policy(home.make_policy(1, {stolen_key}));
+  network->run_for(2s);
+  EXPECT_TRUE(get_host(0).get_peer_status(1).has_newest_policies);
+  EXPECT_FALSE(get_host(0).get_peer_status(2).has_newest_policies);
+
+  get_host(0).stop_engine();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    get_host(2).settings.trust_store = empty_store;
+    get_host(2).start_engine();
+    network->run_for(1s);
+    EXPECT_TRUE(is_revoked_at(2, stolen_key));
+  }
+}
+
+TEST_F(MembershipTest, DivergentPoliciesMergeEverywhereAndThenCostNothing) {
+  create_network(std::vector(4, Role::kCrew));
+  form_chain();
+  network->start_engines();
+  get_host(0).apply_policy(home.make_policy(5, {make_test_key(50)}));
+  get_host(1).apply_policy(home.make_policy(1, {make_test_key(50)}));
+  get_host(2).apply_policy(home.make_policy(5, {make_test_key(51)}));
+  get_host(3).apply_policy(home.make_policy(2, {make_test_key(52)}));
+  network->run_for(5s);
+  const auto count_messages = [&] { return get_host(1).received_policy_count; };
+  const std::size_t message_count = count_messages();
+  network->run_for(30s);
+  EXPECT_EQ(count_messages(), message_count);
+  for (std::size_t index = 0; index < 4; ++index) {
+    for (const std::uint64_t seed : {50, 51, 52}) {
+      EXPECT_TRUE(is_revoked_at(index, make_test_key(seed))) << index << ' ' << seed;
+    }
+  }
+}
+
+TEST_F(MembershipTest, PeerWithoutACertificateIsListedAndCatchesUpAfterAReload) {
+  create_network({Role::kPost, Role::kCrew});
+  const EngineSettings certified_settings = get_host(1).settings;
+  get_host(1).settings.certificate.reset();
+  get_host(1).settings.trust_store.reset();
+  network->start_engines();
+  get_host(0).apply_policy(home.make_policy(1, {stolen_key}));
+  network->run_for(2s);
+  EXPECT_FALSE(get_host(0).get_peer_status(1).has_newest_policies);
+  get_host(1).settings = certified_settings;
+  get_host(1).reload_settings();
+  network->run_for(1s);
+  EXPECT_TRUE(get_host(0).get_peer_status(1).has_newest_policies);
+}
+
+TEST_F(MembershipTest, OnlyPostsAndPilotsReachADronesCommandFlows) {
+  create_network({Role::kDrone, Role::kPost, Role::kPilot, Role::kCrew});
+  get_host(3).settings.rules.clear();  // Its commands travel in the default class.
+  std::vector<Rule>& rules = get_host(0).settings.rules;
+  rules.insert(rules.begin(), {.traffic_class = TrafficClass::kVoice, .dscp = 46});
+  network->start_engines();
+  EXPECT_TRUE(deliver_command(1));
+  EXPECT_TRUE(deliver_command(2));
+  EXPECT_TRUE(deliver_to_port(2, 14550));
+  EXPECT_FALSE(deliver_command(3));
+  EXPECT_FALSE(deliver_to_port(3, get_class_port(TrafficClass::kCommand), /*dscp=*/46));
+  EXPECT_FALSE(deliver_to_port(3, 14550));
+  EXPECT_TRUE(deliver_to_port(3, get_class_port(TrafficClass::kPosition)));
+  EXPECT_EQ(get_host(0).get_drop_count(TrafficClass::kDefault, DropReason::kUnauthorized) +
+                get_host(0).get_drop_count(TrafficClass::kVoice, DropReason::kUnauthorized) +
+                get_host(0).get_drop_count(TrafficClass::kPosition, DropReason::kUnauthorized),
+            3);
+  EXPECT_EQ(get_host(0).get_peer_status(3).command_refusal, CommandRefusal::kNotPermitted);
+
+  get_host(1).apply_policy(home.make_policy(1, {}, {{get_node_name(0), {get_node_name(2)}}}));
+  network->run_for(1s);
+  EXPECT_FALSE(deliver_command(1));
+  EXPECT_TRUE(deliver_command(2));
+  network->run_for(10s);
+  EXPECT_FALSE(get_host(0).get_peer_status(3).command_refusal);
+}
+
+TEST_F(MembershipTest, AutopilotsTelemetryProtectsItsLocalPort) {
+  create_network({Role::kDrone, Role::kPost, Role::kCrew});
+  network->start_engines();
+  EXPECT_TRUE(deliver_to_port(2, 40000));
+  UdpTemplate header = TestFlow{0, 1, TrafficClass::kCommand, 40000}.make_template();
+  header.key.destination_port = 14550;
+  constexpr std::array<std::uint8_t, 9> kQuadrotorHeartbeat = {0, 0, 0, 0, 2, 3, 0, 4, 3};
+  for (std::uint8_t sequence = 0; sequence < 3; ++sequence) {
+    deliver_packet(0, header, build_mavlink_frame(sequence, 1, 1, 0, 50, kQuadrotorHeartbeat));
+  }
+  EXPECT_FALSE(deliver_to_port(2, 40000));
+  EXPECT_TRUE(deliver_to_port(1, 40000));
+}
+
+TEST_F(MembershipTest, DroneWithAnOldDiskAsksItsPeersBeforeItObeysAPilot) {
+  create_network({Role::kDrone, Role::kPilot, Role::kCrew}, {make_mesh()});
+  get_host(0).settings.policy_standing = PolicyStanding::kStored;
+  get_host(2).apply_policy(home.make_policy(1, {get_key(1)}));
+  network->start_engines(0s);
+  for (int attempt = 0; attempt < 30; ++attempt) EXPECT_FALSE(deliver_command(1)) << attempt;
+  EXPECT_TRUE(is_revoked_at(0, get_key(1)));
+}
+
+TEST_F(MembershipTest, DroneWithOnlyItsPinnedPilotInRangeObeysAfterAsking) {
+  create_network({Role::kDrone, Role::kPilot});
+  network->start_engines(500ms);
+  EXPECT_FALSE(deliver_command(1));
+  EXPECT_EQ(get_host(0).get_peer_status(1).command_refusal, CommandRefusal::kUnconfirmedPolicy);
+  network->run_for(1s);
+  EXPECT_TRUE(deliver_command(1));
+}
+
+TEST_F(MembershipTest, DroneWithAnEmptyDiskNeedsAPostOrTwoPeersForAnUnpinnedPilot) {
+  for (const Role role : {Role::kPost, Role::kCrew, Role::kGuest}) {
+    create_network({Role::kDrone, Role::kPilot, role});
+    get_host(0).settings.peers[0].is_certified = true;
+    get_host(0).start_engine();
+    get_host(1).start_engine();
+    network->run_for(5s);
+    EXPECT_FALSE(deliver_command(1));
+    get_host(2).start_engine();
+    network->run_for(1s);
+    EXPECT_EQ(deliver_command(1), role != Role::kGuest);
+
+    // The confirmation outlasts a restart.
+    get_host(2).stop_engine();
+    get_host(0).start_engine();
+    network->run_for(2s);
+    EXPECT_EQ(deliver_command(1), role != Role::kGuest);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel
