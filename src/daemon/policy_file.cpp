@@ -21,6 +21,18 @@ constexpr std::string_view kConfirmationPrefix = "confirmed ";
 PolicyFile::PolicyFile(const std::filesystem::path& state_directory, WriteHandler handle_write)
     : path_(state_directory / kPolicyFileName), handle_write_(std::move(handle_write)) {}
 
+std::future<StoredPolicies> PolicyFile::start(std::function<void()> handle_read) {
+  std::promise<StoredPolicies> promise;
+  std::future<StoredPolicies> content = promise.get_future();
+  thread_ = std::thread([this, promise = std::move(promise), handle_read = std::move(handle_read)]() mutable {
+    prctl(PR_SET_NAME, "policy");
+    promise.set_value(read_content());
+    handle_read();
+    write_changes();
+  });
+  return content;
+}
+
 StoredPolicies PolicyFile::read_content() const {
   StoredPolicies content;
   bool is_damaged = false;
@@ -55,7 +67,6 @@ std::uint64_t PolicyFile::request_write(const StoredPolicies& content) {
   if (content.confirmed_authority_id) {
     text_ += fmt::format("{}{}\n", kConfirmationPrefix, format_key_id(*content.confirmed_authority_id));
   }
-  if (!thread_.joinable() && !is_stopping_) thread_ = std::thread(&PolicyFile::write_changes, this);
   condition_.notify_one();
   return ++write_number_;
 }
@@ -70,7 +81,6 @@ void PolicyFile::stop() {
 }
 
 void PolicyFile::write_changes() {
-  prctl(PR_SET_NAME, "policy");
   std::unique_lock lock(mutex_);
   std::uint64_t number = 0;
   for (bool has_failed = false;;) {

@@ -1,9 +1,11 @@
-// The file `policy` in the state directory. A thread of its own writes it, so a stalled disk stops nothing else.
+// The file `policy` in the state directory. A thread of its own reads and writes it, so a stalled disk stops nothing
+// else.
 #pragma once
 
 #include <condition_variable>
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -25,14 +27,16 @@ class PolicyFile {
   PolicyFile(const std::filesystem::path& state_directory, WriteHandler handle_write);
   ~PolicyFile() { stop(); }
 
-  // A missing file has no policies. A damaged one yields its whole blocks.
-  [[nodiscard]] StoredPolicies read_content() const;
+  // Starts the thread, which first reads the file, completes the result, and calls `handle_read`. A missing file has no
+  // policies. A damaged one yields its whole blocks.
+  std::future<StoredPolicies> start(std::function<void()> handle_read);
   // Replaces a request that has not started. A failed write is repeated. Returns a number that grows with each call.
   std::uint64_t request_write(const StoredPolicies& content);
   // Completes the last request. Later ones are ignored.
   void stop();
 
  private:
+  [[nodiscard]] StoredPolicies read_content() const;
   void write_changes();
 
   const std::filesystem::path path_;
@@ -42,7 +46,7 @@ class PolicyFile {
   std::string text_;
   std::uint64_t write_number_ = 0;
   bool is_stopping_ = false;
-  std::thread thread_;  // From the first request on.
+  std::thread thread_;
 };
 
 }  // namespace kestrel

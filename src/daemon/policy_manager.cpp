@@ -8,7 +8,7 @@
 namespace kestrel {
 namespace {
 
-constexpr Duration kMaxWriteWait = 500ms;
+constexpr Duration kMaxDiskWait = 500ms;
 
 void remove_revoked_peers(const TrustStore& trust_store, Config& config) {
   std::vector<PeerSettings> peers;
@@ -35,9 +35,6 @@ PolicyManager::PolicyManager(EventLoop& loop, const Config& config, Callbacks ca
       file_(config.node.state_directory, [this](std::uint64_t number, Result<> result) {
         loop_.post_task([this, number, result = std::move(result)] { handle_write(number, result); });
       }) {
-  StoredPolicies content = file_.read_content();
-  dormant_policies_ = std::move(content.policies);
-  confirmed_authority_id_ = content.confirmed_authority_id;
   update_config(config);
 }
 
@@ -47,30 +44,45 @@ void PolicyManager::update_config(const Config& config) {
     for (const auto& policy : newest_store_->get_policies()) policies.push_back(policy->bytes);
   }
   certificate_ = config.engine.certificate;
-  newest_store_.reset();
+  newest_store_ = config.engine.trust_store ? std::optional(*config.engine.trust_store) : std::nullopt;
+  add_stored_policies(std::move(policies));
   applied_store_.reset();
-  if (!config.engine.trust_store) {
-    dormant_policies_ = std::move(policies);
-    return;
+  if (!newest_store_) return;
+  has_unsaved_change_ |= !config.engine.trust_store->get_policies().empty();
+  if (!std::exchange(has_started_file_, true)) {
+    file_content_ = file_.start([this] {
+      loop_.post_task([this] {
+        if (!is_reading_file()) return;
+        merge_file_content();
+        apply_policies();
+        save_configured_policies();
+      });
+    });
+    if (file_content_.wait_for(kMaxDiskWait) == std::future_status::ready) merge_file_content();
   }
-  has_unsaved_configured_policy_ = std::ranges::any_of(
-      config.engine.trust_store->get_policies(),
-      [&](const auto& policy) { return std::ranges::find(policies, policy->bytes) == policies.end(); });
-  TrustStore& store = newest_store_.emplace(*config.engine.trust_store);
+  applied_store_ = std::make_shared<const TrustStore>(*newest_store_);
+}
+
+void PolicyManager::add_stored_policies(std::vector<Bytes> policies) {
   for (Bytes& bytes : policies) {
     const Result<MembershipPolicy> policy = parse_policy(bytes);
-    if (policy && store.find_authority(policy->authority_id) == nullptr) {
+    if (!newest_store_ || (policy && newest_store_->find_authority(policy->authority_id) == nullptr)) {
       dormant_policies_.push_back(std::move(bytes));
-    } else if (const Result<bool> result = store.add_policy(bytes); !result) {
+    } else if (const Result<bool> result = newest_store_->add_policy(bytes); !result) {
       spdlog::warn("a stored policy is ignored: {}", result.error().message);
       confirmed_authority_id_.reset();
     }
   }
-  applied_store_ = std::make_shared<const TrustStore>(store);
+}
+
+void PolicyManager::merge_file_content() {
+  StoredPolicies content = file_content_.get();
+  if (!confirmed_authority_id_) confirmed_authority_id_ = content.confirmed_authority_id;
+  add_stored_policies(std::move(content.policies));
 }
 
 void PolicyManager::save_configured_policies() {
-  if (std::exchange(has_unsaved_configured_policy_, false)) save_policies();
+  if (has_unsaved_change_) save_policies();
 }
 
 void PolicyManager::report_revoked_peers(std::span<const PeerSettings> peers) const {
@@ -164,7 +176,7 @@ void PolicyManager::handle_local_policies(std::string_view text, Responder respo
     has_local_confirmation_ = true;
   }
   newest_store_ = std::move(store);
-  apply_time_ = std::min(apply_time_, read_clock() + kMaxWriteWait);
+  apply_time_ = std::min(apply_time_, read_clock() + kMaxDiskWait);
   save_policies();
   pending_responses_.push_back({{{"policies", std::move(body)}}, std::move(respond)});
 }
@@ -173,10 +185,12 @@ void PolicyManager::note_new_policy(const MembershipPolicy& policy, EventKind ki
   callbacks_.add_event(kind, fmt::format("policy version {} of authority {} {}; revoked keys: {}, command rules: {}",
                                          policy.version, format_key_id(policy.authority_id), origin,
                                          policy.revoked_keys.size(), policy.command_rules.size()));
-  apply_time_ = std::min(apply_time_, read_clock() + kMaxWriteWait);
+  apply_time_ = std::min(apply_time_, read_clock() + kMaxDiskWait);
 }
 
 void PolicyManager::save_policies() {
+  has_unsaved_change_ = is_reading_file();
+  if (has_unsaved_change_) return;
   StoredPolicies content{dormant_policies_, confirmed_authority_id_};
   if (newest_store_) {
     for (const auto& policy : newest_store_->get_policies()) content.policies.push_back(policy->bytes);

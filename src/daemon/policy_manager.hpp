@@ -19,17 +19,18 @@ class PolicyManager {
     std::function<void(EventKind, std::string)> add_event;
   };
 
-  // Reads the stored policies, and writes nothing.
+  // Writes nothing. With a certificate, waits briefly for the stored policies; a stalled disk supplies them later.
   PolicyManager(EventLoop& loop, const Config& config, Callbacks callbacks);
 
   // Call with each new configuration, as load_config returns it.
   void update_config(const Config& config);
-  // Stores those of policy_file, so that they outlast that file.
+  // Stores the policies of policy_file, so that they outlast that file.
   void save_configured_policies();
   // Adds an event for each of `peers` that the policies in force revoke.
   void report_revoked_peers(std::span<const PeerSettings> peers) const;
   // Returns `config` with the policies in force, and without the [[peer]] tables that they revoke.
   [[nodiscard]] Config apply_to_config(Config config) const;
+  [[nodiscard]] bool is_reading_file() const { return file_content_.valid(); }
   [[nodiscard]] std::vector<Problem> list_problems() const;
 
   // These three may be called from any thread.
@@ -50,6 +51,8 @@ class PolicyManager {
     Responder respond;
   };
 
+  void add_stored_policies(std::vector<Bytes> policies);
+  void merge_file_content();
   void handle_peer_policy(ByteView policy, const std::string& peer_name);
   void handle_local_policies(std::string_view text, Responder respond);
   void note_new_policy(const MembershipPolicy& policy, EventKind kind, std::string_view origin);
@@ -59,6 +62,8 @@ class PolicyManager {
   EventLoop& loop_;
   Callbacks callbacks_;
   PolicyFile file_;
+  bool has_started_file_ = false;
+  std::future<StoredPolicies> file_content_;  // Until it is merged. A write before that would lose it.
   std::optional<Certificate> certificate_;
   std::optional<TrustStore> newest_store_;           // Has every policy that was accepted.
   std::shared_ptr<const TrustStore> applied_store_;  // Follows newest_store_ once that is on the disk.
@@ -66,7 +71,7 @@ class PolicyManager {
   std::vector<Bytes> dormant_policies_;
   std::optional<KeyId> confirmed_authority_id_;
   bool has_local_confirmation_ = false;
-  bool has_unsaved_configured_policy_ = false;
+  bool has_unsaved_change_ = false;
   std::uint64_t write_number_ = 0;
   TimePoint apply_time_ = kNever;
   std::vector<PendingResponse> pending_responses_;

@@ -1,10 +1,14 @@
 #include "daemon/policy_manager.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <fstream>
 
 #include "../identity/test_authority.hpp"
 #include "../support/temporary_directory.hpp"
 #include "config/text_file.hpp"
+#include "identity/armor.hpp"
 #include "platform/clock.hpp"
 
 namespace kestrel {
@@ -23,12 +27,13 @@ class PolicyManagerTest : public testing::Test {
     restart_manager();
   }
 
-  void restart_manager() {
+  void restart_manager(bool waits_for_file = true) {
     manager.reset();
     loop = std::make_unique<EventLoop>();
     manager = std::make_unique<PolicyManager>(
         *loop, config,
         PolicyManager::Callbacks{[this] { ++change_count; }, [] {}, [](EventKind, const std::string&) {}});
+    dispatch_until([&] { return !waits_for_file || !manager->is_reading_file(); });
   }
 
   void dispatch_until(const std::function<bool()>& is_done) {
@@ -90,6 +95,22 @@ TEST_F(PolicyManagerTest, AppliesARevocationThatTheDiskRefusesAndReportsThat) {
   receive_policy(home.make_policy(1, {stolen.public_key}));
   EXPECT_TRUE(is_revoked(stolen));
   EXPECT_EQ(manager->list_problems().size(), 1);
+}
+
+TEST_F(PolicyManagerTest, StalledDiskDelaysNeitherTheStartNorARevocationAndLosesNone) {
+  const std::string path = directory.get_path("state/policy");
+  std::filesystem::create_directory(config.node.state_directory);
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);  // Its reader waits for a writer.
+  restart_manager(/*waits_for_file=*/false);
+  manager->submit_peer_policy(home.make_policy(2, {post.public_key}), "post-1");
+  dispatch_until([&] { return manager->get_next_timeout() != kNever; });
+  manager->apply_policies();
+  EXPECT_TRUE(is_revoked(post));
+
+  std::ofstream(path) << encode_armor(kPolicyLabel, home.make_policy(1, {stolen.public_key}));
+  dispatch_until([&] { return is_revoked(stolen); });
+  restart_manager();
+  EXPECT_TRUE(is_revoked(post) && is_revoked(stolen));
 }
 
 TEST_F(PolicyManagerTest, DamagedFileKeepsItsWholePoliciesAndLosesItsConfirmation) {
