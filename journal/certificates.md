@@ -1,71 +1,80 @@
-# Certificates and a signed policy: the design, not yet built
+# Certificates and a signed policy
 
-Nothing here exists in the code. Admission by certificate is unsafe without revocation, and the promised interface also needs discovery, so no part was
-added alone. This is the design, with what a reading of the code showed.
+This entry covers the formats, the spreading of policies and the check of commands. How a node finds and admits an unknown peer is in [admission.md](admission.md).
 
 ## The problem
 
 A field evaluation (by a model) needed an edit and a reload on 56 nodes to admit three vehicles. A drone that had missed a revocation accepted 100 of 100
-commands from the stolen vehicle, and any peer's whole LAN could command any drone.
+commands from the stolen vehicle, and any peer could command any drone.
 
 ## Formats
 
-Both are a signed prefix, an [extension list](extensible-protocol.md) and an Ed25519 signature, with a distinct context string each.
-
-| Object | Fields | Size |
+| Choice | Reason | What lost |
 | --- | --- | --- |
-| Certificate | The authority's id (8), serial, X25519 key, role, name, prefixes, optional expiry | About 125 bytes |
-| Authority (`ca.crt`) | Ed25519 key, and the prefixes and roles that it may sign | |
-| Policy | The authority's id, version, revoked keys, and which roles or named pairs may command | 80 bytes and 8 for each revocation |
+| A binary certificate of about 128 bytes | It must cross a 64 kbit/s radio. | X.509 is several times that, and brings a large parser to an unauthenticated port. |
+| A revocation is 8 bytes of a hash of the key | A spare with a new key can take the name, and a `[[peer]]` has no serial to revoke. | A list of serials, and a list of names |
+| `ca.crt` is plain TOML with no signature | The limits are for the node that trusts to set. Another agency's own file has none. | A self-signed file, which would have needed a second set of limits in the configuration |
+| A role outside those limits becomes `guest` | A mutual-aid engine is `crew` at home, and then needs no second certificate. | Refusing it |
+| An authority can be limited to name patterns | The store addresses peers by name. With only a prefix, another agency could sign `post-1` and receive its uploads. | |
+| Expiry is optional, with no start date | A clock that is unset is in the past, so it strands nobody. | |
+| The fleet file's `peers` is in the certificate | Otherwise certificates would make all nodes peers, and an existing hub-and-spoke file would change its meaning. | A list in each configuration, which a new spoke would have to change on the hub |
 
-A revocation names a hash of the key, not a name, so a spare with a new key can take the name, and it also overrides a `[[peer]]` entry. A node
-with an unset clock ignores expiry: revocation is the security mechanism, and expiry only shortens the list.
-
-## Admission
-
-An initiation with a certificate has about 250 bytes, which is the limit of a serial frame. So the initiation carries none at first, and a responder that
-does not know the key asks for it in a reply that is smaller than the initiation. The same reply holds a cookie, a MAC of the source address under a
-secret that rotates, as in WireGuard. The certificate then follows in a message of its own, split on a serial link, with that cookie.
-
-| Cost for an unknown sender | Bound |
-| --- | --- |
-| One X25519 multiplication to read the key | The existing failure budget |
-| One signature check | Only with a valid cookie, in a bounded queue, and not on a data-plane thread |
-| Memory | None before the signature is valid; a peer is inserted only after its handshake proves the private key |
-
-The answer for an unknown key tells its sender that the key is not a peer here. That leaks nothing new, because silence told the same.
-
-## The registry
-
-`PeerDirectory` gives identical identifiers on all shards by replaying the same settings, and never reuses one. Both properties must stay, since a null entry
-in the peer list means "removed" to the multicast and relay code, and replaces the group keys.
-
-- The control thread admits a peer and posts one insertion to all shards, in order with reloads. That needs `add_peer` beside the full rebuild in `Node::apply_peers`,
-  `RouteTable` (whose look-up cache assumes no insertion), `RelayService`, `BulkService`, `FileChannel`, the kernel routes and the packet filter.
-  Publishing a whole new configuration for each join would work today with no such change, but a reload takes 30 ms at 1,000 peers.
-- [Closing an idle connection](peers-on-demand.md) keeps the `Peer` object. For certified peers that is enough up to a few thousand, so removal is needed only
-  for revocation and at a stated limit.
-- Certificates of peers with stored messages are saved with the store, so that the name resolves after a restart.
-- A packet for an address without a known peer needs a look-up, which asks the posts and then the neighbors for the certificate that covers it.
+`kestrel fleet` still writes every `[[peer]]` table. They carry the endpoints and serial paths, and let status name a vehicle that has never been heard. Removing a node from the
+file used to revoke it, and its certificate would now let it back in. So the command also revokes each key that its last run certified and this one does not, and writes the policy into
+each node's directory. It keeps its own list of those keys, because the same authority may have signed guests.
 
 ## The policy
 
-Handshakes and beacons carry each authority's policy version as an extension. The node with the higher one sends it as a service flow, in the position class so that it
-crosses a radio without delaying commands. A receiver verifies it, stores it, applies it and then announces it. Revocations merge by union, so a second signer or a
-restored authority directory cannot undo one. Applying a revocation is a removal from the registry, which already ends the sessions and replaces the group keys.
+A policy is a whole signed document, so any peer can pass it on. "The highest version wins" fails once an authority's directory is restored from a backup: its version 3 would either
+be ignored or undo the revocations of version 5. A node therefore keeps every policy that no other supersedes, where superseding means a version as high and a superset of the revocations.
+That is one document in normal use. Command rules do not merge; the newest policy has them.
 
-A node with an empty or old disk could get an old policy from the stolen vehicle itself. It therefore accepts commands from a peer without a `[[peer]]` entry only
-after a post, two distinct peers or a local `kestrel policy apply` has confirmed its version.
+A summary names policies by version and digest, which does not show whether an older one has a revocation of its own. Fetching every older one would cost each informed node a fetch from each peer that is
+behind. Instead the peer that is behind fetches first. If it then still lists its old one, that has something to add.
+
+The first design put the version in handshakes and beacons. A summary on the session needs neither, covers a change during a session, and gives the post its list of who lacks the policy.
+It costs three messages of 13 to 22 bytes for each connection, and nothing afterwards.
+
+A node fetches from one peer, and from up to two more after 400 ms each, so the stolen vehicle cannot hold a revocation back by offering it and then stalling.
+
+### A wrong guess: the position class crosses a radio
+
+It does on an idle one. The repeats of a 50 Hz control stream fill a 64 kbit/s radio, and 2 of 20 position packets arrived beside it. That is the drone that most needs a revocation.
+A message that has failed while only radios are alive now goes in the command class, in chunks of 32 bytes every 100 ms.
+
+One run each, of two engines in virtual time, with 1,100 commands. The times are for a policy with 1 and with 500 revocations; "none" means not within 20 s.
+
+| Commands | Loss | Position class only | With the command class | Commands delivered: no policy, 1, 500 |
+| --- | --- | --- | --- | --- |
+| None | 0 | under 0.1 s, 0.8 s | under 0.1 s, 0.8 s | |
+| None | 30% | under 0.1 s, 1.6 s | under 0.1 s, 12.6 s | |
+| 20 bytes | 0 | 0.1 s, 2.6 s | 0.1 s, 15.3 s | 1,100, 1,100, 1,100 |
+| 20 bytes | 30% | none, none | 1.5 s, none | 1,100, 1,100, 1,100 |
+| 40 bytes | 0 | none, none | 1.1 s, 17.9 s | 1,100, 1,100, 1,100 |
+| 40 bytes | 30% | none, none | 1.6 s, none | 1,087, 1,083, 1,074 |
+| 80 bytes | 30% | none, none | 1.2 s, none | 981, 956, 956 |
+
+The price is a slower large policy once one message has failed, and a few commands on a radio that already loses some. Sending only the difference from the peer's policy would remove the first.
+
+### The disk
+
+A policy is written before it is applied, but the daemon waits at most 500 ms for that. A full or stalled disk must not leave the stolen vehicle connected. The first version read the file in a constructor,
+so a stalled disk would have kept every daemon from starting. The file's thread now reads it, and no write happens before its content is merged.
+
+## An empty or old disk
+
+Such a drone cannot tell whether its pilot is revoked. It needs a post, two peers or the operator to confirm its policy. The first design differed in three ways.
+
+- It counted a stored policy as proof. The stolen vehicle could then supply an old one and wait for a restart. The confirmation is now stored separately.
+- It applied to every node. Anyone may send commands to a node that is not a drone, so there it would only have cost telemetry. It applies to nodes that restrict commands.
+- It exempted `[[peer]]` tables entirely, and a generated fleet has one for every node. Those with a role now wait 1 s after the first connection, so an informed peer in range wins the race.
+  They do not wait for a confirmation, because a pilot and a drone that were just deployed must work alone.
+
+A guest confirms nothing, since another agency can make any number of them.
 
 ## Who may command
 
-The check belongs in `Node::handle_ip_packet`, beside that of the source address, and must use the *receiver's* classifier and not the class on the wire. Later
-fragments have no ports, so it must come after reassembly or refuse the whole datagram. Refusals need their own `DropReason`.
+`Classifier::is_command` judges one datagram by its content, which a hostile sender controls: it can split a MAVLink frame over two datagrams, or set the DSCP of an earlier rule. So the guard refuses by port. An autopilot behind
+a router often listens on an ephemeral port, which the guard learns from its telemetry. Refusing the first fragment is enough, because the rest never form a datagram.
 
-## Order of work
-
-1. The formats, `kestrel ca` and their fuzzers.
-2. Insertion into the registry, tested through reloads.
-3. Admission and the policy together, with a system test of a join, a revocation, and a node that was away.
-4. Command roles.
-5. Discovery and address look-up, on the routing beacon.
+Groups are the exception. Other drones' telemetry shares the port there, so the content decides, and a split frame passes.
