@@ -38,3 +38,18 @@ the process that parses network input change the mode of any device, so it was n
   6 bytes loses its writer's line while 4 of 64 MiB are free.
 - The argument leaves out the restart of the old row. By the code, a file whose deletion has begun and waits for a reference is deleted after a restart, which forgets that reference. This was not run.
 - No answer says that a file was deleted without the check for references. `ReferenceTracker::track_entry` returns nothing, and neither the status nor the log counts its failures.
+
+**Fourth fix,** for those three points.
+
+- `track_entry` says whether it worked. A file that it cannot track is *guarded*: it stays in a segment for an hour, whatever `keep_sent_s` is, and may use the reserves that other kept files leave. Guarded files are evicted
+  only when they take half of the space that would be free without them, or when the inbox waits for it. So the deletion of the second history happens only when the disk needs it.
+- A file with a known reference moves to a segment too, and the segment records that in an empty directory, `referenced`. A later run takes all its files for guarded, and compares their sizes and times each second.
+- Each last link is deleted under an inotify watch of the file itself. That cannot save the bytes, but it is exact: the watch ends at once without a reference, and otherwise reports the write. The log, an alert and
+  `late_write_count` then name the loss.
+
+**The limit now.** A file that cannot be linked has been sent an hour ago, or the disk is full. In one history a process is suspended in its `open`, and in the other none is. The second requires the deletion. The first then loses
+its bytes, and the daemon says so when that happens, unless it has restarted since the deletion.
+
+**Not built.** Holding a descriptor of the deleted file keeps the late bytes, and the space too. Reading each task's state from `/proc` would show that none is inside a system call, but `ProtectProc` hides them.
+
+**Tests of the fourth fix.** The last three of `LateWriterTest`, and the case `files-suspended-writer-on-short-disk`.

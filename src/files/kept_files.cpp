@@ -69,6 +69,7 @@ void KeptFiles::load_segment(const std::string& path, std::vector<Segment*>& loa
   }
   Segment& segment = add_segment(path, open_segment, manifest.header);
   segment.entry_count = manifest.files.size();
+  segment.is_guarded = segment.has_earlier_references = open_segment.is_marked_referenced();
   const TimePoint now = context_.read_time();
   for (std::size_t index = 0; const KeptFile& file : manifest.files) {
     if (const auto& status = statuses[index]) add_file(segment, index, file, *status);
@@ -123,17 +124,17 @@ void KeptFiles::erase_deleted_segments() {
   });
 }
 
-void KeptFiles::keep_files(const std::string& peer, std::span<const ReleasedFile> files) {
+void KeptFiles::keep_files(const std::string& peer, std::span<const ReleasedFile> files, bool are_guarded) {
   update_clock_offset();
-  Admission admission{peer};
+  Admission admission{peer, are_guarded};
   for (const ReleasedFile& source : files) {
-    if (context_.keep_duration > Duration{} || source.is_lost()) admit_file(source, admission);
+    if (context_.keep_duration > Duration{} || source.is_lost() || are_guarded) admit_file(source, admission);
   }
   for (const auto& [key, candidates] : admission.candidates) {
     try {
       for (std::span rest(candidates); !rest.empty();) {
         Segment& segment = select_segment(key.first, peer, key.second, admission.sync_batch);
-        rest = rest.subspan(append_files(segment, peer, rest, admission.sync_batch));
+        rest = rest.subspan(append_files(segment, rest, admission));
       }
     } catch (const FileError& error) {
       log_keep_error(peer, error);
@@ -164,7 +165,9 @@ void KeptFiles::admit_file(const ReleasedFile& source, Admission& admission) try
     admission.budgets.emplace(device, KeepBudget(read_file_system_status(directory), get_evictable_usage(device)));
   }
   const DiskUsage usage = file.has_other_link ? DiskUsage{} : DiskUsage{file.allocated_bytes, 1};
-  if (!source.is_lost() && !admission.budgets.at(device).can_keep(usage)) throw FileError("free space is short");
+  if (!source.is_lost() && !admission.budgets.at(device).can_keep(usage, admission.is_guarded)) {
+    throw FileError("free space is short");
+  }
   if (!admission.keep_paths.contains(path)) {
     admission.keep_paths.emplace(path, create_keep_directory(context_.root, path, admission.sync_batch));
   }
@@ -193,8 +196,9 @@ KeptFiles::Segment& KeptFiles::select_segment(const std::string& keep_path, cons
 }
 
 // Returns the number of candidates that it has handled, which is 0 if another segment must be tried.
-std::size_t KeptFiles::append_files(Segment& segment, const std::string& peer, std::span<const Candidate> candidates,
-                                    SyncBatch& sync_batch) try {
+std::size_t KeptFiles::append_files(Segment& segment, std::span<const Candidate> candidates, Admission& admission) try {
+  const std::string& peer = admission.peer;
+  SyncBatch& sync_batch = admission.sync_batch;
   candidates = candidates.first(std::min(candidates.size(), KeptSegment::kMaxFileCount - segment.entry_count));
   const std::uint64_t offset = std::exchange(segment.append_offset, std::nullopt).value_or(0);
   const KeptSegment open_segment(context_.root, segment.path);
@@ -223,6 +227,9 @@ std::size_t KeptFiles::append_files(Segment& segment, const std::string& peer, s
     add_file(segment, index, files[number], status);
     // A writer may have closed the file just before it came under the watch.
     segment.needs_check |= !has_same_version(status, files[number]);
+    if (!context_.reference_tracker.is_referenced(status)) continue;
+    open_segment.mark_referenced();
+    postpone_file(segment, index);
   }
   if (segment.present_files.none()) segment.retry_time = now;
   return candidates.size();

@@ -1,6 +1,9 @@
 // The files that the outbox has sent and not yet deleted. A file is deleted when it has been kept for keep_duration and
 // its peer has then confirmed that it still has it, or earlier if space is short. A file whose contents have changed
 // returns to the outbox instead. See journal/keep-sent.md.
+//
+// A file is guarded if a writer's unfinished `open` of it cannot be ruled out. It then stays for kGuardDuration,
+// whatever keep_duration is, unless guarded files take half of the free space.
 #pragma once
 
 #include <bitset>
@@ -27,6 +30,7 @@ class KeptFiles {
   static constexpr Duration kStepInterval = 1s;
   static constexpr Duration kRetryInterval = 10s;
   static constexpr Duration kLinkCheckInterval = 1min;
+  static constexpr Duration kGuardDuration = FileSettings::kDefaultKeepDuration;
 
   // `context.root` must be open.
   explicit KeptFiles(const OutboxContext& context);
@@ -39,7 +43,8 @@ class KeptFiles {
   void update_owners();
   // Moves each file out of the outbox, unless it has changed or there is no space for it. One that the peer has lost
   // is moved whatever the space and the keep duration, because only its segment records that it is a possible repeat.
-  void keep_files(const std::string& peer, std::span<const ReleasedFile> files);
+  // With `are_guarded`, the files could not be deleted safely.
+  void keep_files(const std::string& peer, std::span<const ReleasedFile> files, bool are_guarded = false);
   // Returns when to call it again.
   TimePoint run_step();
   // Returns to the outbox the files that a writer has changed and closed.
@@ -101,6 +106,8 @@ class KeptFiles {
     int watch = -1;
     bool needs_check = false;  // A file may have been written.
     bool is_deleted = false;
+    bool is_guarded = false;              // The ReferenceTracker cannot see all references to its files.
+    bool has_earlier_references = false;  // An earlier run has replaced entries, so their writers cause no event.
     std::string last_error;
 
     [[nodiscard]] bool is_lost() const { return header.position.release_count == 0; }
@@ -113,6 +120,7 @@ class KeptFiles {
   // A file of an open segment.
   struct Entry {
     Segment& segment;
+    const KeptSegment& open_segment;
     const FileDescriptor& directory;
     std::size_t index = 0;
     const KeptFile& file;
@@ -129,6 +137,7 @@ class KeptFiles {
   // The state of one call of keep_files.
   struct Admission {
     const std::string& peer;
+    bool is_guarded = false;
     SyncBatch sync_batch;
     std::map<dev_t, KeepBudget> budgets;
     LinkCounts link_counts;
@@ -148,13 +157,13 @@ class KeptFiles {
   void admit_file(const ReleasedFile& source, Admission& admission);
   Segment& select_segment(const std::string& keep_path, const std::string& peer, const FileId& run_id,
                           SyncBatch& sync_batch);
-  std::size_t append_files(Segment& segment, const std::string& peer, std::span<const Candidate> candidates,
-                           SyncBatch& sync_batch);
+  std::size_t append_files(Segment& segment, std::span<const Candidate> candidates, Admission& admission);
   void add_file(Segment& segment, std::size_t index, const KeptFile& file, const struct stat& status);
 
   // Calls `visitor` for each present file that passes `filter`, and returns false if there was an error.
   bool visit_files(Segment& segment, const EntryFilter& filter, const std::function<Outcome(const Entry&)>& visitor);
   void visit_file(Entry entry, const std::function<Outcome(const Entry&)>& visitor);
+  void postpone_file(Segment& segment, std::size_t index) const;
   void check_postponed_files(Segment& segment, FileSet files);
   Outcome check_file(const Entry& entry);
   Outcome delete_file(const Entry& entry);
@@ -167,6 +176,8 @@ class KeptFiles {
   // No event reports the deletion of a file's other link, after which the kept one holds the space.
   void update_link_usage();
   void evict_files(dev_t device, std::uint64_t needed_bytes);
+  // Evicts only from the segments whose is_guarded equals `is_guarded`.
+  void evict_oldest_files(dev_t device, std::uint64_t needed_bytes, bool is_guarded, std::optional<KeepBudget>& budget);
   [[nodiscard]] DiskUsage get_evictable_usage(dev_t device) const;
   void save_header(Segment& segment);
   void record_error(Segment& segment, const FileError& error);

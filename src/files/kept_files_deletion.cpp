@@ -46,13 +46,19 @@ void KeptFiles::restore_written_files() {
   // Of the kept links of one file, only the last returns to the outbox, and it can be in any segment.
   const bool checks_all = watches.contains(-1) || (!watches.empty() && !link_counts_.empty());
   for (auto& [path, segment] : segments_) {
-    if (std::exchange(segment.needs_check, false) || checks_all || watches.contains(segment.watch)) {
+    if (std::exchange(segment.needs_check, false) || checks_all || segment.has_earlier_references ||
+        watches.contains(segment.watch)) {
       visit_files(segment, {}, std::bind_front(&KeptFiles::check_file, this));
     } else if (segment.postponed_files.any()) {
       // The ReferenceTracker has replaced their entries, so their writers cause no event.
       check_postponed_files(segment, segment.postponed_files);
     }
   }
+}
+
+void KeptFiles::postpone_file(Segment& segment, std::size_t index) const {
+  segment.postponed_files.set(index);
+  segment.retry_time = std::min(segment.retry_time, context_.read_time() + kStepInterval);
 }
 
 void KeptFiles::check_postponed_files(Segment& segment, FileSet files) {
@@ -83,7 +89,7 @@ bool KeptFiles::visit_files(Segment& segment, const EntryFilter& filter,
     if (context_.stop_token.stop_requested()) throw OperationStopped();
     if (segment.present_files[index] && (!filter || filter(index, files[index]))) {
       try {
-        visit_file({segment, open_segment.get_directory(), index, files[index]}, visitor);
+        visit_file({segment, open_segment, open_segment.get_directory(), index, files[index]}, visitor);
       } catch (const FileError& error) {
         segment.postponed_files.set(index);
         record_error(segment, error);
@@ -107,10 +113,7 @@ void KeptFiles::visit_file(Entry entry, const std::function<Outcome(const Entry&
   const auto status = find_entry(entry.directory, entry.get_name());
   if (status) entry.status = *status;
   const Outcome outcome = status ? visitor(entry) : Outcome::kGone;
-  if (outcome == Outcome::kPostponed) {
-    segment.postponed_files.set(entry.index);
-    segment.retry_time = std::min(segment.retry_time, context_.read_time() + kStepInterval);
-  }
+  if (outcome == Outcome::kPostponed) postpone_file(segment, entry.index);
   if (outcome != Outcome::kGone) return;
   segment.present_files.reset(entry.index);
   if (const auto node = segment.last_link_bytes.extract(entry.index)) segment.usage.size -= node.mapped();
@@ -136,9 +139,17 @@ KeptFiles::Outcome KeptFiles::delete_file(const Entry& entry) {
   const auto is_unchanged = [&](const FileDescriptor& file, bool is_referenced) {
     return is_referenced || has_kept_contents(file, entry.file, context_.stop_token);
   };
-  const Deletion deletion = try_delete_file(entry.directory, entry.get_name(), entry.status, entry.file.has_other_link,
+  const DeletionOptions options{entry.file.name, entry.file.has_other_link, !entry.segment.is_guarded};
+  const Deletion deletion = try_delete_file(entry.directory, entry.get_name(), entry.status, options,
                                             context_.reference_tracker, is_unchanged);
-  if (deletion == Deletion::kInUse) return Outcome::kPostponed;
+  if (deletion == Deletion::kUntracked) {
+    entry.segment.is_guarded = true;
+    return Outcome::kStays;
+  }
+  if (deletion == Deletion::kInUse) {
+    entry.open_segment.mark_referenced();
+    return Outcome::kPostponed;
+  }
   if (deletion == Deletion::kChanged) restore_file(entry.segment, entry.directory, entry.get_name(), entry.file.name);
   return Outcome::kGone;
 }
@@ -170,11 +181,13 @@ void KeptFiles::delete_empty_segment(Segment& segment, const KeptSegment& open_s
   if (!segment.is_deleted) segment.retry_time = context_.read_time() + kRetryInterval;
 }
 
+// Stops if the segment becomes guarded, because `time` and `should_continue` then no longer apply.
 void KeptFiles::delete_files_until(Segment& segment, TimePoint time, const std::function<bool()>& should_continue) {
   visit_files(
       segment,
-      [&](std::size_t index, const KeptFile& file) {
-        return !segment.postponed_files[index] && segment.get_keep_time(file) <= time && should_continue();
+      [&, was_guarded = segment.is_guarded](std::size_t index, const KeptFile& file) {
+        return segment.is_guarded == was_guarded && !segment.postponed_files[index] &&
+               segment.get_keep_time(file) <= time && should_continue();
       },
       std::bind_front(&KeptFiles::delete_file, this));
 }
@@ -185,7 +198,8 @@ bool KeptFiles::delete_expired_files(TimePoint now) {
     // Nothing can confirm the files of a peer that has been removed.
     const bool needs_confirmation =
         context_.keep_duration > Duration{} && now - segment.orphan_time < context_.keep_duration;
-    const TimePoint time = (needs_confirmation ? segment.confirmation_time : now) - context_.keep_duration;
+    TimePoint time = (needs_confirmation ? segment.confirmation_time : now) - context_.keep_duration;
+    if (segment.is_guarded) time = std::min(time, now - kGuardDuration);
     if (segment.is_lost() || segment.oldest_time > time) continue;
     delete_files_until(segment, time, [&] { return count++ < kMaxDeletionCount; });
     if (count >= kMaxDeletionCount) return false;
@@ -212,33 +226,43 @@ void KeptFiles::update_link_usage() {
 }
 
 void KeptFiles::evict_files(dev_t device, std::uint64_t needed_bytes) {
+  std::optional<KeepBudget> budget;
+  for (const bool is_guarded : {false, true}) evict_oldest_files(device, needed_bytes, is_guarded, budget);
+}
+
+void KeptFiles::evict_oldest_files(dev_t device, std::uint64_t needed_bytes, bool is_guarded,
+                                   std::optional<KeepBudget>& budget) {
+  const auto is_evictable = [&](const Segment& segment) {
+    return segment.device == device && segment.is_guarded == is_guarded && segment.is_evictable();
+  };
   const auto is_newer = [](const Segment* left, const Segment* right) {
     return left->oldest_time > right->oldest_time;
   };
   std::priority_queue<Segment*, std::vector<Segment*>, decltype(is_newer)> queue;
   for (auto& [path, segment] : segments_) {
-    if (segment.device == device && segment.is_evictable()) queue.push(&segment);
+    if (is_evictable(segment)) queue.push(&segment);
   }
   if (queue.empty()) return;
   DiskUsage usage = get_evictable_usage(device);
-  std::optional<KeepBudget> budget;
   try {
-    budget.emplace(read_file_system_status(KeptSegment(context_.root, queue.top()->path).get_directory()), usage);
+    if (!budget) {
+      budget.emplace(read_file_system_status(KeptSegment(context_.root, queue.top()->path).get_directory()), usage);
+    }
   } catch (const FileError& error) {
     return record_error(*queue.top(), error);
   }
   if (!budget->could_receive(needed_bytes)) needed_bytes = 0;
   // The free space is not read again, because some file systems report a deletion only later.
-  while (!queue.empty() && !budget->can_keep(usage, needed_bytes)) {
+  while (!queue.empty() && !budget->can_keep(usage, is_guarded, needed_bytes)) {
     Segment& segment = *queue.top();
     queue.pop();
     usage -= segment.usage;
     delete_files_until(segment, queue.empty() ? kNever : queue.top()->oldest_time, [&] {
       DiskUsage total = usage;
-      return !budget->can_keep(total += segment.usage, needed_bytes);
+      return !budget->can_keep(total += segment.usage, is_guarded, needed_bytes);
     });
     usage += segment.usage;
-    if (segment.is_evictable()) queue.push(&segment);
+    if (is_evictable(segment)) queue.push(&segment);
   }
 }
 

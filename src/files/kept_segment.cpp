@@ -12,6 +12,8 @@ namespace {
 constexpr std::uint8_t kFormatVersion = 1;
 // FAT needs one directory slot for a name of this length.
 constexpr std::size_t kSegmentNameSize = 8;
+// An empty directory in a segment.
+constexpr const char* kReferenceMarkName = "referenced";
 constexpr std::size_t kMaxEntryBytes = kMaxFileNameBytes + 128;
 constexpr std::uint64_t kMaxManifestBytes = (KeptSegment::kMaxFileCount + 1) * kMaxEntryBytes;
 // Sums and differences of such times do not overflow.
@@ -194,6 +196,10 @@ void KeptSegment::save_header(const SegmentHeader& header) const {
   check_file_operation(fsync(file.get_number()), "sync a manifest");
 }
 
+void KeptSegment::mark_referenced() const { mkdirat(directory_.get_number(), kReferenceMarkName, S_IRWXU); }
+
+bool KeptSegment::is_marked_referenced() const { return find_entry(directory_, kReferenceMarkName).has_value(); }
+
 std::vector<std::string> KeptSegment::list_files() const {
   std::vector<std::string> names;
   visit_entries(directory_, [&](const std::string& name) {
@@ -204,6 +210,7 @@ std::vector<std::string> KeptSegment::list_files() const {
 }
 
 bool KeptSegment::try_delete_segment() const {
+  unlinkat(directory_.get_number(), kReferenceMarkName, AT_REMOVEDIR);
   bool is_empty = true;
   visit_entries(directory_, [&](const std::string& name) { return is_empty = name == kManifestName; });
   if (!is_empty) return false;

@@ -71,6 +71,9 @@ class KeptSegment {
                              SyncBatch& sync_batch) const;
   // Overwrites the header, which needs no free space on most file systems.
   void save_header(const SegmentHeader& header) const;
+  // Records, if the disk allows, that a file has a reference which a later run cannot see.
+  void mark_referenced() const;
+  [[nodiscard]] bool is_marked_referenced() const;
   // Returns the names of the entries that are named by an index.
   [[nodiscard]] std::vector<std::string> list_files() const;
   // Deletes the segment unless it has more than its manifest, and the keep directory if that is then empty.

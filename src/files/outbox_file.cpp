@@ -155,7 +155,7 @@ std::string mark_released_file(const FileDescriptor& directory, const std::strin
 }
 
 bool stage_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version,
-                     const std::string& staged_name) {
+                     const std::string& staged_name, ReferenceTracker& tracker) {
   const FileDescriptor file = open_entry(directory, name, O_RDONLY);
   if (!try_acquire_read_lease(file) || get_file_version(read_file_status(file)) != version) return false;
   // unlink cannot be made conditional, and another process can open or replace `name` at any time.
@@ -168,7 +168,7 @@ bool stage_sent_file(const FileDescriptor& directory, const std::string& name, c
     if (!status || get_file_version(*status) != version || fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) {
       return false;
     }
-    remove_entry(directory, name);
+    tracker.delete_entry(directory, name, file, name);
     return true;
   }
   const auto status = find_entry(directory, staged_name);
@@ -208,28 +208,29 @@ std::string restore_sent_file(const FileDescriptor& directory, const std::string
 }
 
 Deletion try_delete_file(const FileDescriptor& directory, const std::string& name, const struct stat& status,
-                         bool has_other_link, ReferenceTracker& tracker,
+                         const DeletionOptions& options, ReferenceTracker& tracker,
                          const std::function<bool(const FileDescriptor& file, bool is_referenced)>& is_unchanged) {
   if (!S_ISREG(status.st_mode)) return Deletion::kChanged;
   const bool was_referenced = tracker.is_referenced(status);
-  if (has_other_link || !was_referenced) tracker.track_entry(directory, name, status);
+  const bool is_tracked = (was_referenced && !options.has_other_link) || tracker.track_entry(directory, name, status);
   // A change belongs to the other link, where it stays. If that is a sent file too, it waits for these references.
-  if (has_other_link) {
+  if (options.has_other_link) {
     remove_entry(directory, name);
     return Deletion::kDeleted;
   }
+  if (!is_tracked && options.requires_tracking) return Deletion::kUntracked;
   // A reference that ends after this has become a writer or made a change, which the later checks show.
   const bool is_referenced = was_referenced || tracker.is_referenced(status);
   const FileDescriptor file = open_outbox_file(directory, name);
   if (!try_acquire_read_lease(file)) return Deletion::kInUse;
   if (!is_unchanged(file, is_referenced)) return Deletion::kChanged;
   if (is_referenced || fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) return Deletion::kInUse;
-  remove_entry(directory, name);
+  tracker.delete_entry(directory, name, file, options.original_name);
   return Deletion::kDeleted;
 }
 
 bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, SentFile& sent,
-                    ReferenceTracker& tracker, const std::stop_token& stop_token,
+                    ReferenceTracker& tracker, bool requires_tracking, const std::stop_token& stop_token,
                     const std::function<std::uint64_t(const struct stat&)>& count_kept_links) {
   const auto status = find_entry(directory, staged_name);
   if (!status) return true;
@@ -242,10 +243,10 @@ bool finish_removal(const FileDescriptor& directory, const std::string& staged_n
     return has_sent_version(read_file_status(file)) &&
            ((is_referenced && sent.version) || verify_contents(file, staged_name, sent, stop_token));
   };
-  const Deletion deletion =
-      has_other_link || has_sent_version(*status)
-          ? try_delete_file(directory, staged_name, *status, has_other_link, tracker, is_unchanged)
-          : Deletion::kChanged;
+  const Deletion deletion = has_other_link || has_sent_version(*status)
+                                ? try_delete_file(directory, staged_name, *status,
+                                                  {sent.name, has_other_link, requires_tracking}, tracker, is_unchanged)
+                                : Deletion::kChanged;
   if (deletion == Deletion::kChanged) restore_sent_file(directory, staged_name, directory, sent.name);
   return deletion == Deletion::kDeleted;
 }

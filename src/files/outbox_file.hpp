@@ -59,7 +59,7 @@ std::string mark_released_file(const FileDescriptor& directory, const std::strin
 // Renames the entry to `staged_name` if it still has `version` and no writer, and returns false otherwise. On a disk
 // that is too full for the rename, deletes it.
 bool stage_sent_file(const FileDescriptor& directory, const std::string& name, const FileVersion& version,
-                     const std::string& staged_name);
+                     const std::string& staged_name, ReferenceTracker& tracker);
 
 // A staged file as it was sent.
 struct SentFile {
@@ -79,18 +79,24 @@ std::string make_recovered_name(const struct stat& status);
 std::string restore_sent_file(const FileDescriptor& directory, const std::string& entry_name,
                               const FileDescriptor& target, const std::string& name);
 
-enum class Deletion : std::uint8_t { kDeleted, kInUse, kChanged };
+enum class Deletion : std::uint8_t { kDeleted, kInUse, kChanged, kUntracked };
+
+struct DeletionOptions {
+  std::string original_name;  // For the report of a late write.
+  bool has_other_link = false;
+  bool requires_tracking = false;  // A file whose references cannot be tracked stays, as kUntracked.
+};
 
 // Deletes the entry if it has another link, or if it has no writer, passes `is_unchanged`, and has no reference for
 // `tracker`. A file with a reference stays whatever `is_unchanged` returns, so that need not read it.
 Deletion try_delete_file(const FileDescriptor& directory, const std::string& name, const struct stat& status,
-                         bool has_other_link, ReferenceTracker& tracker,
+                         const DeletionOptions& options, ReferenceTracker& tracker,
                          const std::function<bool(const FileDescriptor& file, bool is_referenced)>& is_unchanged);
 
 // Deletes the staged entry as try_delete_file does, and restores it if it has changed. Returns false if the file still
 // exists. `count_kept_links` gives the links that do not count as another, because they would not keep a change.
 bool finish_removal(const FileDescriptor& directory, const std::string& staged_name, SentFile& sent,
-                    ReferenceTracker& tracker, const std::stop_token& stop_token = {},
+                    ReferenceTracker& tracker, bool requires_tracking = false, const std::stop_token& stop_token = {},
                     const std::function<std::uint64_t(const struct stat&)>& count_kept_links = {});
 
 }  // namespace kestrel

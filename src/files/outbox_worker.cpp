@@ -90,7 +90,15 @@ TimePoint OutboxWorker::run_step(const std::stop_token& stop_token) {
 }
 
 void OutboxWorker::publish_status() {
+  for (std::string& name : context_.reference_tracker.take_late_writes()) {
+    context_.log_event(
+        fmt::format("the sent file {:?} was written after its deletion, and those bytes are lost", name));
+    ++late_write_count_;
+    late_write_name_ = std::move(name);
+  }
   OutboxStatus status{error_, unknown_names_, unaddressed_file_};
+  status.late_write_count = late_write_count_;
+  status.late_write_name = late_write_name_;
   if (kept_files_) {
     const DiskUsage usage = kept_files_->get_usage();
     status.kept_count = usage.inode_count;

@@ -47,6 +47,8 @@ class OutboxWorker {
   std::vector<std::string> unknown_names_;
   std::string unaddressed_file_;
   bool has_watch_failed_ = false;
+  std::uint64_t late_write_count_ = 0;
+  std::string late_write_name_;
   std::vector<std::function<void(const OutboxStatus&)>> status_callbacks_;
   mutable std::mutex status_mutex_;
   OutboxStatus status_;

@@ -210,7 +210,7 @@ void PeerOutbox::recover_removal(const FileDescriptor& directory, const std::str
     retain_file(name, {});
   } else if (!staged) {
     SentFile sent;
-    if (!finish_removal(directory, entry_name, sent, context_.reference_tracker, context_.stop_token)) {
+    if (!finish_removal(directory, entry_name, sent, context_.reference_tracker, false, context_.stop_token)) {
       ++unsettled_count_;
     }
   } else if (removals_.contains(staged->ids)) {
@@ -248,7 +248,7 @@ void PeerOutbox::handle_outcome(const FileOutcome& outcome) try {
   const FileDescriptor directory = open_parent_directory(name);
   const std::string staged_name = format_staged_name(directory, outcome.ids, outcome.content.hash, entry_name);
   if (outcome.state == FileState::kChanged || removals_.contains(outcome.ids) ||
-      !stage_sent_file(directory, entry_name, outcome.content.version, staged_name)) {
+      !stage_sent_file(directory, entry_name, outcome.content.version, staged_name, context_.reference_tracker)) {
     log_problem(fmt::format("{:?} changed while it was being sent to {}", name, peer_));
     request_scan(kDistantPast);
   } else {
@@ -310,27 +310,33 @@ void PeerOutbox::remove_released_files() {
   if (files.empty()) return;
   kept_files_.keep_files(peer_, files);
   repeat_sender_.request_step();
-  for (std::size_t count = files.size(); count > 0; --count) {
-    const FileIds ids = released_ids_.front();
-    released_ids_.pop_front();
-    // Only a file that was not kept still has its staged name.
-    if (Removal& removal = removals_.at(ids); removal.position.release_count == 0) {
-      restore_lost_file(removal);
-    } else if (!try_finish_removal(removal.staged_name, removal.sent)) {
-      retain_file(removal.staged_name, removal.sent);
+  // Only a file that was not kept still has its staged name.
+  std::vector<ReleasedFile> guarded_files;
+  for (ReleasedFile& file : files) {
+    if (file.is_lost()) {
+      restore_lost_file(file);
+    } else if (!try_finish_removal(file.staged_name, file.sent, true)) {
+      guarded_files.push_back(file);
     }
-    end_removal(ids);
+  }
+  kept_files_.keep_files(peer_, guarded_files, true);
+  for (ReleasedFile& file : guarded_files) {
+    if (!try_finish_removal(file.staged_name, file.sent, false)) retain_file(file.staged_name, file.sent);
+  }
+  for (std::size_t count = files.size(); count > 0; --count) {
+    end_removal(released_ids_.front());
+    released_ids_.pop_front();
   }
 }
 
 // The peer has lost the file between its confirmation and its release.
-void PeerOutbox::restore_lost_file(const Removal& removal) try {
-  const FileDescriptor directory = open_parent_directory(removal.staged_name);
-  const std::string entry_name = split_last_component(removal.staged_name).second;
-  const std::string name = restore_sent_file(directory, entry_name, directory, removal.sent.name);
-  repeated_names_.insert(replace_last_component(removal.staged_name, name));
+void PeerOutbox::restore_lost_file(const ReleasedFile& file) try {
+  const FileDescriptor directory = open_parent_directory(file.staged_name);
+  const std::string entry_name = split_last_component(file.staged_name).second;
+  const std::string name = restore_sent_file(directory, entry_name, directory, file.sent.name);
+  repeated_names_.insert(replace_last_component(file.staged_name, name));
 } catch (const FileError& error) {
-  skip_until_retry(removal.staged_name, error);
+  skip_until_retry(file.staged_name, error);
 }
 
 // After a restart, a file without the mark would count as undelivered until the peer has released it again.
@@ -348,7 +354,7 @@ void PeerOutbox::retain_file(std::string staged_name, SentFile sent) try {
 
 void PeerOutbox::unlink_retained_files() {
   for (auto entry = retained_files_.begin(); entry != retained_files_.end();) {
-    if (try_finish_removal(entry->first, entry->second)) {
+    if (try_finish_removal(entry->first, entry->second, false)) {
       entry = retained_files_.erase(entry);
       request_scan(context_.read_time() + kRescanDelay);
     } else {
@@ -359,11 +365,12 @@ void PeerOutbox::unlink_retained_files() {
 }
 
 // Returns false while a writer may still change the staged file.
-bool PeerOutbox::try_finish_removal(const std::string& staged_name, SentFile& sent) try {
+bool PeerOutbox::try_finish_removal(const std::string& staged_name, SentFile& sent, bool requires_tracking) try {
   const FileDescriptor directory = open_parent_directory(staged_name);
   const std::string entry_name = split_last_component(staged_name).second;
-  const bool is_deleted = finish_removal(directory, entry_name, sent, context_.reference_tracker, context_.stop_token,
-                                         std::bind_front(&KeptFiles::count_kept_links, &kept_files_));
+  const bool is_deleted =
+      finish_removal(directory, entry_name, sent, context_.reference_tracker, requires_tracking, context_.stop_token,
+                     std::bind_front(&KeptFiles::count_kept_links, &kept_files_));
   failures_.erase(staged_name);
   return is_deleted || !find_entry(directory, entry_name);
 } catch (const FileError& error) {

@@ -65,10 +65,10 @@ class PeerOutbox {
   void release_staged_files();
   void handle_release(const FileIds& ids, const LedgerPosition& position);
   void remove_released_files();
-  void restore_lost_file(const Removal& removal);
+  void restore_lost_file(const ReleasedFile& file);
   void retain_file(std::string staged_name, SentFile sent);
   void unlink_retained_files();
-  [[nodiscard]] bool try_finish_removal(const std::string& staged_name, SentFile& sent);
+  [[nodiscard]] bool try_finish_removal(const std::string& staged_name, SentFile& sent, bool requires_tracking);
   void end_removal(const FileIds& ids);
 
   Failure& record_failure(const std::string& name, const std::string& reason);

@@ -38,6 +38,7 @@ Json encode_file_status(OutboxStatus outbox, std::map<std::string, std::size_t> 
           {"unaddressed_file", encode_optional_reason(outbox.unaddressed_file)},
           {"kept_count", outbox.kept_count},
           {"kept_bytes", outbox.kept_bytes},
+          {"late_write_count", outbox.late_write_count},
           {"possible_repeats", possible_repeat_counts},
           {"peers", std::move(peers)}};
 }
@@ -61,6 +62,11 @@ std::vector<Problem> FileService::list_problems() const {
   if (!outbox.unknown_names.empty()) {
     add_problem(fmt::format("{:?} in the outbox is not the name of a peer", outbox.unknown_names.front()),
                 "put files in OUTBOX/PEER/");
+  }
+  if (outbox.late_write_count > 0) {
+    add_problem(fmt::format("the sent file {:?} was written after its deletion, and those bytes are lost",
+                            outbox.late_write_name),
+                "write each outbox file under a dot name, and rename it; a restart clears this report");
   }
   for (const PeerOutboxStatus& peer : outbox.peers) {
     if (peer.problems.empty()) continue;

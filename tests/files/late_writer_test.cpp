@@ -1,6 +1,8 @@
 // An O_PATH descriptor has resolved a name and has no write access, like an `open` that is suspended.
 #include <gmock/gmock.h>
 
+#include "disk_space_interceptor.hpp"
+#include "entry_interceptor.hpp"
 #include "outbox_fixture.hpp"
 
 namespace kestrel {
@@ -13,6 +15,23 @@ using testing::Pair;
 class LateWriterTest : public testing::TestWithParam<Duration>, public OutboxFixture {
  protected:
   LateWriterTest() { context.keep_duration = GetParam(); }
+  ~LateWriterTest() override { link_error_number = 0; }
+
+  // Returns a reference to the file from before it left the outbox.
+  FileDescriptor send_referenced_file() {
+    write_test_file(source / "log", "first");
+    FileDescriptor resolved = open_path(source / "log", O_PATH);
+    run_for(10s);
+    EXPECT_EQ(consume_files(), (FileContents{{"log", "first"}}));
+    return resolved;
+  }
+
+  void expect_late_bytes(FileDescriptor resolved) {
+    append_text(std::move(resolved), " second");
+    EXPECT_TRUE(run_until([&] { return fs::exists(received / "log"); }));
+    EXPECT_EQ(consume_files(), (FileContents{{"log", "first second"}}));
+    EXPECT_THAT(context.reference_tracker.take_late_writes(), testing::IsEmpty());
+  }
 
   static void append_text(FileDescriptor resolved, std::string_view text) {
     std::ofstream(fmt::format("/proc/self/fd/{}", resolved.get_number()), std::ios::app) << text;
@@ -119,6 +138,41 @@ TEST_P(LateWriterTest, FileThatCannotBeLinkedIsStillDeleted) {
   ASSERT_EQ(seteuid(0), 0);
   EXPECT_EQ(read_tree(source), (FileContents{{"log", "first"}}));
   EXPECT_TRUE(run_until([&] { return fs::is_empty(source); }));
+}
+
+TEST_P(LateWriterTest, BytesArriveThroughAFileThatCannotBeLinked) {
+  link_error_number = EPERM;
+  SmallDisk disk(source.parent_path(), 100'000'000);
+  for (const std::uint64_t used_bytes : {0, 94'000'000}) {
+    disk.other_bytes = used_bytes;
+    FileDescriptor resolved = send_referenced_file();
+    disk.other_bytes = 94'000'000;
+    run_for(10s);
+    expect_late_bytes(std::move(resolved));
+  }
+}
+
+TEST_P(LateWriterTest, BytesArriveAfterARestartDuringTheSuspension) {
+  FileDescriptor resolved = send_referenced_file();
+  context.reference_tracker = {};
+  restart_sender();
+  run_for(10s);
+  expect_late_bytes(std::move(resolved));
+}
+
+TEST_P(LateWriterTest, WriteAfterAnUnavoidableDeletionIsReported) {
+  link_error_number = EPERM;
+  SmallDisk disk(source.parent_path(), 100'000'000);
+  for (const bool is_disk_full : {false, true}) {
+    step_duration = 100ms;
+    FileDescriptor resolved = send_referenced_file();
+    disk.other_bytes = is_disk_full ? disk.capacity_bytes : 0;
+    step_duration = is_disk_full ? 1s : 1min;
+    ASSERT_TRUE(run_until([&] { return !fs::exists(keep_directory); }, 70 * step_duration));
+    EXPECT_THAT(context.reference_tracker.take_late_writes(), testing::IsEmpty());
+    append_text(std::move(resolved), " second");
+    EXPECT_THAT(context.reference_tracker.take_late_writes(), testing::ElementsAre("log"));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(KeepDurations, LateWriterTest, testing::Values(0s, 3s, 1h));

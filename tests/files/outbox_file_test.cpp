@@ -25,7 +25,7 @@ bool remove_sent_file(const FileDescriptor& directory, const std::string& name, 
   const std::string staged_name = format_staged_name(directory, {}, hash, name);
   SentFile sent{name, version, hash};
   ReferenceTracker tracker;
-  return stage_sent_file(directory, name, version, staged_name) &&
+  return stage_sent_file(directory, name, version, staged_name, tracker) &&
          finish_removal(directory, staged_name, sent, tracker);
 }
 

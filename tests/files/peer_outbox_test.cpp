@@ -110,7 +110,8 @@ TEST_F(PeerOutboxTest, KeepsTheBytesOfAWriterThatResolvedTheNameBeforeTheRename)
   while (now + step_duration < rename_time + PeerOutbox::kRemovalDelay) run_step();
   std::ofstream writer(fmt::format("/proc/self/fd/{}", resolved.get_number()), std::ios::app);
   resolved = {};
-  EXPECT_FALSE(drain_outbox(10s));
+  run_for(10s);
+  EXPECT_THAT(read_kept_files(), testing::ElementsAre("first"));
   writer << " second";
   writer.close();
   ASSERT_TRUE(drain_outbox());
