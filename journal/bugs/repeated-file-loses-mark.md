@@ -5,10 +5,26 @@
 **WRONG121.** If the peer lost its disk between the confirmation and the release, and the file was not kept, it returned to the outbox with the mark only in memory. A restart during the second transfer lost the mark.
 Such a file is now kept whatever the budget and `keep_sent_s`, until the peer has it again. That takes no more space than the outbox did.
 
-**What remains (WRONG122).** A repeat that the receiver refuses, or that cannot be read, returns to the outbox, where the user can rename or delete it. It later arrives without the mark. So does the file of WRONG121 after a restart, if the
-disk is too full for a manifest. An extended attribute on the source would not work on another user's file, which is the usual one under the systemd unit. Leaving a refused file in its segment would keep the mark, and needs a
-command that discards it.
+**WRONG122.** A repeat that the receiver refuses, or that cannot be read, returns to the outbox, where the user can rename or delete it. It later arrived without the mark. So did the file of WRONG121 after a restart, if the
+disk was too full for a manifest. An empty file in the peer's directory now holds the mark. Its name has the file's size and modification time, so it follows a rename, and it is deleted when the directory has no file left.
+An extended attribute on the source would not work on another user's file, which is the usual one under the systemd unit. Leaving a refused file in its segment would need a command that discards it.
+
+**The unconfirmed file.** The application takes a file, and the receiver is wiped before the sender has the confirmation. The sender's next query found nothing, and the file arrived again unmarked. This was a suspicion until
+`UnconfirmedFileIsMarkedAfterAWipe` showed it.
+
+| Option | Result |
+| --- | --- |
+| Mark each file whose last record was lost | Every restart of the receiver marks files that it can prove never to have had. |
+| Compare the ledger's run | A run ends at each restart too. |
+| A random id in the ledger | A restored ledger has the same. |
+| A hash of the boot id and of the ledger's inode and birth time | Chosen. It survives a restart of the daemon, and no wipe, copy or reboot. |
+
+Each reply has that *inbox id*. A file's last record names the id that the sender expects, and any other inbox takes it for a query. So the sender knows every inbox at which the file may have arrived, and marks it at the second.
+Before the first such record, it syncs an empty file with the id in the peer's directory, and it deletes that when no file is unconfirmed. After a restart, that id stands for all files in the directory, so an entire backlog is marked
+if both nodes fail during one transfer. The mark no longer lets an equal file in the inbox stand for the new one. Only a file that was confirmed does that.
+
+An image of the inbox's disk that is restored without a reboot keeps the id, and so is not noticed for an unconfirmed file.
 
 **A wrong guess.** Two kept links of one file have one version id, and can pass to one peer. That seemed to break the matching of releases, but real daemons and a unit test both offered them correctly.
 
-**Tests.** `RepeatSenderTest.FileThatIsLostBeforeItsReleaseKeepsItsMarkThroughARestart`; the cases `files-repeat-unmarked-after-restart` and `files-refused-repeat-unmarked`.
+**Tests.** `RepeatSenderTest` and `RandomDiskLossTest.EachRepeatIsMarked`; the cases `files-repeat-unmarked-after-restart` and `files-refused-repeat-unmarked`.

@@ -4,13 +4,13 @@
 #include <unistd.h>
 
 #include <condition_variable>
-#include <fstream>
 #include <future>
 #include <map>
 #include <mutex>
 #include <thread>
 #include <utility>
 
+#include "bulk/boot_id.hpp"
 #include "bulk/commit_counter.hpp"
 #include "bulk/core.hpp"
 #include "bulk/disk_volume.hpp"
@@ -25,15 +25,6 @@ constexpr Duration kRatePollInterval = 10ms;
 constexpr std::size_t kMinDeferredPostBytes = 16'384;
 // While one step takes longer than this, the status reports the store as unavailable.
 constexpr Duration kStallTime = 5s;
-
-std::string read_boot_id() {
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  // Readings of the monotonic clock are comparable only within one time namespace.
-  std::ifstream offsets("/proc/self/timens_offsets");
-  for (std::string field; offsets >> field;) boot_id += " " + field;
-  return boot_id;
-}
 
 tl::unexpected<BulkError> make_stopped_error() {
   return tl::unexpected(BulkError{BulkErrorCode::kUnavailable, "the daemon is stopping"});

@@ -83,7 +83,8 @@ void InboxWorker::serve_requests(const FileChannel::Requester& requester) {
     Bytes payload;
     if (request) {
       const auto first = std::exchange(result, result + std::ssize(request->records));
-      payload = pack_body(encode_reply({request->id, channel_.get_receive_window(), {first, result}}));
+      payload = pack_body(
+          encode_reply({request->id, channel_.get_receive_window(), {first, result}, receiver_->get_inbox_id()}));
     }
     channel_.post_reply(requester, std::move(payload));
   }

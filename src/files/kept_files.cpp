@@ -6,6 +6,8 @@
 
 #include <cstdio>
 
+#include "files/repeat_marks.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -352,6 +354,11 @@ bool KeptFiles::withdraw_file(const FileOutcome& outcome) {
   const auto is_selected = [index = std::stoul(name)](std::size_t other, const KeptFile&) { return other == index; };
   return visit_files(segment->second, is_selected, [&](const Entry& entry) {
     if (outcome.state != FileState::kChanged || !entry.file.has_other_link) {
+      if (outcome.state != FileState::kChanged) {
+        SyncBatch sync_batch;
+        add_repeat_mark(open_directory_beneath(context_.root, entry.segment.owner, &sync_batch), entry.status);
+        sync_batch.sync_files();
+      }
       restore_file(entry.segment, entry.directory, entry.get_name(), entry.file.name);
     } else {
       context_.log_event(fmt::format("{:?} cannot be offered to {} again, because it has changed through another link",

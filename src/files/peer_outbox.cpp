@@ -28,6 +28,7 @@ PeerOutbox::PeerOutbox(const OutboxContext& context, KeptFiles& kept_files, std:
       sender_(*transport_, {.open_file = std::bind_front(&PeerOutbox::open_source_file, this),
                             .report_outcome = std::bind_front(&PeerOutbox::handle_outcome, this),
                             .report_release = std::bind_front(&PeerOutbox::handle_release, this),
+                            .prepare_completion = std::bind_front(&PeerOutbox::record_inbox, this),
                             .stop_token = context.stop_token}),
       repeat_sender_(context, kept_files, peer_) {}
 
@@ -41,6 +42,7 @@ TimePoint PeerOutbox::run_step() {
     if (!reason.empty()) log_problem(fmt::format("files for {} are waiting: {:?}", peer_, reason));
   }
   release_staged_files();
+  remove_obsolete_marks();
   remove_released_files();
   if (context_.read_time() >= retained_check_time_) unlink_retained_files();
   if (is_scan_truncated_ && sender_.can_add_file(context_.max_file_count / 2)) request_scan(kDistantPast);
@@ -82,6 +84,7 @@ void PeerOutbox::scan_files() {
   is_scan_truncated_ = false;
   unsettled_count_ = 0;
   writer_reason_.clear();
+  const bool may_add_files = scan_number_ > 1 && recovered_count_ == 0;
   scan_entry(context_.root, peer_, "");
   repeat_sender_.request_step();
   min_scan_time_ = context_.read_time() + kScanPauseFactor * (context_.read_time() - start_time);
@@ -89,6 +92,7 @@ void PeerOutbox::scan_files() {
   if (is_scan_truncated_) return;
   std::erase_if(failures_, [&](const auto& entry) { return entry.second.scan_number != scan_number_; });
   is_retrying_ = false;
+  if (may_add_files) earlier_inbox_id_ = kNoInbox;
   if (has_initial_files_ && get_status().file_count == 0) mark_directory_drained();
 }
 
@@ -96,6 +100,7 @@ void PeerOutbox::scan_directory(const FileDescriptor& directory, const std::stri
   visit_entries(directory, [&](const std::string& entry_name) {
     if (context_.stop_token.stop_requested()) throw OperationStopped();
     if (entry_name == kKeepDirectoryName) kept_files_.load_directory(fmt::format("{}/{}{}", peer_, prefix, entry_name));
+    has_repeat_marks_ |= prefix.empty() && is_repeat_mark(entry_name);
     if (entry_name.starts_with('.') && !entry_name.starts_with(kStagedFilePrefix)) return true;
     const std::string name = prefix + entry_name;
     if (!names_.contains(name) && !retained_files_.contains(name)) {
@@ -151,6 +156,7 @@ void PeerOutbox::identify_directory(const FileDescriptor& directory) {
   const struct stat status = read_file_status(directory);
   const std::pair identity(status.st_dev, status.st_ino);
   if (std::exchange(directory_identity_, identity) == identity) return;
+  earlier_inbox_id_ = unconfirmed_inboxes_.load_ids(directory);
   const WallTime birth_time{std::chrono::nanoseconds(read_birth_time_ns(directory))};
   has_initial_files_ = birth_time < context_.start_time || birth_time > context_.read_wall_time();
   if (fgetxattr(directory.get_number(), kDrainedAttribute, nullptr, 0) >= 0) {
@@ -163,7 +169,7 @@ void PeerOutbox::identify_directory(const FileDescriptor& directory) {
 // Without extended attributes, the mark lasts only for this run.
 void PeerOutbox::mark_directory_drained() try {
   has_initial_files_ = false;
-  const FileDescriptor directory = open_entry(context_.root, peer_, O_RDONLY | O_DIRECTORY);
+  const FileDescriptor directory = open_peer_directory();
   const struct stat status = read_file_status(directory);
   if (directory_identity_ != std::pair(status.st_dev, status.st_ino)) return;
   fsetxattr(directory.get_number(), kDrainedAttribute, "", 0, 0);
@@ -191,13 +197,14 @@ void PeerOutbox::scan_file(const FileDescriptor& directory, const std::string& e
   if (const auto failure = failures_.find(name); failure != failures_.end()) {
     failure->second.scan_number = scan_number_;
   }
-  names_.insert(name);
   OutgoingFile outgoing{.name = name,
                         .birth_time_ns = read_birth_time_ns(file),
                         .is_moved = true,
                         .was_possibly_sent = has_initial_files_,
-                        .is_possible_repeat = repeated_names_.erase(name) > 0};
+                        .earlier_inbox_id = earlier_inbox_id_};
   outgoing.set_status(read_file_status(file));
+  outgoing.is_possible_repeat = has_repeat_mark(open_peer_directory(), outgoing.version);
+  names_.insert(name);
   sender_.add_file(std::move(outgoing));
   send_time_ = kDistantPast;
 }
@@ -229,6 +236,10 @@ void PeerOutbox::retry_failures() {
   request_scan(kDistantPast);
 }
 
+FileDescriptor PeerOutbox::open_peer_directory() const {
+  return open_entry(context_.root, peer_, O_RDONLY | O_DIRECTORY);
+}
+
 FileDescriptor PeerOutbox::open_parent_directory(const std::string& name) const {
   return open_directory_beneath(context_.root, peer_ + "/" + split_last_component(name).first);
 }
@@ -243,7 +254,10 @@ FileDescriptor PeerOutbox::open_source_file(const OutgoingFile& file) const {
 void PeerOutbox::handle_outcome(const FileOutcome& outcome) try {
   const std::string& name = outcome.file.name;
   names_.erase(name);
-  if (outcome.state == FileState::kFailed) throw FileError(outcome.error);
+  if (outcome.state == FileState::kFailed) {
+    if (outcome.may_have_arrived) mark_failed_file(name);
+    throw FileError(outcome.error);
+  }
   const std::string entry_name = split_last_component(name).second;
   const FileDescriptor directory = open_parent_directory(name);
   const std::string staged_name = format_staged_name(directory, outcome.ids, outcome.content.hash, entry_name);
@@ -259,6 +273,31 @@ void PeerOutbox::handle_outcome(const FileOutcome& outcome) try {
   failures_.erase(name);
 } catch (const FileError& error) {
   skip_until_retry(outcome.file.name, error);
+}
+
+// A full disk must still be emptied, so a mark that cannot be written stops nothing.
+void PeerOutbox::record_inbox(InboxId id) try {
+  if (!unconfirmed_inboxes_.has_id(id)) unconfirmed_inboxes_.add_id(open_peer_directory(), id);
+} catch (const FileError&) {
+  return;
+}
+
+// The next attempt is a new transfer, which knows no inbox.
+void PeerOutbox::mark_failed_file(const std::string& name) const try {
+  const auto status = find_entry(open_parent_directory(name), split_last_component(name).second);
+  if (status) add_repeat_mark(open_peer_directory(), *status);
+} catch (const FileError&) {
+  return;
+}
+
+void PeerOutbox::remove_obsolete_marks() try {
+  if (sender_.has_unconfirmed_files() || !unsynced_ids_.empty() || earlier_inbox_id_ != kNoInbox) return;
+  if (!unconfirmed_inboxes_.is_empty()) unconfirmed_inboxes_.remove_ids(open_peer_directory());
+  if (!has_repeat_marks_ || !find_regular_file(context_.root, peer_).empty()) return;
+  has_repeat_marks_ = false;
+  remove_repeat_marks(open_peer_directory());
+} catch (const FileError&) {
+  return;
 }
 
 void PeerOutbox::start_removal(const FileIds& ids, Removal removal) {
@@ -333,8 +372,8 @@ void PeerOutbox::remove_released_files() {
 void PeerOutbox::restore_lost_file(const ReleasedFile& file) try {
   const FileDescriptor directory = open_parent_directory(file.staged_name);
   const std::string entry_name = split_last_component(file.staged_name).second;
-  const std::string name = restore_sent_file(directory, entry_name, directory, file.sent.name);
-  repeated_names_.insert(replace_last_component(file.staged_name, name));
+  if (const auto status = find_entry(directory, entry_name)) add_repeat_mark(open_peer_directory(), *status);
+  restore_sent_file(directory, entry_name, directory, file.sent.name);
 } catch (const FileError& error) {
   skip_until_retry(file.staged_name, error);
 }

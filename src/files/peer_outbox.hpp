@@ -5,6 +5,7 @@
 // one.
 #pragma once
 
+#include "files/repeat_marks.hpp"
 #include "files/repeat_sender.hpp"
 
 namespace kestrel {
@@ -58,9 +59,13 @@ class PeerOutbox {
   void recover_removal(const FileDescriptor& directory, const std::string& entry_name, const std::string& name);
   void retry_failures();
 
+  [[nodiscard]] FileDescriptor open_peer_directory() const;
   [[nodiscard]] FileDescriptor open_parent_directory(const std::string& name) const;
   [[nodiscard]] FileDescriptor open_source_file(const OutgoingFile& file) const;
   void handle_outcome(const FileOutcome& outcome);
+  void record_inbox(InboxId id);
+  void mark_failed_file(const std::string& name) const;
+  void remove_obsolete_marks();
   void start_removal(const FileIds& ids, Removal removal);
   void release_staged_files();
   void handle_release(const FileIds& ids, const LedgerPosition& position);
@@ -83,8 +88,7 @@ class PeerOutbox {
   RepeatSender repeat_sender_;
   std::set<std::string> names_;  // Of the sender's files, and both names of each removal.
   std::map<std::string, Failure> failures_;
-  std::set<std::string> repeated_names_;  // Of restored files that the peer has confirmed and lost.
-  bool is_retrying_ = false;              // No scan has reached the end since the last retry began.
+  bool is_retrying_ = false;  // No scan has reached the end since the last retry began.
 
   std::map<FileIds, Removal> removals_;
   std::vector<FileIds> unsynced_ids_;
@@ -98,6 +102,9 @@ class PeerOutbox {
 
   std::pair<dev_t, ino_t> directory_identity_;
   bool has_initial_files_ = false;  // The peer's directory is older than this run, and has not yet been seen empty.
+  UnconfirmedInboxes unconfirmed_inboxes_;
+  InboxId earlier_inbox_id_ = kNoInbox;  // Of an earlier run, until a scan has added each file that it may have sent.
+  bool has_repeat_marks_ = false;
   std::uint64_t scan_number_ = 0;
   bool is_scan_truncated_ = false;
   std::uint64_t unsettled_count_ = 0;  // Of the last scan's files that could not start yet.

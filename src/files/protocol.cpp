@@ -18,8 +18,10 @@ constexpr std::size_t kMaxBodyBytes = kMaxPayloadBytes - kTrailerBytes;
 // A NameChange has 16 digits, a slash and a component.
 constexpr std::size_t kMaxTextBytes = 17 + kMaxNameComponentBytes;
 
-// The values of a data record's origin.
-enum class Origin : std::uint8_t { kCopied, kMoved, kPossibleRepeat };
+// The bits of a data record's flags.
+constexpr std::uint64_t kMovedFlag = 1;
+constexpr std::uint64_t kPossibleRepeatFlag = 2;
+constexpr std::uint64_t kOfferedAgainFlag = 4;
 
 bool has_version_id(RecordType type) { return type == RecordType::kQuery || type == RecordType::kRelease; }
 bool has_name(RecordType type) { return type <= RecordType::kDirectory; }
@@ -40,12 +42,14 @@ FileRecord read_record(ByteReader& reader, std::uint8_t version) {
   if (is_current && record.type == RecordType::kQuery) record.was_possibly_sent = reader.read_varint(1) != 0;
   if (record.type != RecordType::kData) return record;
   record.modification_time_ns = static_cast<std::int64_t>(reader.read_varint());
-  const auto origin = static_cast<Origin>(is_current ? reader.read_varint(to_index(Origin::kPossibleRepeat)) : 0);
-  record.is_moved = origin != Origin::kCopied;
-  record.is_possible_repeat = origin == Origin::kPossibleRepeat;
+  const std::uint64_t flags = is_current ? reader.read_varint(kMovedFlag | kPossibleRepeatFlag | kOfferedAgainFlag) : 0;
+  record.is_moved = (flags & kMovedFlag) != 0;
+  record.is_possible_repeat = (flags & kPossibleRepeatFlag) != 0;
+  record.is_offered_again = (flags & kOfferedAgainFlag) != 0;
   record.offset = reader.read_varint(record.size);
   record.data = reader.read_bytes(reader.read_varint(record.size - record.offset));
   if (record.is_last()) read_array(reader, record.hash);
+  if (record.is_last() && is_current) record.inbox_id = reader.read_varint();
   return record;
 }
 
@@ -101,12 +105,14 @@ void append_record(Bytes& body, const FileRecord& record) {
   if (record.type == RecordType::kQuery) append_varint(body, record.was_possibly_sent ? 1 : 0);
   if (record.type != RecordType::kData) return;
   append_varint(body, static_cast<std::uint64_t>(record.modification_time_ns));
-  const Origin moved_origin = record.is_possible_repeat ? Origin::kPossibleRepeat : Origin::kMoved;
-  append_varint(body, to_index(record.is_moved ? moved_origin : Origin::kCopied));
+  append_varint(body, (record.is_moved ? kMovedFlag : 0) | (record.is_possible_repeat ? kPossibleRepeatFlag : 0) |
+                          (record.is_offered_again ? kOfferedAgainFlag : 0));
   append_varint(body, record.offset);
   append_varint(body, record.data.size());
   append_bytes(body, record.data);
-  if (record.is_last()) append_bytes(body, record.hash);
+  if (!record.is_last()) return;
+  append_bytes(body, record.hash);
+  append_varint(body, record.inbox_id);
 }
 
 Result<FileRequest> decode_request(ByteView body) { return decode_request_version(body, kFormatVersion); }
@@ -116,6 +122,7 @@ Bytes encode_reply(const FileReply& reply) {
   Bytes body;
   append_varint(body, reply.request_id);
   append_varint(body, reply.window_bytes);
+  append_varint(body, reply.inbox_id);
   for (const RecordResult& result : reply.results) {
     append_varint(body, to_index(result.status));
     if (result.status == RecordStatus::kPartial) {
@@ -135,7 +142,8 @@ Bytes encode_reply(const FileReply& reply) {
 
 Result<FileReply> decode_reply(ByteView body) {
   ByteReader reader(body);
-  FileReply reply{.request_id = reader.read_varint(), .window_bytes = reader.read_varint()};
+  FileReply reply{
+      .request_id = reader.read_varint(), .window_bytes = reader.read_varint(), .inbox_id = reader.read_varint()};
   while (reader.get_remaining_size() > 0) {
     if (reply.results.size() == kMaxRecordCount) return make_error("more than {} results", kMaxRecordCount);
     RecordResult& result = reply.results.emplace_back();

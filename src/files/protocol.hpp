@@ -32,6 +32,16 @@ inline constexpr std::size_t kNameIdBytes = 6;
 inline constexpr std::size_t kSourceIdBytes = 12;
 using FileHash = std::array<std::uint8_t, 32>;  // SHA-256
 
+// Names one ledger file during one boot of its host. While it stays the same, the receiver has forgotten no file.
+using InboxId = std::uint64_t;
+inline constexpr InboxId kNoInbox = 0;
+inline constexpr InboxId kSeveralInboxes = 1;
+
+constexpr InboxId merge_inbox_ids(InboxId first, InboxId second) {
+  if (first == kNoInbox) return second;
+  return second == kNoInbox || second == first ? first : kSeveralInboxes;
+}
+
 // A valid name is a relative path with no empty, "." or ".." component.
 Result<> check_file_name(std::string_view name);
 
@@ -63,7 +73,9 @@ struct FileRecord {
   std::uint64_t offset = 0;
   ByteView data;
   FileHash hash{};                  // Only if is_last().
-  bool is_possible_repeat = false;  // Only of a moved file: the receiver has confirmed it before.
+  bool is_possible_repeat = false;  // This or another inbox may have had it before.
+  bool is_offered_again = false;    // A possible repeat that was confirmed, so an equal file in the inbox is this one.
+  InboxId inbox_id = kNoInbox;      // Only if is_last(). If it is set, any other inbox takes the record for a query.
 
   [[nodiscard]] bool is_last() const { return offset + data.size() == size; }
 };
@@ -100,6 +112,7 @@ struct FileReply {
   std::uint64_t request_id = 0;
   std::uint64_t window_bytes = 0;     // How much the sender may have unanswered.
   std::vector<RecordResult> results;  // One for each record.
+  InboxId inbox_id = kNoInbox;        // Not set if the inbox has failed.
 
   bool operator==(const FileReply&) const = default;
 };

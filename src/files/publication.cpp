@@ -53,7 +53,7 @@ bool VerifiedFile::try_publish_file(const FileDescriptor& directory, const std::
       renameat2(directory_.get_number(), name_.c_str(), directory.get_number(), name.c_str(), RENAME_NOREPLACE);
   if (result == 0) return true;
   if (errno != EEXIST) check_file_operation(result, "move the file into the inbox");
-  if ((is_moved_ && !is_possible_repeat_) || !is_same_file(directory, name, stop_token)) return false;
+  if ((is_moved_ && !is_offered_again_) || !is_same_file(directory, name, stop_token)) return false;
   remove_entry(directory_, name_);
   return true;
 }
@@ -65,7 +65,7 @@ bool VerifiedFile::is_same_file(const FileDescriptor& directory, const std::stri
   if (!get_file_version(*target).has_same_size_and_modification_time(version_)) return false;
   const FileDescriptor existing = open_entry(directory, name, O_RDONLY);
   // An outbox can send equal files, so one possible repeat does not stand for another.
-  if (is_possible_repeat_ &&
+  if (is_offered_again_ &&
       (fgetxattr(existing.get_number(), kPossibleRepeatAttribute, nullptr, 0) >= 0 || errno != ENODATA)) {
     return false;
   }

@@ -19,9 +19,9 @@ class VerifiedFile {
                                                  const FileDescriptor& file, FileHasher hasher,
                                                  const FileRecord& record);
 
-  // Renames the file to `name` in `directory`, or returns false if that name is taken. For a command's file or a
-  // possible repeat, an entry with the same content and modification time is the same file, and this one is deleted.
-  // Throws FileError if the file has changed since its verification.
+  // Renames the file to `name` in `directory`, or returns false if that name is taken. For a command's file or one
+  // that is offered again, an entry with the same content and modification time is the same file, and this one is
+  // deleted. Throws FileError if the file has changed since its verification.
   [[nodiscard]] bool try_publish_file(const FileDescriptor& directory, const std::string& name,
                                       const std::stop_token& stop_token) const;
 
@@ -32,7 +32,7 @@ class VerifiedFile {
         version_(version),
         hash_(record.hash),
         is_moved_(record.is_moved),
-        is_possible_repeat_(record.is_possible_repeat) {}
+        is_offered_again_(record.is_offered_again) {}
 
   [[nodiscard]] bool is_same_file(const FileDescriptor& directory, const std::string& name,
                                   const std::stop_token& stop_token) const;
@@ -42,7 +42,7 @@ class VerifiedFile {
   FileVersion version_;
   FileHash hash_;
   bool is_moved_;
-  bool is_possible_repeat_;
+  bool is_offered_again_;
 };
 
 // Inserts a part of `hash` before the extension of `name`, and with `is_random` a random part too.

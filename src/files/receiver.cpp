@@ -11,7 +11,9 @@
 #include <set>
 
 #include "base/arithmetic.hpp"
+#include "base/strings.hpp"
 #include "base/time.hpp"
+#include "bulk/boot_id.hpp"
 #include "files/ledger.hpp"
 #include "files/publication.hpp"
 #include "files/space_budget.hpp"
@@ -52,6 +54,17 @@ PartialSizes list_partial_files(const std::filesystem::path& work_path) {
   return sizes;
 }
 
+// O_PATH, because the close of any other descriptor would release SQLite's lock.
+InboxId derive_inbox_id(const FileDescriptor& work_directory, const FileId& run_id) {
+  const FileDescriptor ledger = open_entry(work_directory, kLedgerName, O_PATH);
+  const std::int64_t birth_time_ns = read_birth_time_ns(ledger);
+  // Without a birth time, a new ledger cannot be told from one whose inode it has reused.
+  const FileHash hash =
+      compute_hash(to_bytes(fmt::format("{} {} {} {}", read_boot_id(), read_file_status(ledger).st_ino, birth_time_ns,
+                                        birth_time_ns == 0 ? format_hexadecimal(run_id) : "")));
+  return std::max(ByteReader(hash).read_integer(sizeof(InboxId)), kSeveralInboxes + 1);
+}
+
 std::uint64_t count_components(std::string_view name) { return std::ranges::count(name, '/') + 1; }
 
 void set_modification_time(const FileDescriptor& file, std::int64_t time_ns) {
@@ -76,7 +89,8 @@ struct FileReceiver::OpenInbox {
         root(create_root_directory(path)),
         work_directory(create_work_directory(root)),
         ledger(work_path / kLedgerName, std::bind_front(list_partial_files, work_path)),
-        storage_names(ledger.bind_peers(peers)) {
+        storage_names(ledger.bind_peers(peers)),
+        id(derive_inbox_id(work_directory, ledger.get_position().run_id)) {
     // A process that was killed may have left renames that are visible and not yet durable.
     check_file_operation(syncfs(root.get_number()), "sync the inbox");
     if (const auto status = find_entry(work_directory, kLedgerName)) ledger_inode = status->st_ino;
@@ -106,6 +120,7 @@ struct FileReceiver::OpenInbox {
   FileDescriptor work_directory;
   FileLedger ledger;
   std::map<std::string, std::string> storage_names;
+  InboxId id;
   ino_t ledger_inode = 0;
   // Each is valid only while its file has the version that the last write left.
   std::map<std::pair<std::string, FileId>, std::pair<FileHasher, FileVersion>> hashers;
@@ -206,7 +221,8 @@ class FileReceiver::Batch {
     const std::uint64_t allocated_size = partial_size > 0 ? get_allocated_bytes(*partial) : 0;
     require_space(record.id, std::min(record.size - partial_size,
                                       subtract_saturating(record.size - record.hole_size, allocated_size)));
-    if (record.type == RecordType::kQuery || record.offset > partial_size) {
+    const bool is_for_other_inbox = record.inbox_id != kNoInbox && record.inbox_id != inbox_.id;
+    if (record.type == RecordType::kQuery || record.offset > partial_size || is_for_other_inbox) {
       return {RecordStatus::kPartial, partial_size};
     }
     return write_record(record, partial_size);
@@ -413,6 +429,8 @@ FileReceiver::FileReceiver(std::filesystem::path inbox_directory, std::stop_toke
       request_space_(std::move(request_space)) {}
 
 FileReceiver::~FileReceiver() = default;
+
+InboxId FileReceiver::get_inbox_id() const { return inbox_ ? inbox_->id : kNoInbox; }
 
 void FileReceiver::set_peers(std::vector<BulkPeer> peers) try {
   peers_ = std::move(peers);

@@ -31,6 +31,8 @@ class FileReceiver {
   // after a crash inside this call. Throws only OperationStopped.
   std::vector<RecordResult> apply_records(const std::string& peer, std::span<const FileRecord> records,
                                           TimePoint now = read_clock());
+  // Of the inbox that answered the last call of apply_records.
+  [[nodiscard]] InboxId get_inbox_id() const;
 
  private:
   struct OpenInbox;

@@ -56,7 +56,9 @@ void FileSender::add_file(OutgoingFile file) {
   const TransferKey key = ++last_key_;
   const Result<> name_result = check_file_name(file.name);
   const FileIds ids = make_file_ids(file, options_.id_salt);
-  transfers_.emplace(key, Transfer{{std::move(file), options_.open_file, options_.stop_token}, ids});
+  Transfer& transfer =
+      transfers_.emplace(key, Transfer{{std::move(file), options_.open_file, options_.stop_token}, ids}).first->second;
+  set_inbox_id(transfer, transfer.reader.get_file().earlier_inbox_id);
   if (!name_result) {
     finish_transfer(key, {.state = FileState::kFailed, .error = name_result.error().message});
   } else {
@@ -131,6 +133,7 @@ void FileSender::handle_reply(const FileReply& reply, TimePoint now) {
   request_bytes_ -= request.size;
   window_.record_reply(request.size, reply.window_bytes, now);
   silence_start_time_ = now;
+  if (reply.inbox_id != kNoInbox) inbox_id_ = reply.inbox_id;
   for (std::size_t index = 0; index < reply.results.size(); ++index) {
     if (index < request.ledger_records.size()) {
       handle_ledger_result(request.ledger_records[index], reply.results[index], now);
@@ -185,6 +188,9 @@ void FileSender::handle_result(const SentRecord& record, const RecordResult& res
   if (result.status <= RecordStatus::kComplete) {
     progress_.transferred_bytes += record.end_offset - record.offset;
   }
+  const bool follows_completion = record.type == RecordType::kQuery || record.end_offset == size;
+  const bool is_absent = result.status == RecordStatus::kPartial || result.status == RecordStatus::kRefused;
+  if (follows_completion && is_absent && transfer->inbox_id == inbox_id_) set_inbox_id(*transfer, kNoInbox);
   switch (result.status) {
     case RecordStatus::kPartial:
       if (result.offset > size) return fail_transfer(record.key, FileError("the receiver's offset exceeds the size"));
@@ -348,11 +354,17 @@ void FileSender::append_data_record(TransferKey key, std::uint64_t max_size, Byt
                     file.is_moved,
                     transfer.next_offset,
                     data};
-  record.is_possible_repeat = file.is_possible_repeat;
   if (!file.is_directory) transfer.reader.read_bytes(record.offset, data);
   if (record.is_last()) {
     record.hash = transfer.reader.get_hash().value_or(FileHash{});
     get_data_queue(key).erase(key);
+  }
+  if (record.is_last() && !file.is_directory) {
+    if (options_.prepare_completion) options_.prepare_completion(inbox_id_);
+    set_inbox_id(transfer, merge_inbox_ids(transfer.inbox_id, inbox_id_));
+    record.inbox_id = inbox_id_;
+    record.is_possible_repeat = file.is_possible_repeat || transfer.inbox_id == kSeveralInboxes;
+    record.is_offered_again = file.earlier_transfer.has_value();
   }
   append_record(body, record);
   transfer.next_offset += data.size();
@@ -387,6 +399,12 @@ std::set<FileSender::TransferKey>& FileSender::get_data_queue(TransferKey key) {
   return data_keys_[transfers_.at(key).reader.get_file().version.size > kMaxRequestBytes ? 1 : 0];
 }
 
+void FileSender::set_inbox_id(Transfer& transfer, InboxId id) {
+  unconfirmed_count_ -= transfer.inbox_id == kNoInbox ? 0 : 1;
+  transfer.inbox_id = id;
+  unconfirmed_count_ += transfer.inbox_id == kNoInbox ? 0 : 1;
+}
+
 void FileSender::set_done_bytes(Transfer& transfer, std::uint64_t size) {
   progress_.done_bytes += size - std::exchange(transfer.done_bytes, size);
 }
@@ -395,6 +413,8 @@ void FileSender::finish_transfer(TransferKey key, FileOutcome outcome) {
   Transfer& transfer = transfers_.at(key);
   outcome.file = transfer.reader.get_file();
   outcome.ids = transfer.ids;
+  outcome.may_have_arrived = transfer.inbox_id != kNoInbox;
+  set_inbox_id(transfer, kNoInbox);
   set_deferral_reason(transfer, "");
   set_done_bytes(transfer, outcome.file.version.size);
   dequeue_transfer(key);

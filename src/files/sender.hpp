@@ -28,6 +28,7 @@ struct FileOutcome {
   FileContentState content;   // If delivered: the source's after the confirmation, which is the receiver's.
   std::string received_name;  // The text of a NameChange.
   std::string error;
+  bool may_have_arrived = false;  // If it has failed.
 
   [[nodiscard]] bool is_delivered() const { return state <= FileState::kAlreadyDelivered; }
 };
@@ -47,6 +48,8 @@ struct FileSenderOptions {
   std::function<void(const FileIds&, const LedgerPosition&)> report_release;
   // Likewise. The count is missing if the receiver cannot read its ledger.
   std::function<void(const FileId& run_id, std::optional<std::uint64_t> release_count)> report_release_count;
+  // Likewise. If set, it precedes each record that can complete a file at that inbox.
+  std::function<void(InboxId)> prepare_completion;
   std::uint64_t id_salt = 0;  // Files with different salts are different files to the receiver.
   std::stop_token stop_token;
 };
@@ -81,6 +84,8 @@ class FileSender {
   // Visits the files that the receiver has deferred, with the reason, until `visitor` returns false.
   void visit_deferred_files(const std::function<bool(const OutgoingFile&, const std::string&)>& visitor) const;
   [[nodiscard]] std::size_t get_deferred_count() const { return deferred_count_; }
+  // Whether an unfinished file may have arrived.
+  [[nodiscard]] bool has_unconfirmed_files() const { return unconfirmed_count_ > 0; }
   [[nodiscard]] const SendProgress& get_progress() const { return progress_; }
 
  private:
@@ -94,6 +99,7 @@ class FileSender {
     std::uint64_t done_bytes = 0;
     std::uint64_t generation = 0;  // Results for records of an earlier generation are ignored.
     unsigned mismatch_count = 0;
+    InboxId inbox_id = kNoInbox;  // Where the file may have arrived.
   };
 
   struct SentRecord {
@@ -142,6 +148,7 @@ class FileSender {
   void queue_query(TransferKey key);
   void queue_data(TransferKey key, std::uint64_t offset);
 
+  void set_inbox_id(Transfer& transfer, InboxId id);
   void set_done_bytes(Transfer& transfer, std::uint64_t size);
   void finish_transfer(TransferKey key, FileOutcome outcome);
   void fail_transfer(TransferKey key, const FileError& error);
@@ -157,7 +164,9 @@ class FileSender {
   // Small and large files. The queues take turns, so a small file does not wait behind a large one.
   std::array<std::set<TransferKey>, 2> data_keys_;
   std::set<TransferKey> deferred_keys_;
-  std::size_t deferred_count_ = 0;  // Of the transfers with a deferral_reason.
+  std::size_t deferred_count_ = 0;     // Of the transfers with a deferral_reason.
+  InboxId inbox_id_ = kNoInbox;        // From the last reply that had one.
+  std::size_t unconfirmed_count_ = 0;  // Of the transfers with an inbox_id.
   std::vector<FileId> discarded_ids_;
   std::vector<LedgerRecord> ledger_records_;
   std::vector<LedgerRecord> deferred_releases_;

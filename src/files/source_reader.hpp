@@ -16,11 +16,12 @@ struct OutgoingFile {
   std::string name;  // At the receiver.
   FileVersion version;
   std::uint64_t hole_size = 0;
-  std::int64_t birth_time_ns = 0;   // Only of a moved file.
-  bool is_directory = false;        // An empty one, with size 0.
-  bool is_moved = false;            // It is deleted once it has arrived.
-  bool was_possibly_sent = false;   // Only of a moved file: the outbox of an earlier version may have sent it.
-  bool is_possible_repeat = false;  // Only of a moved file.
+  std::int64_t birth_time_ns = 0;  // Only of a moved file.
+  bool is_directory = false;       // An empty one, with size 0.
+  bool is_moved = false;           // It is deleted once it has arrived.
+  bool was_possibly_sent = false;  // Only of a moved file: the outbox of an earlier version may have sent it.
+  bool is_possible_repeat = false;
+  InboxId earlier_inbox_id = kNoInbox;              // That inbox may have it, so it is a possible repeat at any other.
   std::optional<EarlierTransfer> earlier_transfer;  // If set, it gives the id, and other contents count as changed.
   std::optional<Bytes> snapshot;                    // If set, the contents, and the file is not opened.
 

@@ -33,7 +33,8 @@ class FakeTransport final : public FileTransport {
                             [](const FileRecord& record) { return record.type == RecordType::kQuery; })) {
       ++query_request_count;
     }
-    const FileReply reply{request.id, peer_window_bytes, receiver.apply_records("drone", request.records, now)};
+    const FileReply reply{request.id, peer_window_bytes, receiver.apply_records("drone", request.records, now),
+                          receiver.get_inbox_id()};
     replies.push_back(pack_body(encode_reply(reply)));
     requests.pop_front();
   }

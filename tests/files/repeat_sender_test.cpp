@@ -169,7 +169,7 @@ TEST_F(RepeatSenderTest, LostFileIsNeitherEvictedNorExpiredAlsoAfterARestart) {
   EXPECT_TRUE(run_until([&] { return !fs::exists(keep_directory); }));
 }
 
-TEST_F(RepeatSenderTest, RefusedFileReturnsToTheOutbox) {
+TEST_F(RepeatSenderTest, RefusedFileReturnsToTheOutboxAndKeepsItsMark) {
   send_file("logs/a", "first");
   send_file("b", "second");
   wipe_receiver();
@@ -177,8 +177,47 @@ TEST_F(RepeatSenderTest, RefusedFileReturnsToTheOutbox) {
   fs::create_symlink("missing", received / "logs");
   run_for(10s);
   EXPECT_EQ(read_tree(received), (FileContents{{"b", "second"}}));
-  EXPECT_EQ(read_tree(source), (FileContents{{"logs/a", "first"}}));
+  EXPECT_EQ(read_tree(source / "logs"), (FileContents{{"a", "first"}}));
   EXPECT_EQ(refresh_status().file_count, 1U);
+
+  restart_sender();
+  fs::rename(source / "logs/a", source / "renamed");
+  write_test_file(source / "new", "third");
+  ASSERT_TRUE(drain_outbox());
+  EXPECT_TRUE(is_marked("renamed"));
+  EXPECT_FALSE(is_marked("new"));
+}
+
+// The application can take a file before the sender has the confirmation.
+TEST_F(RepeatSenderTest, UnconfirmedFileIsMarkedAfterAWipe) {
+  context.keep_duration = {};
+  for (const bool is_restarted : {false, true}) {
+    write_test_file(source / "a", "first");
+    ASSERT_TRUE(run_until([&] { return fs::exists(received / "a"); }));
+    transport->replies.clear();
+    wipe_receiver();
+    if (is_restarted) restart_sender();
+    ASSERT_TRUE(drain_outbox());
+    EXPECT_TRUE(is_marked("a")) << is_restarted;
+    send_file("b", "second");
+    EXPECT_FALSE(is_marked("b"));
+    consume_files();
+  }
+}
+
+TEST_F(RepeatSenderTest, LostRequestMarksNothingAfterRestarts) {
+  for (const bool is_restarted : {false, true}) {
+    write_test_file(source / "a", "first");
+    const std::uint64_t query_count = transport->query_request_count;
+    ASSERT_TRUE(run_until([&] { return transport->query_request_count > query_count; }));
+    advance_sender();
+    ASSERT_EQ(transport->requests.size(), 1U);
+    restart_receiver();
+    if (is_restarted) restart_sender();
+    ASSERT_TRUE(drain_outbox());
+    EXPECT_FALSE(is_marked("a")) << is_restarted;
+    EXPECT_EQ(consume_files(), (FileContents{{"a", "first"}}));
+  }
 }
 
 TEST_F(RepeatSenderTest, OffersALinkOnlyWithTheContentsThatWereSent) {
@@ -237,6 +276,26 @@ TEST_P(RandomDiskLossTest, InboxEndsWithEveryFile) {
   const std::multiset<std::string> contents = read_received_contents();
   EXPECT_TRUE(std::set(contents.begin(), contents.end()) == expected_contents);
   EXPECT_EQ(read_kept_files().size(), expected_contents.size());
+}
+
+// An application takes each file as soon as it appears.
+TEST_P(RandomDiskLossTest, EachRepeatIsMarked) {
+  SeededRandom random(GetParam());
+  std::set<std::string> unmarked_names;
+  for (int step = 0; step < 200; ++step) {
+    const std::uint64_t number = random.draw_integer() % 100;
+    if (number < 30) write_test_file(source / std::to_string(step), make_random_text(number == 0 ? 200'000 : number));
+    if (number >= 30 && number < 36) restart_sender();
+    if (number >= 36 && number < 42) restart_receiver();
+    if (number >= 42 && number < 48) wipe_receiver();
+    if (number >= 48 && number < 68) transport->replies.clear();
+    run_step();
+    for (const auto& [name, content] : read_tree(received)) {
+      EXPECT_TRUE(is_marked(name) || unmarked_names.insert(name).second) << name;
+    }
+    consume_files();
+  }
+  EXPECT_FALSE(unmarked_names.empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomDiskLossTest, testing::Range<std::uint64_t>(1, 7));
