@@ -19,6 +19,15 @@ message is stored when it expires. Computed from the bounds, it would clear with
 **Gaps.** An image of a disk equals a reboot, so the mark must follow every reboot of the sender, clean ones too. It is on one message of each stream, at the position where the loss would be. Trusting a clean stop was rejected,
 because most images are taken after one. Setting `Kestrel-Gap` was rejected, because programs act on it as a loss. A restart of the daemon has the commit counter as proof, and marks nothing.
 
+A header after every reboot is noise, so narrower rules were examined again. None is sound:
+
+| Evidence | The history that it misses |
+| --- | --- |
+| The record of a clean stop | The image is taken after that stop, and has the record. `GapIsUnverifiedOnceAfterARebootOrARestoredImage` runs both histories. |
+| The receiver has seen no boot that the store lacks | The lost boot was out of range, which is when messages stay in the store. |
+| The peer's clock shows a short downtime | It bounds the lost run's length, and not its posts. Vehicles are also off for whole nights. |
+| A boot counter outside the disk, as in a TPM or in UEFI's monotonic count | Probably none, on hardware that has one. No such hardware was available, so it was not built. |
+
 **New pairs.** Two wiped nodes equal a new pair, so a warning would be on every first contact and mean nothing. `Kestrel-Stream-Start` is a fact instead, which is true in both histories. The reader has the one memory that
 differs, and knows that it has read this stream before. The sender's store id on every message was the alternative. It does not cover a stream that a restored image lacks.
 

@@ -1,4 +1,4 @@
-# A repeated file arrived without its mark (WRONG121, WRONG122)
+# A repeated file arrived without its mark (WRONG121, WRONG122, WRONG130)
 
 **Found by** an independent tester (a model), who looked for each way from a kept or staged file back into the outbox. A file there is a new one to the daemon, so the receiver gets no `user.kestrel.possible_repeat`.
 
@@ -9,7 +9,7 @@ Such a file is now kept whatever the budget and `keep_sent_s`, until the peer ha
 disk was too full for a manifest. An empty file in the peer's directory now holds the mark. Its name has the file's size and modification time, so it follows a rename, and it is deleted when the directory has no file left.
 An extended attribute on the source would not work on another user's file, which is the usual one under the systemd unit. Leaving a refused file in its segment would need a command that discards it.
 
-**The unconfirmed file.** The application takes a file, and the receiver is wiped before the sender has the confirmation. The sender's next query found nothing, and the file arrived again unmarked. This was a suspicion until
+**WRONG130.** The application takes a file, and the receiver is wiped before the sender has the confirmation. The sender's next query found nothing, and the file arrived again unmarked. This was a suspicion until
 `UnconfirmedFileIsMarkedAfterAWipe` showed it.
 
 | Option | Result |

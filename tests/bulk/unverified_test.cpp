@@ -146,10 +146,13 @@ TEST_F(BulkUnverifiedTest, AgeOfAPostBetweenTwoRebootsIsUnverifiedOnlyIfTheirSum
   }
 }
 
-TEST_F(BulkUnverifiedTest, GapIsUnverifiedOnceAfterAPowerLossOrARestoredImage) {
-  for (const bool is_restored : {false, true}) {
+// An image keeps the record of a clean stop, so that record proves nothing.
+TEST_F(BulkUnverifiedTest, GapIsUnverifiedOnceAfterARebootOrARestoredImage) {
+  for (const auto& [is_restored, is_clean] : {std::pair(false, false), {true, false}, {false, true}, {true, true}}) {
     const MessageId held_id = post_during_outage();
+    if (is_clean) network_.stop_node(0);
     const MemoryVolume::Image image = get_volume(0).take_image();
+    if (is_clean && is_restored) reboot_node(0);
     if (is_restored) post_message(20);
     network_.cut_power(0);
     get_volume(0).restore_image(image);
