@@ -48,7 +48,8 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [tree.md](tree.md) | Can one tree carry the routes, groups and time of 1,000 moving nodes? |
 | [extensible-protocol.md](extensible-protocol.md) | How can a fleet be upgraded one node at a time? |
 | [peers-on-demand.md](peers-on-demand.md) | Which connections does a node of a large fleet hold? |
-| [certificates.md](certificates.md) | How should a vehicle join, and be revoked, from one node? Not yet built. |
+| [admission.md](admission.md) | How does a node with only a certificate find and admit its peers? |
+| [certificates.md](certificates.md) | How should a vehicle join, and be revoked, from one node? |
 | [long-routes.md](long-routes.md) | How are routes of up to eight hops found, and what do they cost? Not yet in the daemon. |
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How does a group packet reach every member? |

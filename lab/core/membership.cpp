@@ -1,7 +1,10 @@
 #include "lab/membership.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
+
+#include "lab/credentials.hpp"
 
 namespace kestrel::lab {
 
@@ -20,6 +23,7 @@ void Membership::add_nodes(const NodeList& nodes, LabTime now) {
       if (std::ranges::binary_search(stream.destinations, node)) join.inbound_time = kEndOfTime;
     }
   }
+  if (topology_.scenario.uses_certificates) return;
   for (const NodeIndex node : added_nodes) testbed_.set_unlisted_nodes(node, unlisted_nodes_);
   edit_peers(added_nodes);
 }
@@ -30,7 +34,20 @@ void Membership::revoke_nodes(const NodeList& nodes, LabTime now) {
     const auto position = std::ranges::lower_bound(unlisted_nodes_, node);
     if (position == unlisted_nodes_.end() || *position != node) unlisted_nodes_.insert(position, node);
   }
+  if (topology_.scenario.uses_certificates) return apply_policy();
   edit_peers(nodes);
+}
+
+void Membership::apply_policy() {
+  NodeList revoked_nodes;
+  for (const auto& [node, time] : revocation_times_) revoked_nodes.push_back(node);
+  const auto nodes = std::views::iota(NodeIndex{0}, static_cast<NodeIndex>(topology_.nodes.size()));
+  const NodeIndex first_node = std::ranges::min(nodes, {}, [&](NodeIndex node) {
+    return std::pair(std::ranges::binary_search(unlisted_nodes_, node),
+                     topology_.scenario.nodes[node].role != Role::kPost);
+  });
+  testbed_.apply_policy(first_node, make_policy(topology_, revoked_nodes));
+  max_edit_count_ = 1;
 }
 
 // A revoked node keeps its configuration, as a stolen vehicle does.

@@ -1,6 +1,7 @@
 // Applies `join` and `revoke` events, and measures how long each takes to show in the real-time traffic.
 //
-// The daemons know only configured peers, so each event edits and reloads every peer of its nodes.
+// With configured peers, each event edits and reloads every peer of its nodes. With certificates, a join edits nothing,
+// and a revocation gives a policy to the first post that is not revoked, or else to the first such node.
 #pragma once
 
 #include "lab/report.hpp"
@@ -26,6 +27,7 @@ class Membership {
     LabTime inbound_time;
   };
 
+  void apply_policy();
   void edit_peers(const NodeList& changed_nodes);
 
   const Topology& topology_;

@@ -20,7 +20,8 @@ enum class SeedDomain : std::uint8_t {
   kTrace,
   kTraceModel,
   kIncident,
-  kMotion
+  kMotion,
+  kAuthority
 };
 
 // SplitMix64. Not secure.

@@ -39,6 +39,7 @@ struct NodeSpec {
   double max_drift_ppm = 100;
   Duration max_wall_clock_error = 3h;
   bool relays_traffic = true;
+  Role role = Role::kCrew;  // Of its certificate.
   std::optional<Area> area;
   double speed_m_s = 0;
 };
@@ -249,6 +250,7 @@ struct Scenario {
   Duration settle = 3s;
   Duration warmup = 2s;
   bool controls_congestion = true;
+  bool uses_certificates = false;  // The nodes have no configured peer.
   std::optional<Duration> clock_error;
   bool excuses_long_round_trips = false;
   std::array<ClassSettings, kClassCount> classes = EngineSettings().classes;

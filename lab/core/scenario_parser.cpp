@@ -1,5 +1,6 @@
 #include "lab/scenario_parser.hpp"
 
+#include <fmt/format.h>
 #include <algorithm>
 #include <cmath>
 #include <filesystem>
@@ -154,6 +155,10 @@ void read_group(TableReader& table, Scenario& scenario) {
   if (table.has_key("drift_ppm")) node.max_drift_ppm = node.min_drift_ppm;
   node.max_wall_clock_error = read_seconds(table, "max_wall_clock_error_s", node.max_wall_clock_error);
   node.relays_traffic = table.read_flag("relay", true);
+  const std::optional<Role> role =
+      parse_role(table.read_text("role", std::string(get_role_name(parse_role(name).value_or(node.role)))));
+  if (!role) table.throw_error("role", fmt::format("expected one of {}", fmt::join(kRoleNames, ", ")));
+  node.role = *role;
   table.allow_key("area");
   if (table.has_key("area")) {
     node.area = read_area(table.read_table("area"));
@@ -550,6 +555,7 @@ Scenario read_scenario(TableReader root, const std::string& file_name) {
   scenario.settle = read_seconds(root, "settle_s", scenario.settle);
   scenario.warmup = read_seconds(root, "warmup_s", scenario.warmup);
   scenario.controls_congestion = root.read_flag("congestion_control", true);
+  scenario.uses_certificates = root.read_flag("certificates");
   if (const Duration error = read_seconds(root, "clock_error_s", 0s); error > 0s) scenario.clock_error = error;
   scenario.excuses_long_round_trips = root.read_flag("excuse_long_round_trips");
   read_classes(root.read_table("class"), scenario);

@@ -25,6 +25,8 @@ class Testbed : public NetworkOutput {
   // Changes which of its peers the configuration of `node` leaves out, and reloads it. At first they are
   // Scenario::joining_nodes.
   virtual void set_unlisted_nodes(NodeIndex node, const NodeList& unlisted_nodes) = 0;
+  // Gives a signed policy to the daemon of `node`, now or when it next runs.
+  virtual void apply_policy(NodeIndex /*node*/, ByteView /*policy*/) {}
 
   // Answered by Experiment::handle_udp_send, in order and before the payload can arrive.
   virtual void send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) = 0;

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "crypto/keys.hpp"
+#include "lab/credentials.hpp"
 #include "lab/ipv4.hpp"
 #include "lab/node_set.hpp"
 #include "lab/random.hpp"
@@ -165,6 +166,19 @@ PeerSettings make_peer_settings(const Topology& topology, NodeIndex node, NodeIn
   return settings;
 }
 
+std::vector<Endpoint> list_post_endpoints(const Scenario& scenario, MediumIndex index, NodeIndex node) {
+  const MediumSpec& medium = scenario.media[index];
+  std::vector<Endpoint> endpoints;
+  if (medium.type == MediumType::kSerial || medium.has_broadcast) return endpoints;
+  for (const NodeIndex member : medium.members) {
+    if (member != node && scenario.nodes[member].role == Role::kPost &&
+        !std::ranges::binary_search(medium.nat_nodes, member)) {
+      endpoints.push_back({get_link_address(index, member), kLinkPort});
+    }
+  }
+  return endpoints;
+}
+
 // A flow's streams have consecutive ports, so one rule covers them.
 std::vector<Rule> make_rules(const Topology& topology) {
   std::vector<Rule> rules;
@@ -191,6 +205,12 @@ IpAddress get_broadcast_address(MediumIndex medium) { return make_address(10, kF
 
 IpAddress get_public_address(MediumIndex medium, NodeIndex node, std::uint32_t rebind_count) {
   return make_address(10, kFirstMediumSubnet + medium, (1 + rebind_count % 14) << kNodeBits | (node + 1));
+}
+
+IpAddress get_ipv6_address(const NodePlan& node) {
+  IpAddress address{.bytes = {0xfd, 0x99}, .is_ipv6 = true};
+  std::ranges::copy(node.overlay_address.get_bytes(), address.bytes.end() - 4);
+  return address;
 }
 
 NodeIndex get_address_owner(const IpAddress& address) {
@@ -223,6 +243,9 @@ Topology build_topology(Scenario scenario) {
   }
   for (std::size_t index = 0; index < topology.scenario.flows.size(); ++index) add_streams(topology, index);
   assign_peers(topology);
+  for (NodeIndex node = 0; node < topology.nodes.size() && topology.scenario.uses_certificates; ++node) {
+    topology.nodes[node].certificate = make_certificate(topology, node);
+  }
   return topology;
 }
 
@@ -248,9 +271,15 @@ EngineSettings make_engine_settings(const Topology& topology, NodeIndex node, co
       settings.links.back().broadcast_endpoint = {get_broadcast_address(link.medium), kLinkPort};
       settings.links.back().subnets = {{make_address(10, kFirstMediumSubnet + link.medium, 0), 16}};
     }
+    if (plan.certificate) settings.links.back().post_endpoints = list_post_endpoints(scenario, link.medium, node);
+  }
+  if (plan.certificate) {
+    settings.role = plan.certificate->member.role;
+    settings.certificate = plan.certificate;
+    settings.trust_store = std::make_shared<const TrustStore>(std::vector{make_authority(scenario)});
   }
   for (const NodeIndex peer : plan.peers) {
-    if (std::ranges::binary_search(unlisted_nodes, peer)) continue;
+    if (plan.certificate || std::ranges::binary_search(unlisted_nodes, peer)) continue;
     settings.peers.push_back(make_peer_settings(topology, node, peer));
   }
   for (const IpAddress& group : plan.multicast_groups) settings.groups.push_back({group});

@@ -23,6 +23,7 @@ struct NodePlan {
   IpAddress overlay_address;
   Key private_key{};
   Key public_key{};
+  std::optional<Certificate> certificate;
   std::vector<LinkPlan> links;
   NodeList peers;
   std::vector<IpAddress> anycast_addresses;  // Further addresses of this host, which other nodes serve too.
@@ -66,9 +67,13 @@ IpAddress get_public_address(MediumIndex medium, NodeIndex node, std::uint32_t r
 // The inverse of get_link_address and get_public_address. The result may exceed the number of nodes.
 NodeIndex get_address_owner(const IpAddress& address);
 
+// Each node also has an IPv6 overlay address: fd99::/64, ending in the bytes of its IPv4 address.
+IpAddress get_ipv6_address(const NodePlan& node);
+
 Topology build_topology(Scenario scenario);
 
-// The rules put each stream in its class by destination port. `unlisted_nodes` are left out of the peers.
+// The rules put each stream in its class by destination port. `unlisted_nodes` are left out of the peers. A node
+// with a certificate has no peer, and knows the posts' endpoints on the media that carry no broadcast.
 EngineSettings make_engine_settings(const Topology& topology, NodeIndex node, const NodeList& unlisted_nodes = {});
 
 // The reading of the node's monotonic clock when its daemon starts for the time numbered `start_count`.

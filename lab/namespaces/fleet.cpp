@@ -291,6 +291,12 @@ void Fleet::set_unlisted_nodes(NodeIndex node, const NodeList& unlisted_nodes) {
   hosts_[node]->reload_daemon();
 }
 
+void Fleet::apply_policy(NodeIndex node, ByteView policy) {
+  if (has_stopped_) return;
+  write_policy_file(hosts_[node]->get_paths(), policy);
+  hosts_[node]->reload_daemon();
+}
+
 // The send is reported before it happens, so that no arrival can overtake the report.
 void Fleet::send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) {
   IoWorker& worker = *node_workers_[stream.source];

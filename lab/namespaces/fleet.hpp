@@ -61,6 +61,7 @@ class Fleet final : private Testbed, private HostObserver {
   void set_port_stalled(NodeIndex node, LinkIndex link, bool is_stalled) override;
   void apply_host_event(NodeIndex node, const EventSpec& event) override;
   void set_unlisted_nodes(NodeIndex node, const NodeList& unlisted_nodes) override;
+  void apply_policy(NodeIndex node, ByteView policy) override;
   void send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) override;
   void request_usable_video_rate(const Stream& stream) override;
   void submit_bulk_message(const Stream& stream, const std::string& idempotency_key, Bytes body) override;

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "crypto/keys.hpp"
+#include "identity/armor.hpp"
 #include "lab/command_line.hpp"
 #include "namespaces/system.hpp"
 
@@ -31,6 +32,7 @@ toml::table make_link_table(const LinkSettings& link, const NodePlan& node, Link
   if (link.is_metered) table.insert("metered", true);
   if (link.is_multipoint) table.insert("multipoint", true);
   if (link.broadcast_endpoint) table.insert("broadcast", format_endpoint(*link.broadcast_endpoint));
+  insert_list(table, "posts", link.post_endpoints, format_endpoint);
   if (link.type == LinkType::kSerial) {
     table.insert("device", paths.get_serial_device(index).native());
     table.insert("baud", kBaud);
@@ -85,18 +87,28 @@ toml::table make_classes_table(const EngineSettings& settings) {
   return classes;
 }
 
+void add_identity_files(const EngineSettings& settings, const NodePaths& paths, toml::table& node_table) {
+  const std::filesystem::path certificate_file = paths.directory / "node.crt";
+  const std::filesystem::path authority_file = paths.directory / "ca.crt";
+  const Key& authority_key = settings.trust_store->get_authorities().front().public_key;
+  get_or_throw(write_text_file(certificate_file, encode_armor(kCertificateLabel, settings.certificate->bytes)));
+  get_or_throw(write_text_file(authority_file, fmt::format("public_key = \"{}\"\n", encode_key(authority_key))));
+  get_or_throw(write_text_file(paths.get_policy_file(), ""));
+  node_table.insert("certificate_file", certificate_file.native());
+  node_table.insert("authority_files", toml::array{authority_file.native()});
+  node_table.insert("policy_file", paths.get_policy_file().native());
+}
+
 }  // namespace
+
+void write_policy_file(const NodePaths& paths, ByteView policy) {
+  get_or_throw(write_text_file(paths.get_policy_file(), encode_armor(kPolicyLabel, policy)));
+}
 
 std::string get_interface_name(const NodePlan& node, LinkIndex link) {
   const std::string& name = node.links[link].name;
   const bool is_reserved = name == "lo" || name == "all" || name == "default" || name == kOverlayInterface;
   return name.size() < IFNAMSIZ && !is_reserved ? name : fmt::format("link.{}", link);
-}
-
-IpAddress get_ipv6_address(const NodePlan& node) {
-  IpAddress address{.bytes = {0xfd, 0x99}, .is_ipv6 = true};
-  std::ranges::copy(node.overlay_address.get_bytes(), address.bytes.end() - 4);
-  return address;
 }
 
 void write_node_config(const Topology& topology, NodeIndex node, const NodePaths& paths,
@@ -121,6 +133,7 @@ void write_node_config(const Topology& topology, NodeIndex node, const NodePaths
       {"state_directory", paths.get_state_directory().native()},
       {"control_socket", paths.get_control_socket().native()},
   };
+  if (settings.certificate) add_identity_files(settings, paths, node_table);
   if (dashboard) node_table.insert("dashboard", format_endpoint(*dashboard));
   if (!settings.relays_traffic) node_table.insert("relay", false);
   if (settings.clock_error) node_table.insert("clock_error_ms", *settings.clock_error / 1ms);

@@ -17,6 +17,7 @@ struct NodePaths {
   [[nodiscard]] std::filesystem::path get_config_file() const { return output_directory / "kestrel.toml"; }
   [[nodiscard]] std::filesystem::path get_log_file() const { return output_directory / "kestreld.log"; }
   [[nodiscard]] std::filesystem::path get_control_socket() const { return directory / "kestrel.sock"; }
+  [[nodiscard]] std::filesystem::path get_policy_file() const { return directory / "policy"; }
   [[nodiscard]] std::filesystem::path get_state_directory() const { return directory / "state"; }
   [[nodiscard]] std::filesystem::path get_serial_device(LinkIndex link) const {
     return directory / ("tty" + std::to_string(link));
@@ -26,11 +27,10 @@ struct NodePaths {
 // The link's own name if the kernel accepts it, and otherwise a numbered one.
 std::string get_interface_name(const NodePlan& node, LinkIndex link);
 
-// Each node also has an IPv6 overlay address: fd99::/64, ending in the bytes of its IPv4 address.
-IpAddress get_ipv6_address(const NodePlan& node);
+void write_policy_file(const NodePaths& paths, ByteView policy);
 
-// Writes the private key and the configuration file, which ends with `extra_config`. The peers leave out
-// `unlisted_nodes`.
+// Writes the private key, any certificate, and the configuration file, which ends with `extra_config`. The peers leave
+// out `unlisted_nodes`.
 void write_node_config(const Topology& topology, NodeIndex node, const NodePaths& paths,
                        const std::optional<Endpoint>& dashboard, std::string_view extra_config,
                        const NodeList& unlisted_nodes);

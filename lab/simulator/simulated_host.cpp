@@ -45,14 +45,17 @@ void SimulatedHost::start_daemon(bool wipes_state) {
   if (wipes_state) {
     volume_.restore_snapshot({});
     saved_endpoints_.clear();
+    saved_peers_ = {};
+    saved_policies_.clear();
+    policy_standing_ = PolicyStanding::kUnknown;
   }
   backlog_report_time_ = read_clock();
   start_bulk_core();
-  const EngineSettings settings = make_engine_settings(topology_, node_, unlisted_nodes_);
-  engine_ = std::make_unique<Engine>(settings, static_cast<EngineOutput&>(*this), &bulk_core_->get_channel_handler(),
-                                     random_, read_clock());
+  engine_ = std::make_unique<Engine>(make_settings(), static_cast<EngineOutput&>(*this),
+                                     &bulk_core_->get_channel_handler(), random_, read_clock());
   is_reload_due_ = false;
-  update_bulk_settings(settings);
+  engine_->apply_registry_change(saved_peers_, read_clock());
+  publish_peers();
   for (LinkIndex link = 0; link < links_.size(); ++link) {
     links_[link].id = *engine_->find_link(plan_.links[link].name);
     link_indexes_[links_[link].id] = link;
@@ -65,10 +68,30 @@ void SimulatedHost::start_daemon(bool wipes_state) {
   timer_.set_expiry(queue_.get_time());
 }
 
-void SimulatedHost::update_bulk_settings(const EngineSettings& settings) {
+EngineSettings SimulatedHost::make_settings() const {
+  EngineSettings settings = make_engine_settings(topology_, node_, unlisted_nodes_);
+  settings.policy_standing = policy_standing_;
+  if (saved_policies_.empty()) return settings;
+  TrustStore trust_store = *settings.trust_store;
+  for (const Bytes& policy : saved_policies_) KESTREL_CHECK(trust_store.add_policy(policy));
+  settings.trust_store = std::make_shared<const TrustStore>(std::move(trust_store));
+  return settings;
+}
+
+void SimulatedHost::apply_policy(ByteView policy) {
+  if (std::ranges::count(saved_policies_, copy_bytes(policy)) > 0) return;
+  saved_policies_.push_back(copy_bytes(policy));
+  is_reload_due_ = true;
+  timer_.set_expiry(queue_.get_time());
+}
+
+void SimulatedHost::publish_peers() {
   std::vector<BulkPeer> peers;
-  peers.reserve(settings.peers.size());
-  for (const PeerSettings& peer : settings.peers) peers.push_back({*engine_->find_peer(peer.name), peer.name});
+  saved_peers_ = {};
+  for (const PeerEntry& peer : engine_->list_peer_entries()) {
+    peers.push_back({peer.id, peer.name});
+    if (peer.certificate) saved_peers_.additions.push_back(peer.certificate);
+  }
   const NodeSpec& spec = topology_.scenario.nodes[node_];
   bulk_core_->update_settings({spec.bulk_max_bytes, spec.bulk_lifetime}, peers, read_clock());
 }
@@ -81,9 +104,8 @@ void SimulatedHost::set_unlisted_nodes(const NodeList& unlisted_nodes) {
 
 void SimulatedHost::reload_settings() {
   is_reload_due_ = false;
-  const EngineSettings settings = make_engine_settings(topology_, node_, unlisted_nodes_);
-  engine_->update_settings(settings, read_clock());
-  update_bulk_settings(settings);
+  engine_->update_settings(make_settings(), read_clock());
+  publish_peers();
   timer_.set_expiry(queue_.get_time());
 }
 
@@ -93,6 +115,7 @@ void SimulatedHost::kill_daemon() {
   is_paused_ = false;
   tun_packets_.clear();
   readable_channels_.clear();
+  registry_changes_.clear();
   for (Link& link : links_) link.input = {};
 }
 
@@ -191,6 +214,11 @@ void SimulatedHost::process_timeouts() {
   if (!is_running()) return;
   const TimePoint now = read_clock();
   ++wakeup_count_;
+  if (is_reload_due_) reload_settings();
+  for (const RegistryChange& change : std::exchange(registry_changes_, {})) {
+    engine_->apply_registry_change(change, now);
+    publish_peers();
+  }
   if (bulk_core_->get_next_timeout() <= now) bulk_core_->process_timeouts(now);
   for (const PeerId peer : readable_channels_) engine_->notify_channel_readable(peer, now);
   readable_channels_.clear();
@@ -201,7 +229,8 @@ void SimulatedHost::process_timeouts() {
     saved_endpoints_ = engine_->list_learned_endpoints();
   }
   const TimePoint next_timeout = std::min(engine_->get_next_timeout(), bulk_core_->get_next_timeout());
-  timer_.set_expiry(next_timeout <= now ? queue_.get_time() + kMinSleep : clock_.to_lab_time(next_timeout));
+  const bool is_due = next_timeout <= now || is_reload_due_ || !registry_changes_.empty();
+  timer_.set_expiry(is_due ? queue_.get_time() + kMinSleep : clock_.to_lab_time(next_timeout));
 }
 
 void SimulatedHost::send_datagram(LinkId link, const Endpoint& destination, ByteView datagram,

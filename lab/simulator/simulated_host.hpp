@@ -37,6 +37,8 @@ class SimulatedHost final : private EngineOutput {
   void resume_daemon();
   // Changes which peers the configuration leaves out. A stopped daemon reads it when it starts or resumes.
   void set_unlisted_nodes(const NodeList& unlisted_nodes);
+  // The daemon stores it now, and reads it when it next runs.
+  void apply_policy(ByteView policy);
   void step_wall_clock(Duration step) { wall_clock_error_ += step; }
 
   // An application sends an IP packet through the TUN device.
@@ -79,10 +81,14 @@ class SimulatedHost final : private EngineOutput {
   void deliver_packet(ByteView packet, TimePoint expiry_time) override;
   std::optional<Duration> read_wall_clock_offset() override;
   void log_event(std::string_view message) override { output_.log_event(node_, message); }
+  void handle_policy(ByteView policy, std::string_view /*peer_name*/) override { apply_policy(policy); }
+  void handle_policy_confirmation() override { policy_standing_ = PolicyStanding::kStored; }
+  void post_registry_change(RegistryChange&& change) override { registry_changes_.push_back(std::move(change)); }
 
   void start_bulk_core();
   void keep_bulk_connections(TimePoint now);
-  void update_bulk_settings(const EngineSettings& settings);
+  [[nodiscard]] EngineSettings make_settings() const;
+  void publish_peers();
   void reload_settings();
   void report_link_state(LinkIndex link);
   void pass_link_bytes(LinkIndex link, ByteView bytes, TimePoint receive_time);
@@ -110,6 +116,10 @@ class SimulatedHost final : private EngineOutput {
   TimePoint backlog_report_time_;
   MemoryVolume volume_;
   std::vector<LearnedEndpoint> saved_endpoints_;
+  RegistryChange saved_peers_;
+  std::vector<Bytes> saved_policies_;
+  PolicyStanding policy_standing_ = PolicyStanding::kUnknown;
+  std::vector<RegistryChange> registry_changes_;
   TimePoint endpoint_save_time_;
   std::unique_ptr<BulkCore> bulk_core_;
   std::unique_ptr<Engine> engine_;

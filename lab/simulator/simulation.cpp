@@ -103,6 +103,8 @@ class Simulation final : private Testbed, private HostOutput {
     hosts_[node].set_unlisted_nodes(unlisted_nodes);
   }
 
+  void apply_policy(NodeIndex node, ByteView policy) override { hosts_[node].apply_policy(policy); }
+
   void send_udp_payload(const Stream& stream, ByteView payload, FramePosition position) override {
     experiment_.handle_udp_send(stream, payload, position, queue_.get_time());
     Bytes packet =

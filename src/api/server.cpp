@@ -26,10 +26,21 @@ std::size_t reserve_descriptors() {
   return std::min<std::size_t>(kMaxControlConnectionCount, limit.rlim_max / 3);
 }
 
+std::optional<std::string> find_peer_name(std::string_view target_text) {
+  constexpr std::array<std::string_view, 3> kPeerCollections = {"outbox", "inbox", "peers"};
+  const auto target = parse_target(target_text);
+  if (!target || target->segments.size() < 3 || std::ranges::count(kPeerCollections, target->segments[1]) == 0) {
+    return std::nullopt;
+  }
+  return target->segments[2];
+}
+
 class RoutingApiServer final : public ApiServer {
  public:
   RoutingApiServer(const ApiSettings& settings, NodeBackend& backend, FleetBackend& fleet, BulkService* bulk)
       : bulk_(bulk),
+        has_peer_(settings.has_peer),
+        look_up_peer_(settings.look_up_peer),
         http_server_(HttpServer::create(settings.temporary_directory)),
         node_routes_(backend, fleet, bulk, task_queue_),
         bulk_routes_(bulk, fleet.get_event_log(), task_queue_) {
@@ -49,8 +60,8 @@ class RoutingApiServer final : public ApiServer {
 
   Result<> start_serving(const ApiSettings& settings) {
     auto result = http_server_->listen_on_unix_socket(
-        settings.control_socket, {[this](const auto& exchange) { control_router_.route_request(exchange); },
-                                  kMaxMessageBytes, reserve_descriptors()});
+        settings.control_socket,
+        {[this](const auto& exchange) { route_control_request(exchange); }, kMaxMessageBytes, reserve_descriptors()});
     if (!result) return result;
     if (settings.dashboard) open_dashboard(*settings.dashboard);
     if (bulk_) {
@@ -82,6 +93,17 @@ class RoutingApiServer final : public ApiServer {
     task_queue_->post_delayed_task(kDashboardRetryDelay, [this, endpoint] { open_dashboard(endpoint); });
   }
 
+  // A node with a certificate knows only the peers that it has met.
+  void route_control_request(const std::shared_ptr<HttpExchange>& exchange) {
+    const std::optional<std::string> name = has_peer_ ? find_peer_name(exchange->get_request().target) : std::nullopt;
+    if (!name || has_peer_(*name)) return control_router_.route_request(exchange);
+    look_up_peer_(*name, [this, task_queue = task_queue_, waiting_exchange = std::weak_ptr(exchange)] {
+      task_queue->post_task([this, waiting_exchange] {
+        if (const auto locked = waiting_exchange.lock()) control_router_.route_request(locked);
+      });
+    });
+  }
+
   void route_dashboard_request(const std::shared_ptr<HttpExchange>& exchange) {
     if (is_local_host_header(find_header(exchange->get_request().headers, "Host").value_or(""))) {
       dashboard_router_.route_request(exchange);
@@ -91,6 +113,8 @@ class RoutingApiServer final : public ApiServer {
   }
 
   BulkService* bulk_;
+  decltype(ApiSettings::has_peer) has_peer_;
+  decltype(ApiSettings::look_up_peer) look_up_peer_;
   bool is_listening_to_inbox_ = false;
   bool has_dashboard_failed_ = false;
   std::unique_ptr<HttpServer> http_server_;

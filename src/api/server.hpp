@@ -71,6 +71,10 @@ struct ApiSettings {
   std::function<void(Router&, const std::shared_ptr<TaskQueue>&)> add_routes;
   // If set, returns further problems for the status. It must not block.
   std::function<std::vector<Problem>()> list_problems;
+  // If both are set, a request for a name that `has_peer` does not know waits until `look_up_peer` calls its argument,
+  // from any thread. Neither may block.
+  std::function<bool(const std::string& name)> has_peer;
+  std::function<void(const std::string& name, std::function<void()>)> look_up_peer;
 };
 
 // Its threads inherit the signal mask and the scheduling policy of the caller of start.

@@ -39,7 +39,12 @@ Result<std::string> find_pending_condition(ApiClient& client, const Json& status
       if (is_idle) connect_idle_peer(client, name);
     }
   }
-  if (!unknown_peers.empty()) return make_error("no peer is named {:?}", *unknown_peers.begin());
+  for (const std::string& name : unknown_peers) {
+    if (status.value("membership", Json()).is_null()) return make_error("no peer is named {:?}", name);
+    // A node with a certificate looks the name up.
+    disconnected_peers.push_back(name);
+    connect_idle_peer(client, name);
+  }
   if (!disconnected_peers.empty()) return "not connected: " + format_names(disconnected_peers);
   if (!options.waits_for_bulk) return "";
   if (!status.at("bulk").at("available")) return "the store is unavailable";

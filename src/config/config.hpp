@@ -62,11 +62,21 @@ struct DnsEndpoint {
   bool operator==(const DnsEndpoint&) const = default;
 };
 
+// An entry of a link's `posts` that is a DNS name. Config::engine.links[link_index].post_endpoints lacks it.
+struct DnsPost {
+  std::size_t link_index = 0;
+  std::string host;
+  std::uint16_t port = 0;
+
+  bool operator==(const DnsPost&) const = default;
+};
+
 // Every file path is absolute.
 struct Config {
   NodeConfig node;
   std::vector<LinkConfig> links;  // In the order of engine.links.
   std::vector<DnsEndpoint> dns_endpoints;
+  std::vector<DnsPost> dns_posts;
   EngineSettings engine;
   BulkSettings bulk;
   std::string digest;  // Of the file's text, the node's public key, and its certificate, authorities and policy_file.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr double kMinRateKbit = 0.1;
 constexpr double kMaxRateKbit = 100'000'000;
+constexpr std::size_t kMaxPostCount = 16;
 constexpr double kPayloadBitsPerBaud = 0.8;  // A start bit and a stop bit surround each byte.
 
 // What two links cannot share.
@@ -57,8 +58,25 @@ void read_udp_link(const TomlTable& table, LinkConfig& link, LinkSettings& setti
   }
 }
 
+// Applies to the last link.
+void read_posts(const TomlValue& value, Config& config) {
+  const std::vector<TomlValue> items = value.list_items();
+  if (items.size() > kMaxPostCount) {
+    return value.report_error("has {} endpoints; keep at most {}", items.size(), kMaxPostCount);
+  }
+  for (const TomlValue& item : items) {
+    const auto endpoint = read_remote_endpoint(item);
+    if (!endpoint) continue;
+    if (const auto* name = std::get_if<DnsEndpoint>(&*endpoint)) {
+      config.dns_posts.push_back({config.links.size() - 1, name->host, name->port});
+    } else {
+      config.engine.links.back().post_endpoints.push_back(std::get<Endpoint>(*endpoint));
+    }
+  }
+}
+
 void read_serial_link(const TomlTable& table, LinkConfig& link, LinkSettings& settings, LinkResources& resources) {
-  table.reject_keys({"interface", "port", "gateway", "broadcast", "dscp", "shared"},
+  table.reject_keys({"interface", "port", "gateway", "broadcast", "dscp", "shared", "posts"},
                     "applies only to a link with type = \"udp\"");
   const TomlValue device = table.require_value("device", "\"/dev/ttyUSB0\"");
   if (const auto path = device.get_path()) {
@@ -76,7 +94,7 @@ void read_links(const TomlValue& value, Config& config) {
   LinkResources resources;
   for (const TomlValue& item : value.list_items()) {
     const TomlTable table(item, {"name", "type", "rate_kbit", "metered", "interface", "port", "gateway", "broadcast",
-                                 "dscp", "shared", "device", "baud", "multipoint"});
+                                 "dscp", "shared", "posts", "device", "baud", "multipoint"});
     LinkConfig& link = config.links.emplace_back();
     LinkSettings& settings = config.engine.links.emplace_back();
     const TomlValue name = table.require_value("name", "\"mesh\"");
@@ -91,7 +109,10 @@ void read_links(const TomlValue& value, Config& config) {
     const auto type = table.require_value("type", "\"udp\" or \"serial\"").get_choice(configurable_types);
     // kRelay marks an invalid type, so that the paths on this link cause no further errors.
     link.type = settings.type = type ? static_cast<LinkType>(*type) : LinkType::kRelay;
-    if (link.type == LinkType::kUdp) read_udp_link(table, link, settings, resources);
+    if (link.type == LinkType::kUdp) {
+      read_udp_link(table, link, settings, resources);
+      read_posts(table.find_value("posts"), config);
+    }
     if (link.type == LinkType::kSerial) read_serial_link(table, link, settings, resources);
     if (link.interface == config.node.interface) {
       table.find_value("interface").report_error("is the tunnel's own interface; name the link's, like \"wwan0\"");

@@ -109,21 +109,13 @@ class PeerReader {
 
   // Applies to the last path of the last peer.
   void read_endpoint(const TomlValue& value, PeerSettings& peer) {
-    const auto text = value.get_string();
-    if (!text) return;
-    peer.paths.back().endpoint = parse_endpoint_or_address(*text, kDefaultUdpPort);
-    if (peer.paths.back().endpoint) return;
-    auto endpoint = parse_dns_endpoint(*text);
-    if (!endpoint) {
-      value.report_error(
-          "{:?} is not an endpoint; write one like \"192.168.10.1:7470\", \"[fd00::1]:7470\" or "
-          "\"post.example.org:7470\"",
-          *text);
-      return;
+    const auto endpoint = read_remote_endpoint(value);
+    if (!endpoint) return;
+    if (const auto* name = std::get_if<DnsEndpoint>(&*endpoint)) {
+      config_.dns_endpoints.push_back({config_.engine.peers.size() - 1, peer.paths.size() - 1, name->host, name->port});
+    } else {
+      peer.paths.back().endpoint = std::get<Endpoint>(*endpoint);
     }
-    endpoint->peer_index = config_.engine.peers.size() - 1;
-    endpoint->path_index = peer.paths.size() - 1;
-    config_.dns_endpoints.push_back(std::move(*endpoint));
   }
 
   Config& config_;
@@ -136,6 +128,18 @@ class PeerReader {
 };
 
 }  // namespace
+
+std::optional<std::variant<Endpoint, DnsEndpoint>> read_remote_endpoint(const TomlValue& value) {
+  const auto text = value.get_string();
+  if (!text) return std::nullopt;
+  if (const auto endpoint = parse_endpoint_or_address(*text, kDefaultUdpPort)) return *endpoint;
+  if (auto endpoint = parse_dns_endpoint(*text)) return std::move(*endpoint);
+  value.report_error(
+      "{:?} is not an endpoint; write one like \"192.168.10.1:7470\", \"[fd00::1]:7470\" or "
+      "\"post.example.org:7470\"",
+      *text);
+  return std::nullopt;
+}
 
 void read_peers(const TomlValue& value, Config& config) {
   PeerReader reader(config);

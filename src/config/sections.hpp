@@ -1,6 +1,8 @@
 // Readers for the tables of a configuration. Each reports its errors to the value's document.
 #pragma once
 
+#include <variant>
+
 #include "config/config.hpp"
 #include "config/toml_reader.hpp"
 
@@ -8,6 +10,9 @@ namespace kestrel {
 
 // Linux removes IPv6 from an interface with a smaller MTU.
 inline constexpr std::size_t kMinIpv6Mtu = 1280;
+
+// Reads an address with an optional port, or a DNS name with one. In a DnsEndpoint, sets only the host and the port.
+std::optional<std::variant<Endpoint, DnsEndpoint>> read_remote_endpoint(const TomlValue& value);
 
 // Requires the node.
 void read_links(const TomlValue& value, Config& config);

@@ -158,7 +158,8 @@ struct SessionTable::State {
   }
 
   HandshakePayload make_payload(const Peer& peer, std::uint64_t generation, TimePoint now) {
-    return {peer.local_incarnation, draw_unused_index(), now, generation, now - start_time, {}, peer.features};
+    return {peer.local_incarnation, draw_unused_index(), now, generation, now - start_time, {},
+            peer.features,          certificate_serial};
   }
 
   ByteView create_initiation(Peer& peer, TimePoint now) {
@@ -189,7 +190,7 @@ struct SessionTable::State {
     const auto entry = initiator_key ? peers_by_key.find(*initiator_key) : peers_by_key.end();
     if (entry == peers_by_key.end()) {
       const std::optional<PeerId> other = initiator_key && find_peer ? find_peer(*initiator_key) : std::nullopt;
-      if (!other) return {Kind::kForged};
+      if (!other) return {.kind = Kind::kForged, .unknown_key = initiator_key};
       return {.kind = Kind::kOtherShard, .shard = shard.get_owner(*other)};
     }
     Peer& peer = *entry->second;
@@ -216,7 +217,10 @@ struct SessionTable::State {
     session->response = reply;
     peer.max_generation = std::max(peer.max_generation, remote->generation);
     if (!peer.sessions.add_pending_session(std::move(session))) return {Kind::kIgnored};
-    return {Kind::kReply, peer.id, std::move(reply)};
+    return {.kind = Kind::kReply,
+            .peer = peer.id,
+            .reply = std::move(reply),
+            .certificate_serial = remote->certificate_serial};
   }
 
   HandshakeResult handle_response(const HandshakeMessage& message, KeyAgreementBudget& budget, TimePoint now) {
@@ -243,7 +247,10 @@ struct SessionTable::State {
     }
     cancel_initiations(peer);
     peer.sessions.add_established_session(std::move(session));
-    return {.kind = Kind::kEstablished, .peer = peer.id, .session = peer.sessions.get_send_session()};
+    return {.kind = Kind::kEstablished,
+            .peer = peer.id,
+            .session = peer.sessions.get_send_session(),
+            .certificate_serial = remote->certificate_serial};
   }
 
   RandomSource& random;
@@ -252,6 +259,7 @@ struct SessionTable::State {
   PeerLookup find_peer;
   KeyPair static_key;
   HandshakeMac mac;
+  std::uint64_t certificate_serial = 0;
   SourceThrottle throttle;
   KeyAgreementBudget known_source_budget{{8000, 8000}};
   KeyAgreementBudget unknown_source_budget{{1200, 6000}};
@@ -272,6 +280,8 @@ void SessionTable::set_private_key(const Key& private_key) {
   state_->static_key = KeyPair(private_key);
   state_->mac = HandshakeMac(state_->static_key.get_public_key());
 }
+
+void SessionTable::set_certificate_serial(std::uint64_t serial) { state_->certificate_serial = serial; }
 
 void SessionTable::set_features(PeerId peer, FeatureSet features) { state_->get_peer(peer).features = features; }
 

@@ -57,15 +57,24 @@ Config resolve_config(Config config, const DnsAddresses& dns_addresses) {
       }
     }
   }
-  for (const DnsEndpoint& endpoint : config.dns_endpoints) {
+  const auto resolve_endpoint = [&](const auto& endpoint, const std::string& link_name) -> std::optional<Endpoint> {
     const auto entry = dns_addresses.find(endpoint.host);
-    if (entry == dns_addresses.end()) continue;
-    PathSettings& path = config.engine.peers[endpoint.peer_index].paths[endpoint.path_index];
-    const std::string& interface_name = interface_names.at(path.link_name);
+    if (entry == dns_addresses.end()) return std::nullopt;
+    const std::string& interface_name = interface_names.at(link_name);
     const auto routed = std::ranges::find_if(
         entry->second, [&](const IpAddress& address) { return has_route(address, interface_name, addresses); });
-    path.endpoint = {routed != entry->second.end() ? *routed : entry->second.front(), endpoint.port};
+    return Endpoint{routed != entry->second.end() ? *routed : entry->second.front(), endpoint.port};
+  };
+  for (const DnsEndpoint& endpoint : config.dns_endpoints) {
+    PathSettings& path = config.engine.peers[endpoint.peer_index].paths[endpoint.path_index];
+    path.endpoint = resolve_endpoint(endpoint, path.link_name);
   }
+  for (const DnsPost& post : config.dns_posts) {
+    if (const auto endpoint = resolve_endpoint(post, config.links[post.link_index].name)) {
+      config.engine.links[post.link_index].post_endpoints.push_back(*endpoint);
+    }
+  }
+  config.engine.overlay_networks = config.node.addresses;
   return config;
 }
 

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "daemon/certified_peers.hpp"
 #include "daemon/config_update.hpp"
 #include "daemon/data_plane.hpp"
 #include "daemon/dns_resolver.hpp"
@@ -60,6 +61,7 @@ class Daemon {
   void update_network();
   void publish_config(Config config);
   void update_tunnel(std::span<const IpPrefix> obsolete_addresses);
+  void handle_peers(const std::vector<PeerEntry>& peers);
   void report_backlogs(TimePoint now);
   void save_endpoints(TimePoint now);
   void notify_watchdog(TimePoint now);
@@ -73,6 +75,7 @@ class Daemon {
   std::string tunnel_error_;
   bool is_reload_refused_ = false;
   SlowdownMarker slowdown_marker_{config_.node.state_directory};
+  CertifiedPeers certified_peers_{config_.node.state_directory};
   EndpointFile endpoint_file_{config_.node.state_directory};
   PolicyManager policies_{loop_,
                           config_,
@@ -117,6 +120,10 @@ Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr
                [this](Error error) {
                  loop_.post_task([this, error = std::move(error)] { exit_result_ = tl::unexpected(error); });
                },
+           .handle_peers =
+               [this](std::vector<PeerEntry> peers) {
+                 loop_.post_task([this, peers = std::move(peers)] { handle_peers(peers); });
+               },
            .record_autopilot_slowdown =
                [this](bool is_slowed) {
                  loop_.post_task([this, is_slowed] { slowdown_marker_.record_change(is_slowed); });
@@ -138,6 +145,7 @@ Daemon::~Daemon() {
   data_plane_.stop();
   fleet_.stop();
   policies_.stop();
+  certified_peers_.stop();
   endpoint_file_.stop();  // A later change of the state directory would void the store's record of a clean stop.
   if (bulk_) bulk_->stop();
 }
@@ -159,7 +167,10 @@ Result<> Daemon::start() {
   config_ = policies_.apply_to_config(std::move(config_));
   published_config_ = std::make_shared<const Config>(resolve_config(config_, dns_addresses_));
   data_plane_.start(*published_config_, *bulk_, file_channel_);
-  endpoint_file_.start(std::bind_front(&DataPlane::restore_endpoints, &data_plane_));
+  certified_peers_.start(config_.engine.trust_store, [this](const RegistryChange& change) {
+    if (!change.additions.empty()) data_plane_.apply_registry_change(change);
+    endpoint_file_.start(std::bind_front(&DataPlane::restore_endpoints, &data_plane_));
+  });
   publish_daemon_status();
   link_manager_.update_config(config_);
   link_manager_.refresh_links();
@@ -177,7 +188,9 @@ Result<> Daemon::start() {
   auto api =
       ApiServer::start({config_.node.control_socket, config_.node.dashboard,
                         std::bind_front(&FileService::handle_readable_stream, &*files_), config_.node.state_directory,
-                        add_routes, std::bind_front(&FileService::list_problems, &*files_)},
+                        add_routes, std::bind_front(&FileService::list_problems, &*files_),
+                        std::bind_front(&CertifiedPeers::has_peer, &certified_peers_),
+                        std::bind_front(&DataPlane::look_up_peer, &data_plane_)},
                        data_plane_, fleet_, bulk_.get());
   if (!api) return tl::unexpected(api.error());
   api_ = std::move(*api);
@@ -256,12 +269,12 @@ Result<> Daemon::reload_config() {
 }
 
 void Daemon::apply_config(Config config) {
-  policies_.report_revoked_peers(published_config_->engine.peers);
+  policies_.report_revoked_peers(certified_peers_.extend_config(*published_config_).engine.peers);
   const Config previous_config = std::exchange(config_, policies_.apply_to_config(std::move(config)));
   link_manager_.update_config(config_);
   update_dns_hosts();
   publish_config(resolve_config(config_, dns_addresses_));
-  files_->update_settings(get_file_settings(config_));
+  files_->update_settings(get_file_settings(certified_peers_.extend_config(config_)));
   link_manager_.refresh_links();
   lan_manager_.update_config(config_);
   update_tunnel(previous_config.node.addresses);
@@ -295,9 +308,11 @@ void Daemon::publish_daemon_status() {
 void Daemon::update_dns_hosts() {
   std::set<std::string> hosts;
   for (const DnsEndpoint& endpoint : config_.dns_endpoints) hosts.insert(endpoint.host);
+  for (const DnsPost& post : config_.dns_posts) hosts.insert(post.host);
   std::erase_if(dns_addresses_, [&](const auto& entry) { return !hosts.contains(entry.first); });
   std::vector<std::string> link_interfaces;
-  if (std::ranges::count(list_routed_prefixes(config_.engine), 1, &IpPrefix::length) > 0) {
+  if (std::ranges::count(list_routed_prefixes(certified_peers_.extend_config(config_).engine), 1, &IpPrefix::length) >
+      0) {
     for (const LinkConfig& link : config_.links) {
       if (!link.interface.empty()) link_interfaces.push_back(link.interface);
     }
@@ -331,13 +346,26 @@ void Daemon::publish_config(Config config) {
 }
 
 void Daemon::update_tunnel(std::span<const IpPrefix> obsolete_addresses) {
-  Result<> filter_result = overlay_filter_.update_rules(config_);
+  const Config config = certified_peers_.extend_config(config_);
+  Result<> filter_result = overlay_filter_.update_rules(config);
   const Result<> result =
-      configure_tunnel(tun_index_, config_, obsolete_addresses).and_then([&] { return filter_result; });
+      configure_tunnel(tun_index_, config, obsolete_addresses).and_then([&] { return filter_result; });
   const std::string error = result ? "" : result.error().message;
   if (std::exchange(tunnel_error_, error) == error) return;
   if (!result) spdlog::error("{}: {}", config_.node.interface, error);
   publish_daemon_status();
+}
+
+void Daemon::handle_peers(const std::vector<PeerEntry>& peers) {
+  const std::optional<std::vector<std::string>> messages = certified_peers_.update_peers(peers);
+  if (!messages) return;
+  for (const std::string& message : *messages) {
+    spdlog::info("{}", message);
+    fleet_.get_event_log().add_event(EventKind::kDaemon, Topic::kPeer, message);
+  }
+  files_->update_settings(get_file_settings(certified_peers_.extend_config(config_)));
+  update_dns_hosts();
+  schedule_network_update();
 }
 
 // The engine reads a peer's channel only once it has a path, so it cannot see what waits for one.
@@ -350,6 +378,10 @@ void Daemon::report_backlogs(TimePoint now) {
     if (peer.usage.stored.count > 0) peers.insert(peer.name);
   }
   for (const std::string& peer : peers) data_plane_.notify_channel_backlog(peer);
+  peers.merge(files_->list_unknown_outbox_names());
+  for (const std::string& name : peers) {
+    if (!certified_peers_.has_peer(name)) data_plane_.look_up_peer(name, [] {});
+  }
   if (!peers_with_data.empty()) data_plane_.keep_connections(peers_with_data);
 }
 

@@ -72,6 +72,12 @@ void DataPlane::notify_channel_backlog(const std::string& peer_name) {
   });
 }
 
+void DataPlane::look_up_peer(const std::string& name, std::function<void()> handle_end) {
+  get_primary().post_task([name, handle_end = std::move(handle_end)](Shard& shard) {
+    shard.get_engine().look_up_peer(name, handle_end, read_clock());
+  });
+}
+
 void DataPlane::keep_connections(const std::set<std::string>& peer_names) {
   shared_.post_to_all([peer_names](Shard& shard) {
     const TimePoint now = read_clock();

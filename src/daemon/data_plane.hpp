@@ -20,6 +20,7 @@ class DataPlane final : public NodeBackend {
   [[nodiscard]] std::size_t get_shard_count() const { return shared_.shards.size(); }
 
   void update_config(const std::shared_ptr<const Config>& config);
+  void apply_registry_change(const RegistryChange& change) { shared_.apply_registry_change(change); }
   // A link's device must be set to null before update_config removes the link.
   void set_link_state(const std::string& link_name, const LinkState& state);
   void set_lan_device(const std::shared_ptr<LinkDevice>& device);
@@ -29,6 +30,8 @@ class DataPlane final : public NodeBackend {
   void restore_endpoints(const std::vector<LearnedEndpoint>& endpoints);
   void notify_channel_readable(PeerId peer);
   void notify_channel_backlog(const std::string& peer_name);
+  // See Engine::look_up_peer. Calls `handle_end` on a shard's thread.
+  void look_up_peer(const std::string& name, std::function<void()> handle_end);
   void keep_connections(const std::set<std::string>& peer_names);
   void request_fleet_sample(std::function<void(FleetSample)> callback);
   // Calls `callback` once every shard from `first_shard` on has run a task.

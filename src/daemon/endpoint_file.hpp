@@ -1,12 +1,9 @@
 // Keeps the endpoints that the engine has learned in the state directory, for the daemon's next run.
 #pragma once
 
-#include <condition_variable>
-#include <filesystem>
 #include <map>
-#include <mutex>
-#include <thread>
 
+#include "daemon/state_file.hpp"
 #include "engine/engine.hpp"
 
 namespace kestrel {
@@ -21,26 +18,18 @@ class EndpointFile {
  public:
   using LoadHandler = std::function<void(std::vector<LearnedEndpoint>)>;
 
-  explicit EndpointFile(const std::filesystem::path& state_directory) : path_(state_directory / "endpoints") {}
-  ~EndpointFile() { stop(); }
+  explicit EndpointFile(const std::filesystem::path& state_directory);
 
   // Calls `handle_load` once, on the file's thread.
   void start(LoadHandler handle_load);
   // Writes a pending change first.
-  void stop();
-  // Replaces the entries of `shard`, and writes the file if they differ. May be called from any thread.
+  void stop() { file_.stop(); }
+  // Replaces the entries of `shard`, and writes the file if they differ.
   void update_endpoints(std::size_t shard, std::vector<LearnedEndpoint> endpoints);
 
  private:
-  void write_changes();
-
-  const std::filesystem::path path_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
   std::map<std::size_t, std::vector<LearnedEndpoint>> endpoints_by_shard_;
-  bool has_change_ = false;
-  bool is_stopping_ = false;
-  std::thread thread_;
+  StateFile file_;
 };
 
 }  // namespace kestrel

@@ -51,6 +51,10 @@ void SharedDataPlane::post_to_all(const std::function<void(Shard&)>& task) {
   }
 }
 
+void SharedDataPlane::apply_registry_change(const RegistryChange& change) {
+  post_to_all([change](Shard& shard) { shard.apply_registry_change(change); });
+}
+
 Shard::Shard(ShardId id, SharedDataPlane& shared)
     : id_(id),
       shared_(shared),
@@ -367,12 +371,16 @@ void Shard::update_config(const Config& config) {
 
 void Shard::apply_config(const Config& config) {
   command_rules_.set_configured_rules(config.engine.rules);
-  update_bulk_settings(config);
+  bulk_settings_ = config.bulk;
   command_deadline_ = config.engine.classes[to_index(TrafficClass::kCommand)].deadline;
-  // A late pass would leave a serial port idle.
-  const bool has_serial_link =
+  has_serial_link_ =
       is_primary() && std::ranges::count(config.engine.links, LinkType::kSerial, &LinkSettings::type) > 0;
-  load_monitor_.set_peer_count(has_serial_link ? 0 : config.engine.peers.size());
+  publish_peers();
+}
+
+void Shard::apply_registry_change(const RegistryChange& change) {
+  engine_->apply_registry_change(change, read_clock());
+  publish_peers();
 }
 
 // Call only after a pass has read the TUN device, or new commands would overtake those that are still in its queue.
@@ -384,19 +392,20 @@ void Shard::update_command_filter() {
   }
 }
 
-// The first shard to apply a configuration does this, so that no channel opens for a peer that its handler does not
-// know.
-void Shard::update_bulk_settings(const Config& config) {
+// The first shard to have a new list passes it on, so that no channel opens for a peer that its handler does not know.
+void Shard::publish_peers() {
+  std::vector<PeerEntry> entries = engine_->list_peer_entries();
+  // A late pass would leave a serial port idle.
+  load_monitor_.set_peer_count(has_serial_link_ ? 0 : entries.size());
   const std::lock_guard lock(shared_.mutex);
-  if (++config_count_ <= shared_.bulk_config_count) return;
-  shared_.bulk_config_count = config_count_;
+  if (++peer_list_count_ <= shared_.peer_list_count) return;
+  shared_.peer_list_count = peer_list_count_;
   std::vector<BulkPeer> peers;
-  peers.reserve(config.engine.peers.size());
-  for (const PeerSettings& peer : config.engine.peers) {
-    if (const auto id = engine_->find_peer(peer.name)) peers.push_back({*id, peer.name, peer.public_key});
-  }
+  peers.reserve(entries.size());
+  for (const PeerEntry& entry : entries) peers.push_back({entry.id, entry.name, entry.public_key});
   shared_.files->set_peers(peers);
-  shared_.bulk->update_settings(config.bulk, std::move(peers));
+  shared_.bulk->update_settings(bulk_settings_, std::move(peers));
+  shared_.callbacks.handle_peers(std::move(entries));
 }
 
 void Shard::set_lan_device(const std::shared_ptr<LinkDevice>& device) {

@@ -29,6 +29,8 @@ struct DataPlaneCallbacks {
   std::function<void(std::shared_ptr<LinkDevice>)> release_device;
   std::function<void(const PingReply&)> handle_ping_reply;
   std::function<void(Error)> handle_fatal_error;
+  // Called with every peer of the engine after each configuration and each change of the registry.
+  std::function<void(std::vector<PeerEntry>)> handle_peers = [](const std::vector<PeerEntry>&) {};
   // See EngineOutput.
   std::function<void(bool)> record_autopilot_slowdown = [](bool) {};
   std::function<bool()> has_inherited_autopilot_slowdown = [] { return false; };
@@ -44,13 +46,14 @@ class Shard;
 struct SharedDataPlane {
   // No shard runs `task` before every shard has it queued, so none can overtake it with a task of its own.
   void post_to_all(const std::function<void(Shard&)>& task);
+  void apply_registry_change(const RegistryChange& change);
 
   std::unique_ptr<TunDevice> tun;  // Only the primary shard reads it.
   DataPlaneCallbacks callbacks;
   BulkService* bulk = nullptr;
   FileChannel* files = nullptr;
   PriorityMutex mutex;
-  std::uint64_t bulk_config_count = 0;  // The configurations that `bulk` and `files` have got. Needs `mutex`.
+  std::uint64_t peer_list_count = 0;  // The lists of peers that `bulk` and `files` have got. Needs `mutex`.
   std::vector<std::unique_ptr<Shard>> shards;
 };
 
@@ -66,6 +69,7 @@ class Shard final : private EngineOutput {
   // The rest is for tasks only.
   [[nodiscard]] Engine& get_engine() { return *engine_; }
   void update_config(const Config& config);
+  void apply_registry_change(const RegistryChange& change);
   void set_link_state(const std::string& link_name, const LinkState& state);
   void set_lan_device(const std::shared_ptr<LinkDevice>& device);
   void set_loop_filter(const LoopFilter& filter) { loop_filter_ = filter; }
@@ -96,6 +100,7 @@ class Shard final : private EngineOutput {
   }
   void handle_policy_confirmation() override { shared_.callbacks.handle_policy_confirmation(); }
   void post_shard_task(std::size_t shard, ShardTask&& task) override;
+  void post_registry_change(RegistryChange&& change) override { shared_.apply_registry_change(change); }
 
   [[nodiscard]] bool is_primary() const { return id_.index == kPrimaryShard; }
   [[nodiscard]] TimePoint get_tun_timeout() const { return is_primary() ? tun_.get_next_timeout() : kNever; }
@@ -118,7 +123,7 @@ class Shard final : private EngineOutput {
   void detach_device(LinkId link);
   void update_command_filter();
   void apply_config(const Config& config);
-  void update_bulk_settings(const Config& config);
+  void publish_peers();
 
   const ShardId id_;
   SharedDataPlane& shared_;
@@ -127,7 +132,9 @@ class Shard final : private EngineOutput {
   TunWriter tun_writer_{tun_};
   std::vector<ShardOutbox> outboxes_{id_.count};  // By receiving shard.
   SystemRandom random_;
-  std::uint64_t config_count_ = 0;
+  std::uint64_t peer_list_count_ = 0;
+  BulkSettings bulk_settings_;
+  bool has_serial_link_ = false;
   std::optional<ChannelMultiplexer> channel_multiplexer_;
   std::optional<Engine> engine_;
   std::vector<AttachedLink> links_;

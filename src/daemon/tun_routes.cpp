@@ -51,6 +51,13 @@ std::set<IpPrefix> list_routed_prefixes(const EngineSettings& settings) {
       prefixes.insert({network, std::max<std::uint8_t>(prefix.length, 1)});
     }
   }
+  // A packet for such an address starts the look-up of its node.
+  for (const Authority& authority :
+       settings.trust_store ? settings.trust_store->get_authorities() : std::vector<Authority>()) {
+    for (const IpPrefix& prefix : authority.prefixes) {
+      if (!is_default_route(prefix)) prefixes.insert({prefix.get_network_address(), prefix.length});
+    }
+  }
   for (const GroupSettings& group : settings.groups) {
     prefixes.insert({group.address, static_cast<std::uint8_t>(group.address.get_bytes().size() * 8)});
   }

@@ -2,5 +2,6 @@ add_kestrel_module(engine kestrel_identity kestrel_fec kestrel_traffic kestrel_l
                    absl::flat_hash_map absl::btree absl::inlined_vector)
 
 # The excluded tests require one group key or one copy for a node, and each shard has its own.
-add_sharded_tests(engine "MembershipTest.*:RelayTest.*:MulticastTest.*:LifecycleTest.*:*EitherSideTest.*:NodeMemoryTest.*:*ToAnIdleTarget-\
+add_sharded_tests(engine "AdmissionTest.*:DiscoveryTest.*:\
+MembershipTest.*:RelayTest.*:MulticastTest.*:LifecycleTest.*:*EitherSideTest.*:NodeMemoryTest.*:*ToAnIdleTarget-\
 *ByBroadcastAlone:*InOneCopy:*ToUnicastAndBack:*KeyWhenAPeerIsRevoked")

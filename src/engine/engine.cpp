@@ -2,6 +2,7 @@
 
 #include "engine/node/node.hpp"
 #include "engine/node/ping_service.hpp"
+#include "identity/name.hpp"
 
 namespace kestrel {
 
@@ -14,6 +15,20 @@ Engine::~Engine() = default;
 void Engine::update_settings(const EngineSettings& settings, TimePoint now) {
   node_->advance_time(now);
   node_->apply_settings(settings);
+}
+
+void Engine::apply_registry_change(const RegistryChange& change, TimePoint now) {
+  node_->advance_time(now);
+  node_->apply_registry_change(change);
+}
+
+std::vector<PeerEntry> Engine::list_peer_entries() const { return node_->list_peer_entries(); }
+
+void Engine::look_up_peer(const std::string& name, std::function<void()> handle_end, TimePoint now) {
+  node_->advance_time(now);
+  Discovery* discovery = node_->get_discovery();
+  if (discovery == nullptr || find_peer(name) || !is_valid_name(name)) return handle_end();
+  discovery->locator.look_up_peer(name, std::move(handle_end));
 }
 
 std::vector<LearnedEndpoint> Engine::list_learned_endpoints() const { return node_->list_learned_endpoints(); }

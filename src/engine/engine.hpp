@@ -37,6 +37,19 @@ struct LearnedEndpoint {
   bool operator==(const LearnedEndpoint&) const = default;
 };
 
+// The peers that a node admits by their certificates, whose signatures have been checked, and those that it forgets.
+struct RegistryChange {
+  std::vector<std::shared_ptr<const Certificate>> additions;
+  std::vector<Key> removals;
+};
+
+struct PeerEntry {
+  PeerId id{};
+  std::string name;
+  Key public_key{};
+  std::shared_ptr<const Certificate> certificate;  // Null for a [[peer]].
+};
+
 struct ShardComponents;
 
 // Work that one shard passes to another. It owns its data.
@@ -75,6 +88,9 @@ class EngineOutput : public FrameOutput {
   // The driver passes `task` to Engine::handle_shard_task of another shard, in order, and after that shard has got
   // the settings that this one has.
   virtual void post_shard_task(std::size_t /*shard*/, ShardTask&& /*task*/) {}
+  // The driver passes `change` to Engine::apply_registry_change of every shard, in the same order with new settings on
+  // all of them, and before any task that a shard posts after it. Only an engine with a certificate calls this.
+  virtual void post_registry_change(RegistryChange&& /*change*/) {}
 };
 
 // What a busy driver tells Engine::process_timeouts.
@@ -99,8 +115,17 @@ class Engine {
   ~Engine();
 
   // Applies new links, peers, rules, groups and classes. Links are matched by name, and peers by name and public key;
-  // those that remain keep their identifiers and sessions. A new private key replaces every peer.
+  // those that remain keep their identifiers and sessions. A new private key replaces every peer. Certified peers
+  // remain, unless the new trust store has revoked them or no longer trusts their authority.
   void update_settings(const EngineSettings& settings, TimePoint now);
+
+  // The channel handler must know the new list_peer_entries before the next call.
+  void apply_registry_change(const RegistryChange& change, TimePoint now);
+  // Of all shards.
+  [[nodiscard]] std::vector<PeerEntry> list_peer_entries() const;
+  // Asks the network for the certificate of `name`, and calls `handle_end` once that is a peer, or after a few seconds.
+  // Calls it at once if the name is known or the node has no certificate. For the primary shard.
+  void look_up_peer(const std::string& name, std::function<void()> handle_end, TimePoint now);
 
   // Of this shard's peers. The driver saves them once in each kEndpointSaveInterval.
   [[nodiscard]] std::vector<LearnedEndpoint> list_learned_endpoints() const;

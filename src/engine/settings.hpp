@@ -40,6 +40,8 @@ struct LinkSettings {
   // UDP only: the networks whose hosts are on the same medium as this node.
   std::vector<IpPrefix> subnets;
   std::string socket_name;  // UDP only: "INTERFACE:PORT", which identifies the link when a reload renames it.
+  // UDP only: where this link reaches the posts, which a node with a certificate needs to know no more about.
+  std::vector<Endpoint> post_endpoints;
 
   bool operator==(const LinkSettings&) const = default;
 };
@@ -57,7 +59,7 @@ struct PeerSettings {
   std::vector<IpPrefix> allowed_ips;  // Several peers may list one prefix; the best live one is used.
   std::vector<PathSettings> paths;    // At most one for each link.
   std::optional<Role> role;
-  bool is_certified = false;
+  bool is_certified = false;  // The engine has admitted it by its certificate. No configuration sets this.
 
   [[nodiscard]] Member get_member() const { return {name, public_key, allowed_ips, role}; }
   bool operator==(const PeerSettings&) const = default;
@@ -95,6 +97,9 @@ struct EngineSettings {
   std::optional<Certificate> certificate;
   std::shared_ptr<const TrustStore> trust_store;
   PolicyStanding policy_standing = PolicyStanding::kUnknown;
+  std::size_t max_certified_peer_count = 4096;
+  // The subnets of the node's own addresses. An address in one is looked up even if a wider prefix has a peer.
+  std::vector<IpPrefix> overlay_networks;
   std::vector<LinkSettings> links;
   std::vector<PeerSettings> peers;
   std::vector<Rule> rules;

@@ -38,6 +38,12 @@ class FileService {
     return peers;
   }
 
+  // The entries of the outbox directory that are named after no peer.
+  [[nodiscard]] std::set<std::string> list_unknown_outbox_names() const {
+    const std::vector<std::string> names = outbox_worker_.get_status().unknown_names;
+    return {names.begin(), names.end()};
+  }
+
   // Only a connection shows that such a peer has lost its files.
   [[nodiscard]] std::set<std::string> list_peers_with_kept_files() const {
     return outbox_worker_.get_status().kept_peers;

@@ -36,6 +36,7 @@ enum class ExtensionType : std::uint16_t {
   kFeatures = 1,
   kRelease = 2,
   kReleaseRefusal = 3,
+  kCertificateSerial = 8,
 };
 
 // A type, a size and a value. The receiver skips a type that it does not know.

@@ -58,6 +58,16 @@ TEST_F(ConfigTest, AppliesDefaults) {
   EXPECT_TRUE(config.outbox_directory.empty());
 }
 
+TEST_F(ConfigTest, ReadsTheEndpointsOfPosts) {
+  const Config config =
+      load_after_node(fmt::format("{}posts = ['192.0.2.1', 'post.example.org:9000']", kUdpLink)).value();
+  EXPECT_THAT(config.engine.links[0].post_endpoints, ElementsAre(*parse_endpoint("192.0.2.1:7470")));
+  EXPECT_THAT(config.dns_posts, ElementsAre(DnsPost{0, "post.example.org", 9000}));
+  EXPECT_THAT(load_after_node(fmt::format("{}posts = ['192.0.2.300']", kUdpLink)).error().message,
+              testing::HasSubstr("is not an endpoint"));
+  EXPECT_FALSE(load_after_node(format_serial_link("radio") + "posts = ['192.0.2.1']"));
+}
+
 TEST_F(ConfigTest, NodeWithADashboardConnectsToEveryIdlePeer) {
   EXPECT_EQ(load_after_node(kUdpLink).value().engine.idle_peer_count, 64U);
   EXPECT_GE(load_after_node(fmt::format("dashboard = '127.0.0.1:7471'\n{}", kUdpLink)).value().engine.idle_peer_count,

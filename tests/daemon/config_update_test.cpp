@@ -31,13 +31,16 @@ TEST_F(ResolveConfigTest, GivesEachLinkAnAddressOfItsOwnFamily) {
       "ip address add fd06::2/64 dev six nodad; ip route add default via fd06::1");
   ASSERT_TRUE(wait_for_local_route("fd06::2"));
   Config config{.links = {{.name = "a", .interface = "four"}, {.name = "b", .interface = "six"}, {.name = "c"}},
-                .dns_endpoints = {{0, 0, "post.example", 1}, {0, 1, "post.example", 2}, {0, 2, "other.example", 3}}};
+                .dns_endpoints = {{0, 0, "post.example", 1}, {0, 1, "post.example", 2}, {0, 2, "other.example", 3}},
+                .dns_posts = {{1, "post.example", 4}, {1, "other.example", 5}}};
   config.engine.links.resize(config.links.size());
   config.engine.peers.push_back({.paths = {{"a"}, {"b"}, {"c"}}});
   const IpAddress ipv4 = *parse_address("192.0.2.1");
   const IpAddress ipv6 = *parse_address("2001:db8::1");
   for (const std::vector<IpAddress>& addresses : {std::vector{ipv4, ipv6}, std::vector{ipv6, ipv4}}) {
-    const auto paths = resolve_config(config, {{"post.example", addresses}}).engine.peers[0].paths;
+    const EngineSettings settings = resolve_config(config, {{"post.example", addresses}}).engine;
+    EXPECT_THAT(settings.links[1].post_endpoints, testing::ElementsAre(Endpoint{ipv6, 4}));
+    const std::vector<PathSettings>& paths = settings.peers[0].paths;
     EXPECT_EQ(paths[0].endpoint, (Endpoint{ipv4, 1}));
     EXPECT_EQ(paths[1].endpoint, (Endpoint{ipv6, 2}));
     EXPECT_EQ(paths[2].endpoint, std::nullopt);

@@ -223,7 +223,10 @@ TEST_F(MembershipTest, DroneWithOnlyItsPinnedPilotInRangeObeysAfterAsking) {
 TEST_F(MembershipTest, DroneWithAnEmptyDiskNeedsAPostOrTwoPeersForAnUnpinnedPilot) {
   for (const Role role : {Role::kPost, Role::kCrew, Role::kGuest}) {
     create_network({Role::kDrone, Role::kPilot, role});
-    get_host(0).settings.peers[0].is_certified = true;
+    get_host(0).settings.peers.erase(get_host(0).settings.peers.begin());
+    for (const std::size_t index : {0, 1}) {
+      get_host(index).settings.links[0].broadcast_endpoint = network->get_endpoint(0, 254);
+    }
     get_host(0).start_engine();
     get_host(1).start_engine();
     network->run_for(5s);
@@ -234,7 +237,7 @@ TEST_F(MembershipTest, DroneWithAnEmptyDiskNeedsAPostOrTwoPeersForAnUnpinnedPilo
 
     // The confirmation outlasts a restart.
     get_host(2).stop_engine();
-    get_host(0).start_engine();
+    get_host(0).restart_engine();
     network->run_for(2s);
     EXPECT_EQ(deliver_command(1), role != Role::kGuest);
   }

@@ -12,8 +12,12 @@ namespace kestrel {
 class ShardedOutput : public EngineOutput {
  public:
   void post_shard_task(std::size_t shard, ShardTask&& task) final { tasks.emplace_back(shard, std::move(task)); }
+  void post_registry_change(RegistryChange&& change) final { registry_changes.push_back(std::move(change)); }
+  // Called after the shards have applied one.
+  virtual void handle_registry_change() {}
 
   std::deque<std::pair<std::size_t, ShardTask>> tasks;
+  std::deque<RegistryChange> registry_changes;
 };
 
 class ShardedEngine {
@@ -29,6 +33,23 @@ class ShardedEngine {
 
   void update_settings(const EngineSettings& settings, TimePoint now) {
     for (Engine& shard : shards_) shard.update_settings(settings, now);
+  }
+  void apply_registry_change(const RegistryChange& change, TimePoint now) {
+    for (Engine& shard : shards_) shard.apply_registry_change(change, now);
+    output_.handle_registry_change();
+  }
+  [[nodiscard]] std::vector<PeerEntry> list_peer_entries() const { return shards_[0].list_peer_entries(); }
+  [[nodiscard]] std::vector<LearnedEndpoint> list_learned_endpoints() const {
+    std::vector<LearnedEndpoint> endpoints;
+    for (const Engine& shard : shards_)
+      std::ranges::copy(shard.list_learned_endpoints(), std::back_inserter(endpoints));
+    return endpoints;
+  }
+  void restore_endpoints(std::span<const LearnedEndpoint> endpoints, TimePoint now) {
+    for (Engine& shard : shards_) shard.restore_endpoints(endpoints, now);
+  }
+  void look_up_peer(const std::string& name, std::function<void()> handle_end, TimePoint now) {
+    shards_[kPrimaryShard].look_up_peer(name, std::move(handle_end), now);
   }
   void set_link_state(LinkId link, bool is_up, std::size_t mtu, TimePoint now) {
     for (Engine& shard : shards_) shard.set_link_state(link, is_up, mtu, now);
@@ -91,6 +112,9 @@ class ShardedEngine {
   Engine& get_owner(PeerId peer) { return shards_[to_index(peer) % shards_.size()]; }
 
   void run_tasks(TimePoint now) {
+    for (; !output_.registry_changes.empty(); output_.registry_changes.pop_front()) {
+      apply_registry_change(output_.registry_changes.front(), now);
+    }
     for (; !output_.tasks.empty(); output_.tasks.pop_front()) {
       shards_[output_.tasks.front().first].handle_shard_task(output_.tasks.front().second, now);
     }

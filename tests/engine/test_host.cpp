@@ -42,6 +42,17 @@ void TestHost::start_engine() {
   attach_engine();
 }
 
+void TestHost::restart_engine() {
+  RegistryChange change;
+  for (const PeerEntry& peer : engine_->list_peer_entries()) {
+    if (peer.certificate) change.additions.push_back(peer.certificate);
+  }
+  const std::vector<LearnedEndpoint> endpoints = engine_->list_learned_endpoints();
+  start_engine();
+  engine_->apply_registry_change(change, get_time());
+  engine_->restore_endpoints(endpoints, get_time());
+}
+
 void TestHost::stop_engine() {
   engine_.reset();
   queued_inputs_.clear();
@@ -90,6 +101,10 @@ void TestHost::attach_engine() {
       engine_->set_link_state(*link, true, network_.media[index].mtu, get_time());
     }
   }
+  handle_registry_change();
+}
+
+void TestHost::handle_registry_change() {
   for (std::size_t index = 0; index < network_.get_host_count(); ++index) {
     if (const std::optional<PeerId> peer = engine_->find_peer(get_node_name(index))) peer_indexes_[*peer] = index;
   }

@@ -24,6 +24,8 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
 
   // Each start is a new boot, with a new clock offset.
   void start_engine();
+  // Starts the running engine again with the certificates and endpoints that a daemon saves.
+  void restart_engine();
   void stop_engine();
   void pause_engine() { is_paused_ = true; }
   void resume_engine();
@@ -65,6 +67,7 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   std::map<std::size_t, Channel> channels;
   std::vector<PingReply> ping_replies;
   std::size_t received_policy_count = 0;
+  std::vector<std::string> log_messages;
   bool is_autopilot_slowed = false;  // Outlives a restart.
 
  private:
@@ -73,6 +76,7 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   bool send_serial_frame(LinkId link, ByteView frame) override;
   void deliver_packet(ByteView packet, TimePoint expiry_time) override;
   std::optional<Duration> read_wall_clock_offset() override;
+  void log_event(std::string_view message) override { log_messages.emplace_back(message); }
   void handle_ping_reply(const PingReply& reply) override { ping_replies.push_back(reply); }
   void handle_policy(ByteView policy, std::string_view peer_name) override;
   void handle_policy_confirmation() override { settings.policy_standing = PolicyStanding::kStored; }
@@ -85,6 +89,7 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   void handle_channel_state(PeerId /*peer*/, const ChannelState& /*state*/, TimePoint /*now*/) override {}
   bool has_waiting_data(PeerId /*peer*/, TimePoint /*time*/) override { return has_waiting_stream; }
 
+  void handle_registry_change() override;
   void attach_engine();
 
   EngineNetwork& network_;

@@ -38,7 +38,11 @@ class OverheadBudget {
 
   void add_peer(PeerId peer) { waiting_purposes_.try_emplace(peer); }
   void remove_peer(PeerId peer) { waiting_purposes_.erase(peer); }
-  [[nodiscard]] std::size_t get_peer_count() const { return std::max<std::size_t>(1, waiting_purposes_.size()); }
+  [[nodiscard]] std::size_t get_peer_count() const {
+    return std::max({std::size_t{1}, waiting_purposes_.size(), heard_node_count_});
+  }
+  // A node that discovers its peers has few at first, and shares the medium with all the nodes that it hears.
+  void set_heard_node_count(std::size_t count) { heard_node_count_ = count; }
 
   // A peer on this link has `count` peers on its end, so the medium may have that many nodes.
   void add_remote_peer_count(std::size_t count) { remote_peer_count_ = std::max(remote_peer_count_, count); }
@@ -98,6 +102,7 @@ class OverheadBudget {
   absl::flat_hash_map<PeerId, std::array<bool, kPurposeCount>> waiting_purposes_;  // Has each peer of the link.
   std::optional<std::pair<PeerId, OverheadPurpose>> granted_turn_;
   std::size_t remote_peer_count_ = 0;
+  std::size_t heard_node_count_ = 0;
   double queue_delay_;  // In seconds.
   TimePoint overload_end_ = kDistantPast;
   TimePoint group_resend_time_ = kDistantPast;

@@ -14,6 +14,11 @@ constexpr std::size_t kMaxReleasesPerReview = 16;
 
 }  // namespace
 
+bool is_essential_role(std::optional<Role> own_role, std::optional<Role> role) {
+  return role == Role::kPost || (own_role == Role::kPilot && role == Role::kDrone) ||
+         (own_role == Role::kDrone && role == Role::kPilot);
+}
+
 // A link with few peers is how a vehicle reaches its posts, which may have no other way to find it. A group's senders
 // need a session with each member, and the choice among peers with one prefix needs measured paths.
 void ConnectionPool::update_peers() {
@@ -31,16 +36,31 @@ void ConnectionPool::update_peers() {
     return peer_counts_by_link[path.link_name] <= settings.idle_peer_count;
   };
   const auto is_shared = [&](const IpPrefix& prefix) { return get_peer_count(prefix) > 1; };
+  const std::size_t configured_count = std::ranges::count(settings.peers, false, &PeerSettings::is_certified);
   has_unpinned_peers_ = false;
   for (const auto& peer : peers_) {
     if (!peer) continue;
-    const bool is_pinned = settings.peers.size() <= settings.idle_peer_count || !settings.groups.empty() ||
+    if (peer->get_settings().is_certified) {
+      peer->set_pinned(std::ranges::any_of(peer->get_settings().allowed_ips, is_shared));
+      update_certified_peer(*peer);
+      continue;
+    }
+    const bool is_pinned = configured_count <= settings.idle_peer_count || !settings.groups.empty() ||
                            std::ranges::any_of(peer->get_settings().paths, has_few_peers) ||
                            std::ranges::any_of(peer->get_settings().allowed_ips, is_shared);
     peer->set_pinned(is_pinned);
     has_unpinned_peers_ |= !is_pinned;
   }
   if (has_unpinned_peers_) timer_.schedule(node_.now);
+}
+
+void ConnectionPool::update_certified_peer(Peer& peer) {
+  if (!peer.is_pinned() && (!node_.settings.groups.empty() || peer.is_at_post_endpoint() ||
+                            is_essential_role(node_.settings.role, peer.get_settings().role))) {
+    peer.set_pinned(true);
+    peer.schedule_pass();
+  }
+  if (!std::exchange(has_unpinned_peers_, true)) timer_.schedule(node_.now);
 }
 
 void ConnectionPool::handle_connection() {

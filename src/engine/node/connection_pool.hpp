@@ -9,6 +9,10 @@
 
 namespace kestrel {
 
+// True if a node with `own_role` keeps its connection to a certified peer with `role`: every node needs the posts, and
+// no command may wait for a handshake.
+bool is_essential_role(std::optional<Role> own_role, std::optional<Role> role);
+
 class ConnectionPool {
  public:
   ConnectionPool(NodeContext& node, const PeerList& peers)
@@ -16,6 +20,8 @@ class ConnectionPool {
 
   // Decides which peers are pinned. Call after the settings have changed.
   void update_peers();
+  // Call when a certified peer has been added, or has a new path.
+  void update_certified_peer(Peer& peer);
   // Call when a peer has connected.
   void handle_connection();
 

@@ -25,11 +25,14 @@ std::size_t find_frame_owner(const ReceivedFrame& frame, ShardId shard) {
 Node::Node(const EngineSettings& settings, EngineOutput& output, ChannelHandler* channel_handler, RandomSource& random,
            TimePoint now, ShardId shard)
     : context_(settings, output, channel_handler, *this, random, now, shard),
-      relays_(context_, peers_, links_, std::bind_front(&Node::dispatch_frame, this)) {
+      relays_(context_, peers_, links_, std::bind_front(&Node::dispatch_frame, this),
+              std::bind_front(&Node::handle_stranger_frame, this)) {
   context_.classifier.set_rules(settings.rules);
   if (output.has_inherited_autopilot_slowdown()) context_.classifier.inherit_autopilot_slowdown();
+  registry_.handle_new_settings();
   apply_links(settings.links);
-  apply_peers(settings.peers);
+  apply_peers();
+  apply_certificate();
 }
 
 void Node::advance_time(TimePoint now) {
@@ -45,15 +48,70 @@ void Node::apply_settings(const EngineSettings& settings) {
   const std::vector<StandbyChoice> standby_choices = list_standby_choices();
   if (settings.private_key != context_.settings.private_key) {
     context_.settings.peers.clear();
-    apply_peers({});
+    apply_peers();
     context_.sessions.set_private_key(settings.private_key);
   }
   if (settings.rules != context_.settings.rules) ++context_.rule_version;
   context_.classifier.set_rules(settings.rules);
+  const bool is_renewed = settings.certificate && settings.certificate != context_.settings.certificate;
   context_.settings = settings;
+  registry_.handle_new_settings();
   apply_links(settings.links);
-  apply_peers(settings.peers);
+  apply_peers();
   restore_standby_choices(standby_choices);
+  apply_certificate();
+  for (const auto& peer : peers_) {
+    if (is_renewed && peer && peer->get_connection() != nullptr) peer->request_handshake();
+  }
+}
+
+void Node::apply_certificate() {
+  const std::optional<Certificate>& certificate = context_.settings.certificate;
+  context_.sessions.set_certificate_serial(certificate ? certificate->serial : 0);
+  if (!certificate) return discovery_.reset();
+  if (!discovery_) {
+    discovery_ = std::make_unique<Discovery>(
+        Discovery::Components{context_, peers_, links_, relays_.get_neighbors(), registry_, routes_, connection_pool_},
+        [this](ByteView packet, TimePoint ingress_time) {
+          route_host_packet(packet, parse_ip_packet(packet), ingress_time);
+        });
+  }
+  discovery_->handle_new_settings();
+}
+
+// The usual change only adds peers, and leaves the others untouched. One prefix for two may move both to another shard.
+void Node::apply_registry_change(const RegistryChange& change) {
+  if (!discovery_) return;
+  const std::vector<PeerSettings>& peers = context_.settings.peers;
+  std::size_t index = peers.size();
+  const bool is_addition = registry_.apply_change(change);
+  const auto is_routed = [&](const IpPrefix& prefix) { return routes_.has_route(prefix); };
+  for (; is_addition && index < peers.size() && std::ranges::none_of(peers[index].allowed_ips, is_routed); ++index) {
+    context_.directory.add_peer(peers[index]);
+    install_peer(peers[index]);
+    if (Peer* peer = peers_.back().get()) {
+      peer->set_pinned(false);
+      connection_pool_.update_certified_peer(*peer);
+    }
+  }
+  if (is_addition && index == peers.size()) {
+    announce_peer_changes();
+  } else {
+    const std::vector<StandbyChoice> standby_choices = list_standby_choices();
+    apply_peers();
+    restore_standby_choices(standby_choices);
+  }
+  discovery_->handle_registry_change(change);
+}
+
+std::vector<PeerEntry> Node::list_peer_entries() const {
+  std::vector<PeerEntry> entries;
+  entries.reserve(context_.settings.peers.size());
+  for (const PeerSettings& peer : context_.settings.peers) {
+    entries.push_back({*context_.directory.find_peer(peer.public_key), peer.name, peer.public_key,
+                       registry_.find_certificate(peer.public_key)});
+  }
+  return entries;
 }
 
 void Node::apply_links(const std::vector<LinkSettings>& links) {
@@ -117,7 +175,7 @@ void Node::restore_standby_choices(const std::vector<StandbyChoice>& choices) {
   }
 }
 
-void Node::apply_peers(const std::vector<PeerSettings>& peers) {
+void Node::apply_peers() {
   context_.directory.update_peers(context_.settings);
   std::map<Key, PreviousPaths> previous_paths;
   for (std::unique_ptr<Peer>& peer : peers_) {
@@ -131,27 +189,37 @@ void Node::apply_peers(const std::vector<PeerSettings>& peers) {
   routes_ = {};
   configured_endpoints_.clear();
   peers_by_link_.assign(links_.size(), {});
+  for (const PeerSettings& settings : context_.settings.peers) {
+    auto entry = previous_paths.extract(settings.public_key);
+    install_peer(settings, entry ? std::optional(std::move(entry.mapped())) : std::nullopt);
+  }
+  connection_pool_.update_peers();
+  announce_peer_changes();
+}
+
+void Node::install_peer(const PeerSettings& settings, std::optional<PreviousPaths> previous_paths) {
+  peers_.resize(context_.directory.get_id_limit());
+  const PeerId id = *context_.directory.find_peer(settings.name);
+  for (const IpPrefix& prefix : settings.allowed_ips) routes_.add_route(prefix, id);
+  if (!context_.shards.owns_peer(id)) return;
+  std::unique_ptr<Peer>& peer = peers_[to_index(id)];
+  if (!peer) peer = std::make_unique<Peer>(id, settings, context_, static_cast<PeerObserver&>(*this));
+  std::vector<ConfiguredPath> paths;
+  for (const PathSettings& path : settings.paths) {
+    Link* link = find_link(path.link_name);
+    paths.push_back({link, path.endpoint});
+    peers_by_link_[to_index(link->get_id())].push_back(peer->get_id());
+    if (path.endpoint) configured_endpoints_.emplace(link->get_id(), *path.endpoint);
+  }
   std::vector<Link*> multipoint_links;
   for (const auto& link : links_) {
     if (link && link->get_settings().is_multipoint) multipoint_links.push_back(link.get());
   }
-  for (const PeerSettings& settings : peers) {
-    const PeerId id = *context_.directory.find_peer(settings.name);
-    for (const IpPrefix& prefix : settings.allowed_ips) routes_.add_route(prefix, id);
-    if (!context_.shards.owns_peer(id)) continue;
-    std::unique_ptr<Peer>& peer = peers_[to_index(id)];
-    if (!peer) peer = std::make_unique<Peer>(id, settings, context_, static_cast<PeerObserver&>(*this));
-    std::vector<ConfiguredPath> paths;
-    for (const PathSettings& path : settings.paths) {
-      Link* link = find_link(path.link_name);
-      paths.push_back({link, path.endpoint});
-      peers_by_link_[to_index(link->get_id())].push_back(peer->get_id());
-      if (path.endpoint) configured_endpoints_.emplace(link->get_id(), *path.endpoint);
-    }
-    peer->update_settings(settings, std::move(paths), multipoint_links);
-    if (auto entry = previous_paths.extract(settings.public_key)) peer->inherit_paths(std::move(entry.mapped()));
-  }
-  connection_pool_.update_peers();
+  peer->update_settings(settings, std::move(paths), std::move(multipoint_links));
+  if (previous_paths) peer->inherit_paths(std::move(*previous_paths));
+}
+
+void Node::announce_peer_changes() {
   relays_.update_peers();
   group_members_.update_members(links_);
   group_receiver_.update_groups();
@@ -200,8 +268,9 @@ void Node::set_link_state(Link& link, bool is_up, std::size_t mtu) {
   // Peers with a learned path on the link notice at their next timer.
   for (const PeerId id : peers_by_link_[to_index(link.get_id())]) find_peer(id)->schedule_pass();
   for (const auto& peer : peers_) {
-    if (peer && peer->has_inherited_paths()) peer->schedule_pass();
+    if (peer && (peer->has_inherited_paths() || peer->get_settings().is_certified)) peer->schedule_pass();
   }
+  if (discovery_) discovery_->handle_link_state(link);
 }
 
 void Node::forget_remote_index(PeerId peer, std::optional<std::uint32_t> index) {
@@ -231,7 +300,31 @@ void Node::handle_session_change(Peer& peer, std::optional<std::uint32_t> previo
 void Node::handle_pass(Peer& peer) { relays_.handle_pass(peer); }
 
 void Node::handle_host_packet(ByteView packet, TimePoint ingress_time) {
-  std::optional<PacketInfo> info = parse_ip_packet(packet);
+  const std::optional<PacketInfo> info = parse_ip_packet(packet);
+  if (discovery_ && info && look_up_destination(*info, packet, ingress_time)) return;
+  route_host_packet(packet, info, ingress_time);
+}
+
+bool Node::look_up_destination(const PacketInfo& info, ByteView packet, TimePoint ingress_time) {
+  const IpAddress& destination = info.key.destination;
+  if (context_.shards.index != kPrimaryShard || destination.is_multicast()) return false;
+  const RouteTable::Route* route = routes_.find_route(destination);
+  const auto may_hide_node = [&](const IpPrefix& network) {
+    return route->prefix_length <= network.length && network.contains_address(destination);
+  };
+  if ((route != nullptr && std::ranges::none_of(context_.settings.overlay_networks, may_hide_node)) ||
+      !discovery_->may_be_certified(destination)) {
+    return false;
+  }
+  if (route == nullptr) {
+    discovery_->locator.hold_packet(destination, packet, ingress_time, context_.classifier.is_command(info));
+  } else {
+    discovery_->locator.look_up_peer(destination);
+  }
+  return route == nullptr;
+}
+
+void Node::route_host_packet(ByteView packet, std::optional<PacketInfo> info, TimePoint ingress_time) {
   RouteTable::Route* route =
       info && !info->key.destination.is_multicast() ? routes_.find_route(info->key.destination) : nullptr;
   if (route != nullptr && !context_.shards.owns_peer(route->peers.front())) {
@@ -259,6 +352,7 @@ void Node::handle_host_packet(ByteView packet, TimePoint ingress_time) {
     return;
   }
   peer->offer_ip_packet(packet, *info, classification, ingress_time);
+  if (discovery_ && peer->get_connection() == nullptr) discovery_->review_paths(*peer);
 }
 
 std::optional<DropReason> Node::handle_ip_packet(const Delivery& delivery) {
@@ -312,6 +406,9 @@ void Node::handle_service_packet(Service service, const Delivery& delivery) {
       return policy_service_.handle_message(peer, delivery);
     case Service::kGroupPacket:
       return group_receiver_.handle_unicast_packet(delivery);
+    case Service::kDirectory:
+      if (discovery_) discovery_->directory.handle_message(peer, delivery.bytes);
+      return;
   }
 }
 
@@ -336,7 +433,7 @@ void Node::handle_host_load(const HostLoad& load) {
 }
 
 void Node::run_task(const ShardTask& task) {
-  task.run({*this, relays_, relays_.get_neighbors(), group_members_, group_sender_, group_receiver_});
+  task.run({*this, relays_, relays_.get_neighbors(), group_members_, group_sender_, group_receiver_, discovery_.get()});
   relays_.process_records();
 }
 
@@ -366,6 +463,10 @@ void Node::dispatch_frame(const ReceivedFrame& frame, std::optional<PeerId> orig
     handle_handshake(frame);
     return;
   }
+  if (frame.bytes[0] == kDiscoveryFrameType) {
+    if (discovery_) discovery_->handle_frame(frame.bytes, {{frame.link.get_id(), frame.source}});
+    return;
+  }
   const bool may_cross_shards = context_.shards.count > 1 && !origin;
   if (frame.bytes[0] == kUnknownSessionType ||
       (is_group_frame(frame.bytes[0]) && frame.link.get_settings().type == LinkType::kUdp)) {
@@ -382,6 +483,18 @@ void Node::dispatch_frame(const ReceivedFrame& frame, std::optional<PeerId> orig
   if (error && !(error == FrameError::kUnknownSession && frame.link.get_settings().is_multipoint)) {
     context_.count_rejected_frame(*error);
   }
+}
+
+bool Node::handle_stranger_frame(const HopList& return_hops, ByteView frame) {
+  if (!discovery_ || frame.empty()) return false;
+  if (frame[0] == kDiscoveryFrameType) {
+    discovery_->handle_frame(frame, {.hops = return_hops});
+    return true;
+  }
+  const NodeTag origin = return_hops.back().node;
+  if (context_.directory.find_peer(origin)) return false;
+  discovery_->handle_unknown_sender(origin, {.hops = return_hops});
+  return true;
 }
 
 Node::EndpointSet Node::list_path_endpoints() const {
@@ -448,7 +561,11 @@ bool Node::handle_handshake(const ReceivedFrame& frame) {
       context_.count_rejected_frame(FrameError::kRateLimited);
       return false;
     case HandshakeResult::Kind::kForged:
-      if (!frame.link.get_settings().is_multipoint) context_.count_rejected_frame(FrameError::kForged);
+      if (discovery_ && result.unknown_key) {
+        discovery_->handle_unknown_sender(make_node_tag(*result.unknown_key), {{frame.link.get_id(), frame.source}});
+      } else if (!frame.link.get_settings().is_multipoint) {
+        context_.count_rejected_frame(FrameError::kForged);
+      }
       return false;
     case HandshakeResult::Kind::kIgnored:
       break;

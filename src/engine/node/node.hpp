@@ -1,6 +1,7 @@
 // Owns a node's links and peers, and passes each input to the peer that it concerns.
 #pragma once
 
+#include "engine/discovery/discovery.hpp"
 #include "engine/membership/command_guard.hpp"
 #include "engine/multicast/duplicate_filter.hpp"
 #include "engine/multicast/group_receiver.hpp"
@@ -25,6 +26,10 @@ class Node final : private DeliveryHandler, private PeerObserver {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
   void apply_settings(const EngineSettings& settings);
+  void apply_registry_change(const RegistryChange& change);
+  [[nodiscard]] std::vector<PeerEntry> list_peer_entries() const;
+  // Returns null on a node without a certificate.
+  [[nodiscard]] Discovery* get_discovery() const { return discovery_.get(); }
   [[nodiscard]] std::vector<LearnedEndpoint> list_learned_endpoints() const;
   void restore_endpoint(const LearnedEndpoint& entry);
 
@@ -64,7 +69,16 @@ class Node final : private DeliveryHandler, private PeerObserver {
 
   std::optional<DropReason> deliver_group_packet(const Delivery& delivery);
   void apply_links(const std::vector<LinkSettings>& links);
-  void apply_peers(const std::vector<PeerSettings>& peers);
+  // Makes the peers those of the context's settings.
+  void apply_peers();
+  // Requires that the directory has the peer.
+  void install_peer(const PeerSettings& settings, std::optional<PreviousPaths> previous_paths = std::nullopt);
+  void announce_peer_changes();
+  void apply_certificate();
+  // Returns true if the packet waits for a look-up.
+  bool look_up_destination(const PacketInfo& info, ByteView packet, TimePoint ingress_time);
+  void route_host_packet(ByteView packet, std::optional<PacketInfo> info, TimePoint ingress_time);
+  bool handle_stranger_frame(const HopList& return_hops, ByteView frame);
   [[nodiscard]] std::vector<StandbyChoice> list_standby_choices() const;
   void restore_standby_choices(const std::vector<StandbyChoice>& choices);
   void forget_remote_index(PeerId peer, std::optional<std::uint32_t> index);
@@ -83,6 +97,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   std::optional<FrameError> handle_sealed_frame(const ReceivedFrame& frame, std::optional<PeerId> origin);
 
   NodeContext context_;
+  PeerRegistry registry_{context_.settings};
   // Indexed by identifier. Removal leaves a null entry.
   std::vector<std::unique_ptr<Link>> links_;
   RelayService relays_;  // Owns links, so it outlives the peers.
@@ -105,6 +120,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   TimePoint validated_endpoints_expiry_ = kDistantPast;
   RouteTable routes_;
   Pacer hint_pacer_{20'000, 100ms};
+  std::unique_ptr<Discovery> discovery_;
 };
 
 }  // namespace kestrel

@@ -94,6 +94,7 @@ bool Peer::has_path(const Link& link, const Endpoint& endpoint) const {
 void Peer::update_settings(const PeerSettings& settings, std::vector<ConfiguredPath> paths,
                            std::vector<Link*> multipoint_links) {
   multipoint_links_ = std::move(multipoint_links);
+  if (settings.is_certified) std::ranges::copy_if(configured_paths_, std::back_inserter(paths), is_direct_path);
   if (settings.paths != settings_.paths) attempts_.clear();
   for (const ConfiguredPath& path : paths) path.link->get_overhead_budget().add_peer(id_);
   // Each end would learn a removed path again from the other's probes. A new connection starts without it.
@@ -155,7 +156,9 @@ void Peer::append_learned_endpoints(std::vector<LearnedEndpoint>& endpoints) con
   }
   if (!connection_) return;
   for (const auto& path : connection_->get_state().paths) {
-    if (path->has_learned_endpoint()) append_endpoint(path->link, *path->endpoint);
+    const bool is_discovered = settings_.is_certified && path->is_alive() && path->endpoint &&
+                               path->link.get_settings().type == LinkType::kUdp;
+    if (path->has_learned_endpoint() || is_discovered) append_endpoint(path->link, *path->endpoint);
   }
 }
 
@@ -329,6 +332,7 @@ bool Peer::handle_frame(const ReceivedFrame& frame, const FrameHeader& header, S
 
 void Peer::handle_handshake_result(const HandshakeResult& result, const ReceivedFrame& frame) {
   if (connection_) connection_->handle_contact(frame.link);
+  certificate_serial_ = std::max(certificate_serial_, result.certificate_serial);
   if (result.kind == HandshakeResult::Kind::kEstablished) {
     frame.link.get_overhead_budget().charge_connection();
     frame.link.ports.select_port(frame.source, frame.is_on_alternate_port);
@@ -369,6 +373,7 @@ void Peer::handle_other_version(std::uint8_t protocol_version) {
 
 void Peer::adopt_session(Session& session) {
   other_version_time_ = kDistantPast;
+  reach_time_ = node_.now;
   attempts_.clear();
   reply_count_ = 0;
   handshake_request_time_ = kDistantPast;

@@ -91,7 +91,7 @@ class Peer {
 
   // A peer that is not pinned is connected on demand. See ConnectionPool.
   void set_pinned(bool is_pinned);
-  [[nodiscard]] bool is_pinned() const { return is_pinned_; }
+  [[nodiscard]] bool is_pinned() const { return is_pinned_ && is_present(); }
   // True if a direct path is alive.
   [[nodiscard]] bool is_neighbor() const;
   // True if the node should search for relays to this peer while there is no connection.
@@ -111,6 +111,20 @@ class Peer {
   [[nodiscard]] bool may_request_release() const;
   void request_release();
   void handle_extension(const Extension& extension);
+
+  // For a certified peer. Another node, or an unauthenticated frame, says that it is running.
+  void mark_heard();
+  // Has no effect while a path on `link` is alive.
+  void add_path_hint(Link& link, const Endpoint& endpoint);
+  [[nodiscard]] bool has_path_hints() const;
+  [[nodiscard]] bool is_at_post_endpoint() const;
+  // Call periodically.
+  void review_presence();
+  [[nodiscard]] bool may_be_evicted() const;
+  // The highest that the peer's handshakes have named.
+  [[nodiscard]] std::uint64_t get_certificate_serial() const { return certificate_serial_; }
+  // Returns the highest class that has recently had a packet for this peer.
+  [[nodiscard]] std::optional<TrafficClass> get_waiting_class() const;
 
   // Makes the peer run before process_timeouts returns.
   void schedule_pass() { timer_.schedule(node_.now); }
@@ -143,6 +157,8 @@ class Peer {
     TimePoint close_time;  // Unless the peer refuses.
   };
 
+  static bool is_direct_path(const ConfiguredPath& path) { return !path.link->is_relayed(); }
+  [[nodiscard]] bool is_present() const;
   [[nodiscard]] std::uint64_t count_traffic() const;
   [[nodiscard]] bool is_used_within(Duration duration) const;
   // True if the node should send handshakes while there is no connection.
@@ -159,7 +175,6 @@ class Peer {
   void adopt_session(Session& session);
   void restore_paths(const PreviousPaths& paths);
   [[nodiscard]] bool needs_handshake() const;
-  [[nodiscard]] std::optional<TrafficClass> get_waiting_class() const;
   [[nodiscard]] std::vector<ConfiguredPath> list_handshake_targets() const;
   Attempts& find_attempts(const Link& link);
   TimePoint send_initiations();
@@ -169,7 +184,7 @@ class Peer {
   PeerSettings settings_;
   NodeContext& node_;
   PeerObserver& observer_;
-  std::vector<ConfiguredPath> configured_paths_;  // Relayed routes included.
+  std::vector<ConfiguredPath> configured_paths_;  // Relayed routes and hints included.
   std::vector<Link*> multipoint_links_;
   std::array<ClassCounters, kClassCount> counters_{};
   std::unique_ptr<Connection> connection_;
@@ -190,7 +205,7 @@ class Peer {
   std::vector<Attempts> attempts_;
   std::uint64_t initial_bulk_bytes_ = 0;  // Offered before the current connection.
   int reply_count_ = 0;
-  bool is_pinned_ = true;
+  bool is_pinned_ = !settings_.is_certified;
   bool has_release_feature_ = false;  // Of connection_, whose session may be destroyed first.
   bool has_release_request_ = false;  // From the peer, until the next pass.
   std::optional<Release> release_;
@@ -198,6 +213,9 @@ class Peer {
   TimePoint use_time_ = kDistantPast;
   std::uint64_t traffic_count_ = 0;  // At the last review_use.
   TimePoint contact_end_ = kDistantPast;
+  TimePoint hint_time_ = kDistantPast;
+  TimePoint reach_time_ = kDistantPast;
+  std::uint64_t certificate_serial_ = 0;
   std::vector<std::function<void()>> connection_callbacks_;
   // Of the last initiation that had another protocol version.
   std::uint8_t other_version_ = 0;

@@ -50,11 +50,18 @@ void PeerDirectory::update_peers(const EngineSettings& settings) {
   ids_by_name_.clear();
   ids_by_key_.clear();
   ids_by_tag_.clear();
-  for (const auto& [id, entry] : entries_) {
-    ids_by_name_.emplace(entry.name, id);
-    ids_by_key_.emplace(entry.public_key, id);
-    ids_by_tag_.emplace(make_node_tag(entry.public_key), id);
-  }
+  for (const auto& [id, entry] : entries_) index_entry(id, entry);
+}
+
+void PeerDirectory::add_peer(const PeerSettings& peer) {
+  const auto id = static_cast<PeerId>(id_limit_++);
+  index_entry(id, entries_[id] = {peer.name, peer.public_key});
+}
+
+void PeerDirectory::index_entry(PeerId id, const Entry& entry) {
+  ids_by_name_.emplace(entry.name, id);
+  ids_by_key_.emplace(entry.public_key, id);
+  ids_by_tag_.emplace(make_node_tag(entry.public_key), id);
 }
 
 std::optional<PeerId> PeerDirectory::find_peer(std::string_view name) const { return find_id(ids_by_name_, name); }

@@ -11,7 +11,7 @@
 
 namespace kestrel {
 
-// Shards that get the same sequence of settings assign the same identifiers.
+// Shards that get the same sequence of calls assign the same identifiers.
 class PeerDirectory {
  public:
   struct Entry {
@@ -23,6 +23,8 @@ class PeerDirectory {
 
   // A peer keeps its identifier unless its key has changed, or it must move to the primary shard.
   void update_peers(const EngineSettings& settings);
+  // Requires that no peer has the name, the key or a prefix of `peer`.
+  void add_peer(const PeerSettings& peer);
 
   [[nodiscard]] const std::map<PeerId, Entry>& get_entries() const { return entries_; }
   // Exceeds every identifier that was ever assigned.
@@ -34,6 +36,8 @@ class PeerDirectory {
   [[nodiscard]] std::optional<PeerId> find_peer(NodeTag tag) const;
 
  private:
+  void index_entry(PeerId id, const Entry& entry);
+
   ShardId shard_;
   std::size_t id_limit_ = 0;
   std::map<PeerId, Entry> entries_;

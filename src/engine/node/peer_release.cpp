@@ -45,10 +45,13 @@ bool Peer::is_neighbor() const {
          });
 }
 
-bool Peer::needs_route() const { return is_pinned_ || node_.pool.seeks_routes() || is_used_within(kMinIdleDuration); }
+bool Peer::needs_route() const {
+  return (is_present() && (is_pinned_ || node_.pool.seeks_routes())) || is_used_within(kMinIdleDuration);
+}
 
 bool Peer::needs_contact() const {
-  return needs_route() || node_.pool.seeks_neighbors() || node_.now < contact_end_ || has_inherited_paths();
+  return needs_route() || (is_present() && node_.pool.seeks_neighbors()) || node_.now < contact_end_ ||
+         has_inherited_paths();
 }
 
 void Peer::request_contact() {
@@ -57,12 +60,12 @@ void Peer::request_contact() {
   schedule_pass();
 }
 
-// Only the peer could open a path again whose endpoint this node has learned.
+// Only the peer could open a path again whose endpoint this node has learned. A certified one can be looked up.
 bool Peer::has_optional_connection() const {
   return connection_ && !is_pinned_ && has_release_feature_ && node_.now - refusal_time_ >= kRefusalLifetime &&
-         std::ranges::none_of(connection_->get_state().paths, [](const auto& path) {
-           return path->is_alive() && (!path->is_configured || path->has_learned_endpoint());
-         });
+         (settings_.is_certified || std::ranges::none_of(connection_->get_state().paths, [](const auto& path) {
+            return path->is_alive() && (!path->is_configured || path->has_learned_endpoint());
+          }));
 }
 
 bool Peer::may_request_release() const {

@@ -25,12 +25,17 @@ class RouteTable {
   struct Route {
     std::vector<PeerId> peers;  // In the order of the configuration.
     std::array<Selection, kClassCount> selections;
+    std::uint8_t prefix_length = 0;
   };
 
   void add_route(const IpPrefix& prefix, PeerId peer) {
     lengths_[prefix.address.is_ipv6 ? 1 : 0].insert(prefix.length);
-    routes_[make_key(prefix)].peers.push_back(peer);
+    Route& route = routes_[make_key(prefix)];
+    route.peers.push_back(peer);
+    route.prefix_length = prefix.length;
+    recent_route_ = nullptr;
   }
+  [[nodiscard]] bool has_route(const IpPrefix& prefix) const { return routes_.contains(make_key(prefix)); }
 
   // The peer in use for one class of a prefix that several serve.
   struct ActivePeer {
@@ -84,7 +89,7 @@ class RouteTable {
   absl::flat_hash_map<RouteKey, Route> routes_;
   std::array<std::set<std::uint8_t, std::greater<>>, 2> lengths_;
   IpAddress recent_address_;
-  Route* recent_route_ = nullptr;  // Routes are added only before the first look-up.
+  Route* recent_route_ = nullptr;
 };
 
 }  // namespace kestrel

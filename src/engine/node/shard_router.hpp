@@ -5,6 +5,7 @@
 
 namespace kestrel {
 
+class Discovery;
 class GroupReceiver;
 class GroupSender;
 class MemberTable;
@@ -19,6 +20,7 @@ struct ShardComponents {
   MemberTable& group_members;
   GroupSender& group_sender;
   GroupReceiver& group_receiver;
+  Discovery* discovery;  // Null on a node without a certificate.
 };
 
 // The receiver of a task may already have newer settings, so the task must check that its peer and its link still

@@ -17,8 +17,13 @@ bool has_repeated_node(const RelayMessage& message) {
 }  // namespace
 
 RelayService::RelayService(NodeContext& node, const PeerList& peers, const LinkList& links,
-                           std::function<void(const ReceivedFrame&, PeerId)> handle_frame)
-    : node_(node), peers_(peers), handle_frame_(std::move(handle_frame)), neighbors_(node, peers, links) {}
+                           std::function<void(const ReceivedFrame&, PeerId)> handle_frame,
+                           StrangerHandler handle_stranger_frame)
+    : node_(node),
+      peers_(peers),
+      handle_frame_(std::move(handle_frame)),
+      handle_stranger_frame_(std::move(handle_stranger_frame)),
+      neighbors_(node, peers, links) {}
 
 void RelayService::update_peers() {
   neighbors_.update_peers();
@@ -159,6 +164,7 @@ void RelayService::forward_message(RelayMessage message, TrafficClass traffic_cl
 }
 
 void RelayService::deliver_message(const RelayMessage& message, TrafficClass traffic_class, TimePoint receive_time) {
+  if (message.kind == Kind::kFrame && handle_stranger_frame_(message.return_hops, message.frame)) return;
   const std::optional<PeerId> origin = node_.directory.find_peer(message.return_hops.back().node);
   if (!origin) return;
   if (!node_.shards.owns_peer(*origin)) {

@@ -10,9 +10,13 @@ namespace kestrel {
 
 class RelayService {
  public:
-  // `handle_frame` receives each frame that ends here, with the only peer that may have sealed it.
+  // Receives the frames that may come from a node that is not a peer, with the route back. Returns true if it takes
+  // one.
+  using StrangerHandler = std::function<bool(const HopList& return_hops, ByteView frame)>;
+
+  // `handle_frame` receives each other frame that ends here, with the only peer that may have sealed it.
   RelayService(NodeContext& node, const PeerList& peers, const LinkList& links,
-               std::function<void(const ReceivedFrame&, PeerId)> handle_frame);
+               std::function<void(const ReceivedFrame&, PeerId)> handle_frame, StrangerHandler handle_stranger_frame);
 
   NeighborTable& get_neighbors() { return neighbors_; }
 
@@ -53,6 +57,7 @@ class RelayService {
   NodeContext& node_;
   const PeerList& peers_;
   std::function<void(const ReceivedFrame&, PeerId)> handle_frame_;
+  StrangerHandler handle_stranger_frame_;
   NeighborTable neighbors_;
   Pacer query_budget_{300, 1s};
   DecayingSum dormant_reviews_{4s};

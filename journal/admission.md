@@ -1,0 +1,54 @@
+# Admission and discovery with certificates
+
+## The problem
+
+[Certificates](certificates.md) say who may be a peer. The engine still took its peers only from the configuration, by a reload that touches every peer, and
+needed an endpoint for each. The targets: a guest reaches the post and a neighbor within 5 s with no edit elsewhere, 250 nodes that boot together can each reach
+any other within 10 s, and an unknown sender cannot delay commands.
+
+## The design
+
+**The registry.** Every shard must give a peer the same identifier, and a reload can race with an admission. So the engine never inserts a peer by itself. The primary
+shard checks the signature and posts a `RegistryChange` to the driver, which passes it to all shards in order with the reloads, and tells the store and the file channel
+before a channel can open. Applying a change reads no clock, and checks the revocations again. An addition touches no other peer. A removal, a replacement or a shared
+prefix takes the path of a reload inside the engine, since it is rare and that path already ends sessions and replaces group keys.
+
+**The exchange is a pull.** A request has a cookie and an offset, and gets exactly one piece of the certificate. That one rule gives the cookie check, the splitting for
+a 250-byte serial frame, and pacing on a radio without a send queue. It has no timer: an initiation, a query or the list of heard nodes repeats it. The same frames
+cross a relayed route, whose return hops replace the source address.
+
+**Signatures are checked on the data plane,** against the first design. A check costs about as much as accepting a handshake, which already happens there under a budget.
+A worker thread would have needed a second implementation in the simulator.
+
+**Endpoints are hints.** Nothing that says where a node is can be authenticated, since a certificate is public and a node's key cannot sign. A hint fills a link that has no
+live path, and the handshake and the path challenge decide. A record from a peer names the link by the sender's path id, because two nodes need not name a link alike.
+
+**A look-up is ARP plus a directory.** The broadcast needs no post, and the directory crosses LTE and several hops. The node that answers sends each side the other's
+record, which is all that NAT traversal needs: both then send initiations.
+
+**Idle peers come from listings.** Relays need neighbors and groups need every member before any packet asks. A node sends a Bloom filter of what it knows to one peer, and gets
+up to eight records. It stops at `idle_peers`, unless it has groups.
+
+## Options that lost
+
+| Option | Why not |
+| --- | --- |
+| The certificate inside the initiation | It exceeds a serial frame, costs a signature check before any cookie, and the initiator still needs the responder's key. |
+| Trickle's suppression | It hides the very nodes that a listener lacks, and at a common boot nobody knows the count. An interval proportional to the nodes heard gives the same constant sum, and each node is heard once in the first second. |
+| Ask each announcing node for its certificate at once | Each announcement among 250 nodes would get 249 requests. The heard nodes wait in a table, and are asked at a rate that falls with their number. |
+| The higher serial wins a name | Another agency could sign `post-1` with a large serial, and displace the post. The order of `authority_files` decides first. |
+| Pin every certified peer of a small fleet | A guest that left would be sought, and shown as lost, forever. A peer is sought only while it has been heard or reached recently. |
+
+## Results
+
+All in the simulator, unless stated. `certificates-large-fleet`: 250 nodes boot on one Wi-Fi mesh, and at 1 s 500 random pairs and six command streams start.
+
+| Change, each on top of the previous | Commands on time from 2 s | The medium |
+| --- | --- | --- |
+| The first version | 0% | Collapses in the first second, and its queue grows without end |
+| Count the nodes for 1 s before any request; give the overhead budget the number of nodes heard; ask the directory only from a look-up's second attempt | None until 3 s, all from 4 s | A queue of 1.3 s at the post |
+| Space the requests for the post's certificate 2.5 times as widely | The same | The same |
+| Look-ups without commands also wait for the node's first turn | 64 to 83% until 4 s, all from 5 s (three seeds) | 0.2 to 0.4 s |
+
+The first version paced by the number of nodes heard, which is near 0 at a boot, and by the number of peers, which is too. The third row was a wrong guess: the post was not
+overloaded by its own contacts. The medium was, by 250 new pairs a second, and a saturated Wi-Fi medium gives the post no more turns than any vehicle.

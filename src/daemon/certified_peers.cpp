@@ -1,0 +1,88 @@
+#include "daemon/certified_peers.hpp"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "base/strings.hpp"
+#include "engine/node/peer_registry.hpp"
+
+namespace kestrel {
+
+std::string format_certificate_file(const CertificateList& certificates) {
+  std::string text;
+  for (const auto& certificate : certificates) {
+    text += absl::Base64Escape(std::string(to_text(certificate->bytes))) + '\n';
+  }
+  return text;
+}
+
+CertificateList parse_certificate_file(std::string_view text, const TrustStore& trust_store) {
+  CertificateList certificates;
+  while (!text.empty()) {
+    std::string bytes;
+    if (!absl::Base64Unescape(std::string(take_field(text, '\n')), &bytes)) continue;
+    // The engine checks the expiry, since it knows when to distrust the clock.
+    if (Result<Certificate> certificate = trust_store.verify_certificate(to_bytes(bytes), std::nullopt)) {
+      certificates.push_back(std::make_shared<const Certificate>(std::move(*certificate)));
+    }
+  }
+  return certificates;
+}
+
+CertifiedPeers::CertifiedPeers(const std::filesystem::path& state_directory)
+    : file_(state_directory / "certificates",
+            "after a restart, a peer's name will be unknown until the peer or a post is in reach") {}
+
+void CertifiedPeers::start(std::shared_ptr<const TrustStore> trust_store,
+                           std::function<void(const RegistryChange&)> handle_load) {
+  file_.start([this, trust_store = std::move(trust_store), handle_load = std::move(handle_load)] {
+    RegistryChange change;
+    if (trust_store) change.additions = parse_certificate_file(file_.read_content(), *trust_store);
+    {
+      const std::lock_guard lock(mutex_);
+      for (const auto& certificate : change.additions) restored_keys_.insert(certificate->member.public_key);
+    }
+    handle_load(change);
+  });
+}
+
+std::optional<std::vector<std::string>> CertifiedPeers::update_peers(const std::vector<PeerEntry>& peers) {
+  auto previous_certificates = std::exchange(certificates_, {});
+  CertificateList certificates;
+  std::optional<std::vector<std::string>> messages;
+  std::unique_lock lock(mutex_);
+  names_.clear();
+  for (const PeerEntry& peer : peers) {
+    names_.insert(peer.name);
+    if (!peer.certificate) continue;
+    certificates.push_back(certificates_[peer.public_key] = peer.certificate);
+    const auto previous = previous_certificates.extract(peer.public_key);
+    if (previous && previous.mapped()->bytes == peer.certificate->bytes) continue;
+    if (!messages) messages.emplace();
+    if (restored_keys_.erase(peer.public_key) > 0) continue;
+    messages->push_back(fmt::format("{} {} as {}", peer.name, previous ? "has a new certificate" : "joined",
+                                    get_role_name(peer.certificate->member.role.value_or(Role::kGuest))));
+  }
+  lock.unlock();
+  for (const auto& [key, certificate] : previous_certificates) {
+    if (!messages) messages.emplace();
+    messages->push_back(fmt::format("{} is no longer a peer by its certificate", certificate->member.name));
+  }
+  if (messages) file_.set_content(format_certificate_file(certificates));
+  return messages;
+}
+
+Config CertifiedPeers::extend_config(Config config) const {
+  if (!config.engine.certificate) return config;
+  for (const auto& [key, certificate] : certificates_) {
+    config.engine.peers.push_back(make_certified_peer_settings(*certificate, *config.engine.certificate));
+  }
+  return config;
+}
+
+bool CertifiedPeers::has_peer(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  return names_.contains(name);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,45 @@
+// The control thread's view of the peers that the engine has admitted, which it keeps for the daemon's next run.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "config/config.hpp"
+#include "daemon/state_file.hpp"
+#include "engine/engine.hpp"
+
+namespace kestrel {
+
+using CertificateList = std::vector<std::shared_ptr<const Certificate>>;
+
+// One certificate on each line, in base64.
+std::string format_certificate_file(const CertificateList& certificates);
+// Skips each line that `trust_store` does not verify, because that peer can present its certificate again.
+CertificateList parse_certificate_file(std::string_view text, const TrustStore& trust_store);
+
+class CertifiedPeers {
+ public:
+  explicit CertifiedPeers(const std::filesystem::path& state_directory);
+
+  // Calls `handle_load` once, on the file's thread, with the peers of the previous run. `trust_store` may be null.
+  void start(std::shared_ptr<const TrustStore> trust_store, std::function<void(const RegistryChange&)> handle_load);
+  void stop() { file_.stop(); }
+
+  // Takes every peer of the engine. Returns nothing if the certified ones are the same, and otherwise a message for
+  // each that has joined or left.
+  std::optional<std::vector<std::string>> update_peers(const std::vector<PeerEntry>& peers);
+  // Returns `config` with a peer for each certificate, for the host's routes, the packet filter and the outbox.
+  [[nodiscard]] Config extend_config(Config config) const;
+  // May be called from any thread. It lags behind the engine.
+  [[nodiscard]] bool has_peer(const std::string& name) const;
+
+ private:
+  std::map<Key, std::shared_ptr<const Certificate>> certificates_;
+  mutable std::mutex mutex_;
+  // These two need `mutex_`.
+  std::set<std::string> names_;  // Of all peers.
+  std::set<Key> restored_keys_;  // Until the engine has them.
+  StateFile file_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,222 @@
+#include "engine/discovery/directory_service.hpp"
+
+#include "engine/discovery/discovery.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kReachableLifetime = 1s;
+constexpr std::size_t kMaxServerCount = 4;
+constexpr std::size_t kMaxListedCount = 8;
+// Between two listings of all nodes on a medium. Each record starts a connection.
+constexpr Duration kMediumListingInterval = 30ms;
+constexpr Duration kMinListingInterval = 300ms;
+constexpr Duration kMaxListingInterval = 60s;
+// The requests of one peer that are answered.
+constexpr double kRequestRateHz = 20;
+constexpr Duration kRequestCredit = 2s;
+
+bool has_only_radios(const Peer& peer) {
+  return std::ranges::none_of(peer.get_connection()->get_state().paths,
+                              [](const auto& path) { return path->is_alive() && !path->link.is_serial(); });
+}
+
+}  // namespace
+
+DirectoryService::DirectoryService(DiscoveryContext& context, Admission& admission, const Announcer& announcer,
+                                   RouteTable& routes)
+    : context_(context),
+      admission_(admission),
+      announcer_(announcer),
+      routes_(routes),
+      timer_(context.node.timers, [this] { request_listing(); }) {}
+
+void DirectoryService::handle_message(Peer& peer, ByteView bytes) {
+  std::optional<DirectoryMessage> message = decode_directory_message(bytes);
+  if (!message) return context_.node.count_rejected_frame(FrameError::kMalformed);
+  if (auto* record = std::get_if<DirectoryRecord>(&*message)) {
+    CertificateOrigin origin{peer.get_settings().name, true, {}, record->is_introduction};
+    for (const DirectoryRecord::Location& location : record->locations) {
+      const auto& inbound = peer.get_connection()->get_state().inbound_paths[location.path_id];
+      if (inbound && inbound->reverse != nullptr && inbound->reverse->link.get_settings().type == LinkType::kUdp) {
+        origin.hints.push_back({inbound->reverse->link.get_id(), location.endpoint});
+      }
+    }
+    return context_.post_to_primary([record = std::move(*record), origin](Discovery& discovery) {
+      discovery.directory.admission_.submit_certificate(record.tag, record.certificate, origin);
+    });
+  }
+  Pacer& budget = request_budgets_.try_emplace(peer.get_id(), kRequestRateHz, kRequestCredit).first->second;
+  if (!budget.try_add_bytes(1, context_.node.now)) return context_.node.count_rejected_frame(FrameError::kRateLimited);
+  context_.post_to_primary([asker = peer.get_id(), request = std::move(*message)](Discovery& discovery) {
+    if (const auto* lookup = std::get_if<DirectoryLookup>(&request)) {
+      discovery.directory.answer_lookup(asker, lookup->query);
+    } else {
+      discovery.directory.answer_listing(asker, std::get<DirectoryListing>(request));
+    }
+  });
+}
+
+// A radio has no room for the certificates of idle peers.
+void DirectoryService::send_message(Peer& peer, const DirectoryMessage& message) const {
+  if (!peer.is_reachable() || (std::holds_alternative<DirectoryListing>(message) && has_only_radios(peer))) return;
+  const Bytes bytes = encode_directory_message(message);
+  peer.offer_service_packet({.service = Service::kDirectory,
+                             .traffic_class = TrafficClass::kPosition,
+                             .policy = Policy::kBest,
+                             .payload = bytes,
+                             .ingress_time = context_.node.now,
+                             .is_unordered = true});
+}
+
+void DirectoryService::post_message(PeerId peer, const DirectoryMessage& message) {
+  context_.post_to_owner(
+      peer, [message](Discovery& discovery, Peer& owned) { discovery.directory.send_message(owned, message); });
+}
+
+void DirectoryService::post_record(PeerId subject, PeerId receiver, bool is_introduction) {
+  const std::shared_ptr<const Certificate> certificate = context_.find_certificate(subject);
+  const auto send_record = [=](const std::vector<PathHint>& hints, Discovery& discovery, Peer& peer) {
+    if (peer.get_connection() == nullptr) return;
+    DirectoryRecord record{make_node_tag(certificate->member.public_key), is_introduction, {}, certificate->bytes};
+    for (const auto& path : peer.get_connection()->get_state().paths) {
+      for (const PathHint& hint : hints) {
+        if (path->link.get_id() == hint.link && record.locations.size() < DirectoryRecord::kMaxLocationCount) {
+          record.locations.push_back({path->id, hint.endpoint});
+        }
+      }
+    }
+    discovery.directory.send_message(peer, record);
+  };
+  context_.post_to_owner(subject, [=](Discovery& discovery, const Peer& peer) {
+    discovery.context.post_to_owner(receiver, std::bind_front(send_record, list_live_endpoints(peer)));
+  });
+}
+
+bool DirectoryService::may_disclose(PeerId subject, PeerId receiver) const {
+  const std::shared_ptr<const Certificate> certificate = context_.find_certificate(subject);
+  const std::shared_ptr<const Certificate> receiver_certificate = context_.find_certificate(receiver);
+  return subject != receiver && certificate &&
+         (!receiver_certificate || can_be_peers(*certificate, *receiver_certificate));
+}
+
+void DirectoryService::answer_lookup(PeerId asker, const PeerQuery& query) {
+  const PeerDirectory& directory = context_.node.directory;
+  std::vector<PeerId> subjects;
+  if (const auto* address = std::get_if<IpAddress>(&query)) {
+    if (const RouteTable::Route* route = routes_.find_route(*address)) subjects = route->peers;
+    std::erase_if(subjects, [&](PeerId peer) {
+      const std::shared_ptr<const Certificate> certificate = context_.find_certificate(peer);
+      return !certificate || !matches_query(certificate->member, query);
+    });
+  } else if (const auto* tag = std::get_if<NodeTag>(&query); tag != nullptr && directory.find_peer(*tag)) {
+    subjects = {*directory.find_peer(*tag)};
+  } else if (const auto* name = std::get_if<std::string>(&query); name != nullptr && directory.find_peer(*name)) {
+    subjects = {*directory.find_peer(*name)};
+  }
+  if (subjects.empty() && matches_query(context_.get_own_certificate().member, query)) {
+    post_message(asker,
+                 DirectoryRecord{.tag = context_.get_own_tag(), .certificate = context_.get_own_certificate().bytes});
+  }
+  for (const PeerId subject : subjects) {
+    if (!may_disclose(subject, asker)) continue;
+    post_record(subject, asker, false);
+    // A NAT passes the asker's handshakes only after the subject has sent to it.
+    if (may_disclose(asker, subject)) post_record(asker, subject, true);
+  }
+}
+
+void DirectoryService::answer_listing(PeerId asker, const DirectoryListing& listing) {
+  // Posts come first, and the others in a random order.
+  std::vector<std::tuple<bool, double, PeerId>> subjects;
+  for (const auto& [peer, reachable] : reachable_peers_) {
+    if (context_.node.now - reachable.time > kReachableLifetime || !may_disclose(peer, asker) ||
+        listing.known_tags.contains_tag(context_.node.directory.get_tag(peer))) {
+      continue;
+    }
+    const bool is_post = context_.find_certificate(peer)->member.role == Role::kPost;
+    if (is_post || !listing.is_for_posts_only) {
+      subjects.emplace_back(!is_post, context_.node.jitter.draw_uniform(), peer);
+    }
+  }
+  std::ranges::sort(subjects);
+  subjects.resize(std::min(subjects.size(), kMaxListedCount));
+  for (const auto& subject : subjects) post_record(std::get<PeerId>(subject), asker, false);
+}
+
+std::vector<PeerId> DirectoryService::list_servers() {
+  std::erase_if(reachable_peers_,
+                [&](const auto& entry) { return context_.node.now - entry.second.time > kReachableLifetime; });
+  std::vector<PeerId> servers;
+  for (const auto& [peer, reachable] : reachable_peers_) {
+    if (reachable.is_server) servers.push_back(peer);
+  }
+  while (servers.size() > kMaxServerCount) {
+    servers.erase(servers.begin() + static_cast<std::ptrdiff_t>(context_.node.jitter.draw_integer() % servers.size()));
+  }
+  return servers;
+}
+
+void DirectoryService::send_lookup(const PeerQuery& query, std::size_t neighbor_count) {
+  std::vector<PeerId> peers = list_servers();
+  for (const PeerId neighbor : context_.neighbors.list_neighbors(cursor_, neighbor_count)) {
+    if (std::ranges::count(peers, neighbor) == 0) peers.push_back(neighbor);
+  }
+  for (const PeerId peer : peers) {
+    if (!context_.node.directory.get_entries().contains(peer)) continue;
+    if (query != PeerQuery(context_.node.directory.get_tag(peer))) post_message(peer, DirectoryLookup{query});
+  }
+}
+
+void DirectoryService::record_active_peer(PeerId peer) {
+  if (!active_peers_.insert(peer).second) return;
+  listing_backoff_ = {};
+  timer_.schedule(context_.node.now + context_.draw_interval(kMinListingInterval));
+}
+
+void DirectoryService::record_reachable_peer(PeerId peer, bool is_server) {
+  // A peer that was away may know others that this node does not.
+  if (reachable_peers_.insert_or_assign(peer, ReachablePeer{context_.node.now, is_server}).second && is_server) {
+    active_peers_.erase(peer);
+  }
+  record_active_peer(peer);
+}
+
+// Relays and groups need connections before any packet asks for them, also to nodes that are not neighbors.
+void DirectoryService::request_listing() {
+  NodeContext& node = context_.node;
+  const Duration min_interval = std::max(
+      kMinListingInterval, kMediumListingInterval * static_cast<Duration::rep>(announcer_.get_max_node_count()));
+  if (announcer_.awaits_first_turn()) {
+    listing_time_ = node.now;
+    return timer_.schedule(node.now + kMinListingInterval);
+  }
+  if (node.now - listing_time_ < min_interval / 2) {
+    return timer_.schedule(listing_time_ + context_.draw_interval(min_interval));
+  }
+  listing_time_ = node.now;
+  listing_backoff_ = std::max(min_interval, std::min(2 * listing_backoff_, kMaxListingInterval));
+  timer_.schedule(node.now + context_.draw_interval(listing_backoff_));
+
+  std::erase_if(active_peers_, [&](PeerId peer) { return !node.directory.get_entries().contains(peer); });
+  const std::vector<PeerId> servers = list_servers();
+  DirectoryListing listing{.is_for_posts_only =
+                               active_peers_.size() >= node.settings.idle_peer_count && node.settings.groups.empty()};
+  std::vector<NodeTag> tags;
+  for (const auto& [peer, entry] : node.directory.get_entries()) {
+    const std::shared_ptr<const Certificate> certificate = context_.registry.find_certificate(entry.public_key);
+    if (!certificate ||
+        (active_peers_.contains(peer) && (!listing.is_for_posts_only || certificate->member.role == Role::kPost))) {
+      tags.push_back(make_node_tag(entry.public_key));
+    }
+  }
+  listing.known_tags = TagFilter::from_tags(tags, node.jitter.draw_integer());
+  // A post knows the most nodes, and a neighbor may know some that reach no post.
+  const bool asks_server = !servers.empty() && node.jitter.draw_uniform() < 0.5;
+  for (const PeerId peer : asks_server ? std::vector{servers[node.jitter.draw_integer() % servers.size()]}
+                                       : context_.neighbors.list_neighbors(cursor_, 1)) {
+    post_message(peer, listing);
+  }
+}
+
+}  // namespace kestrel

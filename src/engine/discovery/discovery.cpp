@@ -1,0 +1,211 @@
+#include "engine/discovery/discovery.hpp"
+
+#include "base/arithmetic.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kReviewInterval = 250ms;
+// The paths of a peer with traffic are looked up at an interval that doubles.
+constexpr Duration kMinSearchInterval = 250ms;
+constexpr Duration kMaxUrgentSearchInterval = 2s;
+constexpr Duration kMaxSearchInterval = 60s;
+// Unused peers leave this share of max_certified_peer_count free for those that arrive.
+constexpr std::size_t kReserveDivisor = 8;
+
+bool lacks_path(const Peer& peer, const Link& link) {
+  if (!link.is_up() || link.is_serial()) return false;
+  return std::ranges::none_of(peer.get_connection()->get_state().paths,
+                              [&](const auto& path) { return &path->link == &link && path->is_alive(); });
+}
+
+}  // namespace
+
+std::vector<PathHint> list_live_endpoints(const Peer& peer) {
+  std::vector<PathHint> hints;
+  if (peer.get_connection() == nullptr) return hints;
+  for (const auto& path : peer.get_connection()->get_state().paths) {
+    if (path->is_alive() && path->link.get_settings().type == LinkType::kUdp && path->endpoint) {
+      hints.push_back({path->link.get_id(), *path->endpoint});
+    }
+  }
+  return hints;
+}
+
+Discovery::Discovery(const Components& components, PeerLocator::PacketHandler release_packet)
+    : context(*this, components.node, components.peers, components.links, components.neighbors, components.registry),
+      connection_pool_(components.connection_pool),
+      review_timer_(context.node.timers, [this] { review_peers(); }),
+      directory(context, admission_, announcer_, components.routes),
+      locator(context, announcer_, directory, std::move(release_packet)) {
+  review_timer_.schedule(context.node.now + kReviewInterval);
+}
+
+void Discovery::handle_new_settings() {
+  authority_tags_.clear();
+  for (const Authority& authority : context.node.settings.trust_store->get_authorities()) {
+    authority_tags_.push_back(make_authority_tag(compute_key_id(authority.public_key)));
+  }
+  admission_.handle_new_settings();
+  announcer_.handle_new_settings();
+}
+
+void Discovery::handle_registry_change(const RegistryChange& change) {
+  admission_.handle_registry_change(change);
+  for (const auto& certificate : change.additions) {
+    if (context.registry.find_certificate(certificate->member.public_key)) {
+      locator.handle_admission(certificate->member);
+    }
+  }
+}
+
+void Discovery::handle_frame(ByteView bytes, const RemoteAddress& source) {
+  if (!context.is_primary()) {
+    return context.post_to_primary(
+        [copy = copy_bytes(bytes), source](Discovery& primary) { primary.handle_frame(copy, source); });
+  }
+  const std::optional<DiscoveryFrame> frame = decode_discovery_frame(bytes);
+  if (!frame) return context.node.count_rejected_frame(FrameError::kMalformed);
+  // A host receives its own broadcasts, and another fleet may share the medium. A port scan gets no answer.
+  if (frame->sender == context.get_own_tag() || std::ranges::count(authority_tags_, frame->authority_tag) == 0) return;
+  if (source.hops.empty()) {
+    announcer_.record_sender(*frame, source.path);
+    if (const std::optional<PeerId> peer = context.node.directory.find_peer(frame->sender)) {
+      post_hints(*peer, {source.path}, false);
+    }
+  }
+  const bool is_addressed = frame->has_receiver()
+                                ? frame->receiver == context.get_own_tag()
+                                : frame->kind == DiscoveryFrame::Kind::kQuery &&
+                                      matches_query(context.get_own_certificate().member, frame->query);
+  if (is_addressed) exchange_.handle_frame(*frame, source);
+}
+
+void Discovery::handle_unknown_sender(NodeTag tag, const RemoteAddress& source) {
+  context.post_to_primary([tag, source](Discovery& primary) { primary.exchange_.challenge_sender(tag, source); });
+}
+
+bool Discovery::may_be_certified(const IpAddress& address) const {
+  const IpPrefix host{address, static_cast<std::uint8_t>(8 * address.get_bytes().size())};
+  return std::ranges::any_of(context.node.settings.trust_store->get_authorities(),
+                             [&](const Authority& authority) { return authority.permits_prefix(host); });
+}
+
+void Discovery::handle_certificate(PeerId peer, const CertificateOrigin& origin) {
+  // What this node has heard itself replaces what a peer says of the same link.
+  std::vector<PathHint> hints = announcer_.list_hints(context.node.directory.get_tag(peer));
+  for (const PathHint& hint : origin.hints) {
+    if (origin.is_peer || std::ranges::count(hints, hint.link, &PathHint::link) == 0) hints.push_back(hint);
+  }
+  post_hints(peer, std::move(hints), origin.requests_contact);
+}
+
+void Discovery::post_hints(PeerId peer, std::vector<PathHint> hints, bool requests_contact) {
+  if (!context.find_certificate(peer)) return;
+  directory.record_active_peer(peer);
+  for (const PathHint& hint : hints) record_radio_peer(hint.link, peer);
+  context.post_to_owner(peer, [hints = std::move(hints), requests_contact](Discovery& owner, Peer& owned) {
+    if (!owned.get_settings().is_certified) return;
+    owned.mark_heard();
+    for (const PathHint& hint : hints) {
+      if (Link* link = owner.context.find_link(hint.link)) owned.add_path_hint(*link, hint.endpoint);
+    }
+    owner.connection_pool_.update_certified_peer(owned);
+    if (requests_contact) owned.request_contact();
+  });
+}
+
+// The handshakes and probes for the radio's previous node would take its time from the present one.
+void Discovery::record_radio_peer(LinkId link, PeerId peer) {
+  if (context.find_link(link) == nullptr || !context.find_link(link)->is_direct_radio()) return;
+  const PeerId previous = std::exchange(radio_peers_.try_emplace(link, peer).first->second, peer);
+  if (previous == peer) return;
+  context.post_to_owner(previous, [link](const Discovery& owner, Peer& owned) {
+    const Link* radio = owner.context.find_link(link);
+    const PeerPath* path = radio != nullptr ? owned.find_path(*radio) : nullptr;
+    if (radio != nullptr && owned.get_settings().is_certified && (path == nullptr || !path->is_alive())) {
+      owned.remove_link(*radio);
+    }
+  });
+}
+
+void Discovery::review_paths(Peer& peer) {
+  const TimePoint now = context.node.now;
+  const bool is_reachable = peer.is_reachable();
+  const std::shared_ptr<const Certificate> certificate =
+      context.registry.find_any_certificate(peer.get_settings().public_key);
+  const bool is_renewed = is_reachable && peer.get_certificate_serial() > (certificate ? certificate->serial : 0);
+  if (!is_renewed && !peer.get_settings().is_certified) return;
+  const auto is_missing = [&](const auto& link) { return link && lacks_path(peer, *link); };
+  if (!is_renewed && is_reachable && std::ranges::none_of(context.links, is_missing)) {
+    searches_.erase(peer.get_id());
+    return;
+  }
+  if (!is_renewed && !peer.get_waiting_class() && !peer.has_stranded_backlog()) return;
+  // A known endpoint has the time of a handshake first.
+  Search& search =
+      searches_.try_emplace(peer.get_id(), Search{peer.has_path_hints() ? now : kDistantPast, kMinSearchInterval})
+          .first->second;
+  const Duration interval = std::min(search.interval, is_reachable ? kMaxSearchInterval : kMaxUrgentSearchInterval);
+  if (now - search.time < interval) return;
+  search = {now, 2 * interval};
+  const NodeTag tag = make_node_tag(peer.get_settings().public_key);
+  if (is_renewed) return directory.send_message(peer, DirectoryLookup{tag});
+  context.post_to_primary(
+      [tag, is_reachable](Discovery& primary) { primary.locator.send_queries(tag, !is_reachable); });
+}
+
+void Discovery::review_peers() {
+  review_timer_.schedule(context.node.now + kReviewInterval);
+  absl::erase_if(searches_, [&](const auto& entry) { return !context.peers[to_index(entry.first)]; });
+  for (const auto& peer : context.peers) {
+    if (!peer) continue;
+    peer->review_presence();
+    review_paths(*peer);
+  }
+  report_reachable_peers();
+  evict_peers();
+}
+
+void Discovery::report_reachable_peers() {
+  std::vector<std::pair<PeerId, bool>> peers;
+  std::vector<PathHint> post_paths;
+  for (const auto& peer : context.peers) {
+    if (!peer || !peer->is_reachable()) continue;
+    const std::size_t previous_count = post_paths.size();
+    for (const auto& path : peer->get_connection()->get_state().paths) {
+      for (const Endpoint& endpoint : path->link.get_settings().post_endpoints) {
+        if (path->is_alive() && (path->endpoint == endpoint || path->configured_endpoint == endpoint)) {
+          post_paths.push_back({path->link.get_id(), endpoint});
+        }
+      }
+    }
+    // A [[peer]] table without a role is the other way to name a post.
+    const bool is_post = peer->get_settings().role.value_or(Role::kPost) == Role::kPost;
+    peers.emplace_back(peer->get_id(), is_post || post_paths.size() > previous_count);
+  }
+  context.post_to_primary([peers = std::move(peers), post_paths = std::move(post_paths)](Discovery& primary) {
+    for (const auto& [peer, is_server] : peers) primary.directory.record_reachable_peer(peer, is_server);
+    for (const PathHint& path : post_paths) primary.announcer_.record_post_contact(path);
+  });
+}
+
+// Each shard gives up its share of the peers that have been unused for longest.
+void Discovery::evict_peers() {
+  const std::size_t max_count = context.node.settings.max_certified_peer_count;
+  const std::size_t reserve_count = std::max<std::size_t>(1, max_count / kReserveDivisor);
+  const std::size_t excess_count =
+      subtract_saturating(context.registry.get_certificates().size(), max_count - reserve_count);
+  if (excess_count == 0) return;
+  std::vector<const Peer*> peers;
+  for (const auto& peer : context.peers) {
+    if (peer && peer->may_be_evicted()) peers.push_back(peer.get());
+  }
+  std::ranges::stable_sort(peers, {}, &Peer::get_use_time);
+  peers.resize(std::min(peers.size(), excess_count + reserve_count / context.node.shards.count));
+  RegistryChange change;
+  for (const Peer* peer : peers) change.removals.push_back(peer->get_settings().public_key);
+  if (!change.removals.empty()) context.node.output.post_registry_change(std::move(change));
+}
+
+}  // namespace kestrel

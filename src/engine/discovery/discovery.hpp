@@ -1,0 +1,72 @@
+// Finds and admits the peers of a node that has a certificate. See journal/admission.md.
+//
+// The primary shard decides. The shard that owns a peer applies the hints for it, and reports on its paths.
+#pragma once
+
+#include "engine/discovery/peer_locator.hpp"
+#include "engine/node/connection_pool.hpp"
+
+namespace kestrel {
+
+// Of the direct UDP paths.
+std::vector<PathHint> list_live_endpoints(const Peer& peer);
+
+class Discovery {
+ public:
+  struct Components {
+    NodeContext& node;
+    const PeerList& peers;
+    const LinkList& links;
+    const NeighborTable& neighbors;
+    const PeerRegistry& registry;
+    RouteTable& routes;
+    ConnectionPool& connection_pool;
+  };
+
+  Discovery(const Components& components, PeerLocator::PacketHandler release_packet);
+
+  // Each is called after the node has applied the change.
+  void handle_new_settings();
+  void handle_registry_change(const RegistryChange& change);
+  void handle_link_state(const Link& link) { announcer_.handle_link_state(link); }
+
+  // `bytes` starts with kDiscoveryFrameType.
+  void handle_frame(ByteView bytes, const RemoteAddress& source);
+  // An initiation has come from a node that is not a peer.
+  void handle_unknown_sender(NodeTag tag, const RemoteAddress& source);
+  // Returns true if a certificate of a trusted authority could have `address`.
+  [[nodiscard]] bool may_be_certified(const IpAddress& address) const;
+  // Starts a look-up of the endpoints of `peer` if its traffic lacks a path. This also happens periodically.
+  void review_paths(Peer& peer);
+
+  DiscoveryContext context;
+
+ private:
+  // The look-ups for one known peer.
+  struct Search {
+    TimePoint time;
+    Duration interval{};
+  };
+
+  void handle_certificate(PeerId peer, const CertificateOrigin& origin);
+  void post_hints(PeerId peer, std::vector<PathHint> hints, bool requests_contact);
+  void record_radio_peer(LinkId link, PeerId peer);
+  void review_peers();
+  void report_reachable_peers();
+  void evict_peers();
+
+  ConnectionPool& connection_pool_;
+  Admission admission_{context, std::bind_front(&Discovery::handle_certificate, this)};
+  CertificateExchange exchange_{context, admission_};
+  Announcer announcer_{context, exchange_};
+  std::vector<std::uint32_t> authority_tags_;
+  std::map<LinkId, PeerId> radio_peers_;  // The other end of each point-to-point radio.
+  absl::flat_hash_map<PeerId, Search> searches_;
+  Timer review_timer_;
+
+ public:
+  DirectoryService directory;
+  PeerLocator locator;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,194 @@
+#include "engine/discovery/discovery_message.hpp"
+
+#include "base/strings.hpp"
+#include "identity/name.hpp"
+#include "wire/frame_header.hpp"
+
+namespace kestrel {
+namespace {
+
+using Kind = DiscoveryFrame::Kind;
+
+constexpr std::size_t kMaxMessageSize = 1200;
+constexpr std::size_t kFilterBytesPerTag = 2;
+constexpr std::size_t kFilterHashCount = 4;
+
+enum class QueryType : std::uint8_t { kAnyNode, kTag, kAddress, kName };
+enum class DirectoryType : std::uint8_t { kLookup, kListing, kRecord };
+
+void write_sized_bytes(ByteWriter& writer, ByteView bytes) {
+  writer.write_varint(bytes.size());
+  writer.write_bytes(bytes);
+}
+
+ByteView read_sized_bytes(ByteReader& reader, std::size_t max_size) {
+  return reader.read_bytes(reader.read_varint(max_size));
+}
+
+void write_tag(ByteWriter& writer, NodeTag tag) { writer.write_integer(to_index(tag), sizeof tag); }
+NodeTag read_tag(ByteReader& reader) { return static_cast<NodeTag>(reader.read_integer(sizeof(NodeTag))); }
+
+IpAddress read_address(ByteReader& reader) {
+  const ByteView bytes = read_sized_bytes(reader, sizeof(IpAddress::bytes));
+  if (bytes.size() == 4 || bytes.size() == 16) return IpAddress::from_bytes(bytes);
+  reader.invalidate();
+  return {};
+}
+
+void write_query(ByteWriter& writer, const PeerQuery& query) {
+  writer.write_byte(query.index());
+  if (const auto* tag = std::get_if<NodeTag>(&query)) write_tag(writer, *tag);
+  if (const auto* address = std::get_if<IpAddress>(&query)) write_sized_bytes(writer, address->get_bytes());
+  if (const auto* name = std::get_if<std::string>(&query)) write_sized_bytes(writer, to_bytes(*name));
+}
+
+PeerQuery read_query(ByteReader& reader) {
+  switch (static_cast<QueryType>(reader.read_varint(to_index(QueryType::kName)))) {
+    case QueryType::kTag:
+      return read_tag(reader);
+    case QueryType::kAddress:
+      return read_address(reader);
+    case QueryType::kName: {
+      const ByteView name = read_sized_bytes(reader, kMaxNameSize);
+      return std::string(name.begin(), name.end());
+    }
+    default:
+      return AnyNode{};
+  }
+}
+
+std::size_t get_filter_bit(NodeTag tag, std::uint8_t salt, std::size_t hash_index, std::size_t byte_count) {
+  std::uint64_t hash = (to_index(tag) << 16 | std::size_t{salt} << 8 | hash_index) * 0x9e3779b97f4a7c15;
+  hash = (hash ^ hash >> 32) * 0x9e3779b97f4a7c15;
+  return (hash >> 32) % (8 * byte_count);
+}
+
+DirectoryRecord read_record(ByteReader& reader) {
+  DirectoryRecord record{.tag = read_tag(reader), .is_introduction = reader.read_varint(1) == 1};
+  record.locations.resize(reader.read_varint(DirectoryRecord::kMaxLocationCount));
+  for (DirectoryRecord::Location& location : record.locations) {
+    location.path_id = reader.read_varint(kPathIdCount - 1);
+    location.endpoint.address = read_address(reader);
+    location.endpoint.port = reader.read_integer(sizeof location.endpoint.port);
+  }
+  record.certificate = copy_bytes(read_sized_bytes(reader, kMaxCertificateSize));
+  return record;
+}
+
+}  // namespace
+
+bool matches_query(const Member& member, const PeerQuery& query) {
+  if (const auto* tag = std::get_if<NodeTag>(&query)) return *tag == make_node_tag(member.public_key);
+  if (const auto* name = std::get_if<std::string>(&query)) return *name == member.name;
+  const auto* address = std::get_if<IpAddress>(&query);
+  return address == nullptr || std::ranges::any_of(member.prefixes, [&](const IpPrefix& prefix) {
+           return prefix.length > 1 && prefix.contains_address(*address);
+         });
+}
+
+Bytes encode_discovery_frame(const DiscoveryFrame& frame) {
+  std::array<std::uint8_t, kMaxMessageSize> bytes{};
+  ByteWriter writer(bytes);
+  writer.write_byte(kDiscoveryFrameType);
+  writer.write_byte(to_index(frame.kind));
+  writer.write_integer(frame.authority_tag, sizeof frame.authority_tag);
+  write_tag(writer, frame.sender);
+  writer.write_byte(to_index(frame.role));
+  if (frame.kind == Kind::kQuery) write_query(writer, frame.query);
+  if (frame.has_receiver()) write_tag(writer, frame.receiver);
+  if (frame.kind >= Kind::kRequest) {
+    writer.write_integer(frame.cookie, sizeof frame.cookie);
+    writer.write_varint(frame.offset);
+  }
+  if (frame.kind == Kind::kPiece) {
+    writer.write_varint(frame.certificate_size);
+    write_sized_bytes(writer, frame.piece);
+  }
+  return copy_bytes(writer.get_written_bytes());
+}
+
+std::optional<DiscoveryFrame> decode_discovery_frame(ByteView bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_byte() != kDiscoveryFrameType) return std::nullopt;
+  DiscoveryFrame frame{.kind = static_cast<Kind>(reader.read_varint(to_index(Kind::kPiece)))};
+  frame.authority_tag = reader.read_integer(sizeof frame.authority_tag);
+  frame.sender = read_tag(reader);
+  frame.role = std::min(static_cast<Role>(reader.read_byte()), Role::kGuest);
+  if (frame.kind == Kind::kQuery) frame.query = read_query(reader);
+  if (frame.has_receiver()) frame.receiver = read_tag(reader);
+  if (frame.kind >= Kind::kRequest) {
+    frame.cookie = reader.read_integer(sizeof frame.cookie);
+    frame.offset = reader.read_varint(kMaxCertificateSize);
+  }
+  if (frame.kind == Kind::kPiece) {
+    frame.certificate_size = reader.read_varint(kMaxCertificateSize);
+    frame.piece = copy_bytes(read_sized_bytes(reader, kMaxCertificateSize));
+    if (frame.piece.empty() || frame.offset + frame.piece.size() > frame.certificate_size) return std::nullopt;
+  }
+  ExtensionList::read_list(reader);
+  return reader.is_valid() ? std::optional(std::move(frame)) : std::nullopt;
+}
+
+TagFilter TagFilter::from_tags(std::span<const NodeTag> tags, std::uint8_t salt) {
+  TagFilter filter{salt, Bytes(std::min(kFilterBytesPerTag * tags.size(), kMaxSize))};
+  for (const NodeTag tag : tags) {
+    for (std::size_t index = 0; index < kFilterHashCount; ++index) {
+      const std::size_t bit = get_filter_bit(tag, salt, index, filter.bits.size());
+      filter.bits[bit / 8] |= 1U << bit % 8;
+    }
+  }
+  return filter;
+}
+
+bool TagFilter::contains_tag(NodeTag tag) const {
+  for (std::size_t index = 0; index < kFilterHashCount && !bits.empty(); ++index) {
+    const std::size_t bit = get_filter_bit(tag, salt, index, bits.size());
+    if ((bits[bit / 8] >> bit % 8 & 1) == 0) return false;
+  }
+  return !bits.empty();
+}
+
+Bytes encode_directory_message(const DirectoryMessage& message) {
+  std::array<std::uint8_t, kMaxMessageSize> bytes{};
+  ByteWriter writer(bytes);
+  writer.write_byte(message.index());
+  if (const auto* lookup = std::get_if<DirectoryLookup>(&message)) write_query(writer, lookup->query);
+  if (const auto* listing = std::get_if<DirectoryListing>(&message)) {
+    writer.write_byte(listing->is_for_posts_only ? 1 : 0);
+    writer.write_byte(listing->known_tags.salt);
+    write_sized_bytes(writer, listing->known_tags.bits);
+  }
+  if (const auto* record = std::get_if<DirectoryRecord>(&message)) {
+    write_tag(writer, record->tag);
+    writer.write_byte(record->is_introduction ? 1 : 0);
+    writer.write_varint(record->locations.size());
+    for (const DirectoryRecord::Location& location : record->locations) {
+      writer.write_byte(location.path_id);
+      write_sized_bytes(writer, location.endpoint.address.get_bytes());
+      writer.write_integer(location.endpoint.port, sizeof location.endpoint.port);
+    }
+    write_sized_bytes(writer, record->certificate);
+  }
+  return copy_bytes(writer.get_written_bytes());
+}
+
+std::optional<DirectoryMessage> decode_directory_message(ByteView bytes) {
+  ByteReader reader(bytes);
+  DirectoryMessage message;
+  switch (static_cast<DirectoryType>(reader.read_varint(to_index(DirectoryType::kRecord)))) {
+    case DirectoryType::kLookup:
+      message = DirectoryLookup{read_query(reader)};
+      break;
+    case DirectoryType::kListing:
+      message = DirectoryListing{reader.read_varint(1) == 1,
+                                 {reader.read_byte(), copy_bytes(read_sized_bytes(reader, TagFilter::kMaxSize))}};
+      break;
+    case DirectoryType::kRecord:
+      message = read_record(reader);
+      break;
+  }
+  ExtensionList::read_list(reader);
+  return reader.is_valid() ? std::optional(std::move(message)) : std::nullopt;
+}
+
+}  // namespace kestrel
