@@ -80,9 +80,10 @@ Result<int> create_config(CommandContext& context, const InitOptions& options) {
     const std::string peer_table = format_peer_table(*config, public_key);
     context.print_result(
         {{"config_file", config_path.string()}, {"public_key", public_key}, {"peer_table", peer_table}},
-        fmt::format("# Wrote {:?}. Append this table to the configuration of each other node,\n"
-                    "# and set `paths` on at least one side of each pair.\n{}",
-                    config_path.string(), peer_table));
+        fmt::format(
+            "# Wrote {:?}. Append this table to the configuration of each other node,\n"
+            "# and set `paths` on at least one side of each pair. Or pass this public key to `kestrel ca sign`.\n{}",
+            config_path.string(), peer_table));
     return 0;
   });
 }

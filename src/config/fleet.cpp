@@ -236,6 +236,19 @@ void write_peer(ConfigWriter& writer, const std::set<std::string_view>& link_nam
   if (peer.role) writer.write_lines(peer.line, fmt::format("role = \"{}\"", get_role_name(*peer.role)));
 }
 
+// With these, the node finds a post's spare, whose key its [[peer]] table lacks.
+void write_posts(ConfigWriter& writer, const std::vector<FleetNode>& nodes, const FleetNode& node,
+                 const FleetLink& link) {
+  if (link.is_serial || link.entries.contains("posts")) return;
+  std::vector<std::string> endpoints;
+  for (const std::size_t index : node.peer_indexes) {
+    if (nodes[index].role != Role::kPost || endpoints.size() == kMaxPostCount) continue;
+    const auto entry = std::ranges::find(nodes[index].links, link.name, &FleetLink::name);
+    if (entry != nodes[index].links.end() && entry->endpoint) endpoints.push_back(quote_toml_string(*entry->endpoint));
+  }
+  if (!endpoints.empty()) writer.write_lines(link.line, fmt::format("posts = [{}]", fmt::join(endpoints, ", ")));
+}
+
 // The fleet's own authority comes first, and then those that the fleet file adds.
 void write_identity_keys(ConfigWriter& writer, const FleetNode& node, Entries& entries) {
   std::vector<std::string> authority_files = {quote_toml_string(kAuthorityFileName)};
@@ -266,6 +279,7 @@ ConfigWriter write_config(const TomlTable& root, const std::vector<FleetNode>& n
   std::set<std::string_view> link_names;
   for (const FleetLink& link : node.links) {
     writer.write_table(link.line, "[[link]]", link.entries);
+    if (has_certificates) write_posts(writer, nodes, node, link);
     link_names.insert(link.name);
   }
   for (const std::size_t index : node.peer_indexes) write_peer(writer, link_names, nodes[index]);

@@ -9,7 +9,6 @@ namespace {
 
 constexpr double kMinRateKbit = 0.1;
 constexpr double kMaxRateKbit = 100'000'000;
-constexpr std::size_t kMaxPostCount = 16;
 constexpr double kPayloadBitsPerBaud = 0.8;  // A start bit and a stop bit surround each byte.
 
 // What two links cannot share.

@@ -10,6 +10,7 @@ namespace kestrel {
 
 // Linux removes IPv6 from an interface with a smaller MTU.
 inline constexpr std::size_t kMinIpv6Mtu = 1280;
+inline constexpr std::size_t kMaxPostCount = 16;  // Of one link.
 
 // Reads an address with an optional port, or a DNS name with one. In a DnsEndpoint, sets only the host and the port.
 std::optional<std::variant<Endpoint, DnsEndpoint>> read_remote_endpoint(const TomlValue& value);

@@ -50,6 +50,15 @@ TEST_F(FleetCertificateTest, NodeThatWasNotDeployedAgainAdmitsANewOneWithinPeers
   EXPECT_EQ(load_node("engine-1").certificate, engine.certificate);
 }
 
+TEST_F(FleetCertificateTest, LinksListTheEndpointsOfPosts) {
+  const auto format_links = [](std::string_view endpoint) {
+    return fmt::format("links = [{{ name = 'mesh', type = 'udp', endpoint = '{}' }}]", endpoint);
+  };
+  run_fleet({{"post", "role = 'post'\n" + format_links("192.0.2.1")}, {"engine", format_links("192.0.2.7")}});
+  EXPECT_THAT(load_node("engine").links[0].post_endpoints, testing::ElementsAre(*parse_endpoint("192.0.2.1:7470")));
+  EXPECT_TRUE(load_node("post").links[0].post_endpoints.empty());
+}
+
 TEST_F(FleetCertificateTest, RevokesEveryKeyThatLeavesButNoGuest) {
   run_fleet({{"post", ""}, {"removed", ""}, {"deleted", ""}, {"rekeyed", ""}});
   const std::vector<EngineSettings> old_nodes = {load_node("removed"), load_node("deleted"), load_node("rekeyed")};

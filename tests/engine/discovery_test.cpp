@@ -51,6 +51,33 @@ TEST_P(DiscoverySeedTest, PeersFindEveryLinkThatTheyShare) {
   expect_delivery(network, 0.75);
 }
 
+// As in the files that `kestrel fleet` writes for a mesh with DHCP, and for vehicles behind NAT.
+TEST_P(DiscoverySeedTest, ConfiguredPeersFindThePathsThatTheirTablesLack) {
+  CertifiedNetwork network(3, {make_mesh(0.1), make_lte(0.1)}, GetParam());
+  network.add_post(1);
+  for (std::size_t host = 0; host < 3; ++host) {
+    network.get_settings(host).peers = network.configured_peers[host];
+    for (PeerSettings& peer : network.get_settings(host).peers) {
+      std::erase_if(peer.paths, [&](const PathSettings& path) {
+        return path.link_name == "mesh" || peer.name != get_node_name(0);
+      });
+    }
+  }
+  network.start_engines(kJoinTimeout);
+  for (const auto& [host, peer] : {std::pair{0, 1}, {0, 2}, {1, 2}}) {
+    EXPECT_EQ(network.count_live_paths(host, peer, "mesh"), 1);
+  }
+  network.run_traffic({{1, 2}}, 20, 20ms, kJoinTimeout);
+  EXPECT_EQ(network.count_live_paths(1, 2, "lte"), 1);
+
+  network.media[0].loss = 0;  // A burst of loss makes a path suspect.
+  const std::size_t channel_open_count = network.get_host(1).channel_open_count;
+  network.get_host(1).reload_settings();
+  network.run_traffic({{1, 2}}, 20, 20ms, 1s);
+  EXPECT_EQ(network.get_host(1).channel_open_count, channel_open_count);
+  EXPECT_EQ(network.count_live_paths(1, 2, "mesh"), 1);
+}
+
 TEST(DiscoveryTest, IdleNeighborsConnect) {
   CertifiedNetwork network(8, {make_mesh()});
   network.start_engines(kJoinTimeout);

@@ -41,8 +41,9 @@ class ShardedEngine {
   [[nodiscard]] std::vector<PeerEntry> list_peer_entries() const { return shards_[0].list_peer_entries(); }
   [[nodiscard]] std::vector<LearnedEndpoint> list_learned_endpoints() const {
     std::vector<LearnedEndpoint> endpoints;
-    for (const Engine& shard : shards_)
+    for (const Engine& shard : shards_) {
       std::ranges::copy(shard.list_learned_endpoints(), std::back_inserter(endpoints));
+    }
     return endpoints;
   }
   void restore_endpoints(std::span<const LearnedEndpoint> endpoints, TimePoint now) {

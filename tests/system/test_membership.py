@@ -41,7 +41,9 @@ class MembershipTest(unittest.TestCase):
         self.fleet.run_command("kill", *self.paths)
         configs = {node: tomllib.loads(path.read_text()) for node, path in self.paths.items()}
         self.guest_addresses = configs[GUEST]["node"]["address"]
-        self.link_table = "[[link]]\n" + self.format_keys(configs[GUEST]["link"][0], "name", "type", "interface", "broadcast")
+        self.link_table = "[[link]]\n" + self.format_keys(
+            configs[GUEST]["link"][0], "name", "type", "interface", "broadcast"
+        )
         self.node_keys = {
             node: self.format_keys(config["node"], "name", "address", "control_socket", "state_directory")
             for node, config in configs.items()
@@ -74,7 +76,9 @@ class MembershipTest(unittest.TestCase):
         directory = self.paths[GUEST].parent
         public_key = run_program("sh", "-c", '"$0" pubkey <"$1"', BIN_DIRECTORY / "kestrel", directory / "private.key")
         options = ("--name", GUEST, "--role", "guest", "--public-key", public_key.stdout.strip())
-        certificate = run_kestrel("ca", "sign", "--directory", self.authority, *options, "--address", *self.guest_addresses)
+        certificate = run_kestrel(
+            "ca", "sign", "--directory", self.authority, *options, "--address", *self.guest_addresses
+        )
         (directory / "node.crt").write_text(certificate)
         shutil.copy(self.authority / "ca.crt", directory)
         self.paths[GUEST].write_text(

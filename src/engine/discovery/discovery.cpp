@@ -101,16 +101,14 @@ void Discovery::handle_certificate(PeerId peer, const CertificateOrigin& origin)
 }
 
 void Discovery::post_hints(PeerId peer, std::vector<PathHint> hints, bool requests_contact) {
-  if (!context.find_certificate(peer)) return;
-  directory.record_active_peer(peer);
+  if (context.find_certificate(peer)) directory.record_active_peer(peer);
   for (const PathHint& hint : hints) record_radio_peer(hint.link, peer);
   context.post_to_owner(peer, [hints = std::move(hints), requests_contact](Discovery& owner, Peer& owned) {
-    if (!owned.get_settings().is_certified) return;
     owned.mark_heard();
     for (const PathHint& hint : hints) {
       if (Link* link = owner.context.find_link(hint.link)) owned.add_path_hint(*link, hint.endpoint);
     }
-    owner.connection_pool_.update_certified_peer(owned);
+    if (owned.get_settings().is_certified) owner.connection_pool_.update_certified_peer(owned);
     if (requests_contact) owned.request_contact();
   });
 }
@@ -123,7 +121,7 @@ void Discovery::record_radio_peer(LinkId link, PeerId peer) {
   context.post_to_owner(previous, [link](const Discovery& owner, Peer& owned) {
     const Link* radio = owner.context.find_link(link);
     const PeerPath* path = radio != nullptr ? owned.find_path(*radio) : nullptr;
-    if (radio != nullptr && owned.get_settings().is_certified && (path == nullptr || !path->is_alive())) {
+    if (radio != nullptr && owned.accepts_path_hint(*radio) && (path == nullptr || !path->is_alive())) {
       owned.remove_link(*radio);
     }
   });
@@ -135,8 +133,11 @@ void Discovery::review_paths(Peer& peer) {
   const std::shared_ptr<const Certificate> certificate =
       context.registry.find_any_certificate(peer.get_settings().public_key);
   const bool is_renewed = is_reachable && peer.get_certificate_serial() > (certificate ? certificate->serial : 0);
-  if (!is_renewed && !peer.get_settings().is_certified) return;
-  const auto is_missing = [&](const auto& link) { return link && lacks_path(peer, *link); };
+  const auto accepts_hint = [&](const auto& link) {
+    return link && !link->is_relayed() && peer.accepts_path_hint(*link);
+  };
+  if (!is_renewed && std::ranges::none_of(context.links, accepts_hint)) return;
+  const auto is_missing = [&](const auto& link) { return accepts_hint(link) && lacks_path(peer, *link); };
   if (!is_renewed && is_reachable && std::ranges::none_of(context.links, is_missing)) {
     searches_.erase(peer.get_id());
     return;

@@ -94,7 +94,12 @@ bool Peer::has_path(const Link& link, const Endpoint& endpoint) const {
 void Peer::update_settings(const PeerSettings& settings, std::vector<ConfiguredPath> paths,
                            std::vector<Link*> multipoint_links) {
   multipoint_links_ = std::move(multipoint_links);
-  if (settings.is_certified) std::ranges::copy_if(configured_paths_, std::back_inserter(paths), is_direct_path);
+  for (const ConfiguredPath& path : configured_paths_) {
+    if (is_direct_path(path) && accepts_path_hint(*path.link) &&
+        std::ranges::count(paths, path.link, &ConfiguredPath::link) == 0) {
+      paths.push_back(path);
+    }
+  }
   if (settings.paths != settings_.paths) attempts_.clear();
   for (const ConfiguredPath& path : paths) path.link->get_overhead_budget().add_peer(id_);
   // Each end would learn a removed path again from the other's probes. A new connection starts without it.

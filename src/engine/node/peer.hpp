@@ -114,6 +114,8 @@ class Peer {
 
   // For a certified peer. Another node, or an unauthenticated frame, says that it is running.
   void mark_heard();
+  // On a node with a certificate, discovery supplies each path that no [[peer]] table sets.
+  [[nodiscard]] bool accepts_path_hint(const Link& link) const;
   // Has no effect while a path on `link` is alive.
   void add_path_hint(Link& link, const Endpoint& endpoint);
   [[nodiscard]] bool has_path_hints() const;

@@ -23,7 +23,13 @@ void Peer::mark_heard() {
   hint_time_ = node_.now;
 }
 
+bool Peer::accepts_path_hint(const Link& link) const {
+  return node_.settings.certificate &&
+         std::ranges::count(settings_.paths, link.get_settings().name, &PathSettings::link_name) == 0;
+}
+
 void Peer::add_path_hint(Link& link, const Endpoint& endpoint) {
+  if (!accepts_path_hint(link)) return;
   const auto is_live = [&](const auto& path) { return &path->link == &link && path->is_alive(); };
   if (connection_ && std::ranges::any_of(connection_->get_state().paths, is_live)) return;
   const std::optional<Endpoint> hint = link.is_serial() ? std::nullopt : std::optional(endpoint);
