@@ -16,6 +16,7 @@ MAX_MESSAGE_BYTES = 4 << 20
 INDEX_BYTES = 8
 CONFLICT_OFFSET = 1 << 40  # Added to the index in a body that is posted under the key of another body.
 REFUSAL_STATUSES = (429, 507)
+MARK_HEADERS = ("Kestrel-Gap-Unverified", "Kestrel-Age-Unverified", "Kestrel-Stream-Start")
 RETRY_INTERVAL_S = 0.2
 OLD_KEY_PROBABILITY = 0.2
 
@@ -35,11 +36,11 @@ def get_overload_path(directory: Path, node: str) -> Path:
 class Producer:
     """Posts a stream's messages, and follows each to its final state. It resumes from its own record."""
 
-    def __init__(self, stream: Stream, directory: Path) -> None:
+    def __init__(self, stream: Stream, directory: Path, socket_path: str = "") -> None:
         self.stream = stream
         self.directory = directory
         self.url = f"/v1/outbox/{stream.receiver}/{stream.api_name}"
-        self.api = ApiConnection(directory / f"{stream.name}.sent")
+        self.api = ApiConnection(directory / f"{stream.name}.sent", socket_path)
         self.events = read_events(self.api.log_path)
         posts = [event for event in self.events if event["operation"] == "post" and "id" in event]
         repeated_indexes = {event["index"] for event in self.events if event["operation"] == "repeat_attempt"}
@@ -97,7 +98,8 @@ class Producer:
                 state = "damaged"
             needs_retry = self.stream.has_retries and state in ("expired", "may_have_arrived")
             is_final = response.status == 404 or state in ("acknowledged", "expired", "damaged") and not needs_retry
-            self.api.record_response("state", response, index=index, id=message_id, state=state, is_final=is_final)
+            flags = {"is_final": is_final, "is_unverified": bool(fields.get("lifetime_unverified"))}
+            self.api.record_response("state", response, index=index, id=message_id, state=state, **flags)
             if needs_retry:
                 url = f"/v1/bulk/retry?peer={self.stream.receiver}&stream={self.stream.api_name}&id={message_id}"
                 response = self.api.call_api("POST", url)
@@ -128,6 +130,9 @@ class Producer:
                 self.old_indexes.append(index)
                 if len(self.old_indexes) > 1 and random.random() < OLD_KEY_PROBABILITY:
                     self.repeat_old_key()
+        self.drain_messages()
+
+    def drain_messages(self) -> None:
         self.pending_ids.update(self.uncertain_ids)
         while self.pending_ids:
             self.poll_states()
@@ -135,7 +140,13 @@ class Producer:
         (self.directory / f"{self.stream.name}.drained").touch()
 
 
-def consume_messages(stream: Stream, directory: Path) -> None:
+def drain_redirected_stream(stream: Stream, directory: Path) -> None:
+    while not is_stop_requested(directory):
+        time.sleep(RETRY_INTERVAL_S)
+    Producer(stream, directory).drain_messages()
+
+
+def consume_messages(stream: Stream, node: str, directory: Path) -> None:
     api = ApiConnection(directory / f"{stream.name}.received")
     url = f"/v1/inbox/{stream.sender}/{stream.api_name}"
     pause_time = 0.0
@@ -148,6 +159,7 @@ def consume_messages(stream: Stream, directory: Path) -> None:
             fields = {
                 "index": int.from_bytes(response.body[:INDEX_BYTES], "big"),
                 "id": response.headers["Kestrel-Message-Id"],
+                "node": node,
             }
             api.record_response(
                 "get",
@@ -156,21 +168,27 @@ def consume_messages(stream: Stream, directory: Path) -> None:
                 expired_count=int(response.headers.get("Kestrel-Expired-Count", 0)),
                 follows_gap="Kestrel-Gap" in response.headers,
                 is_marked_as_repeat="Kestrel-Possible-Repeat" in response.headers,
+                marks=[header for header in MARK_HEADERS if header in response.headers],
                 **fields,
             )
             response = api.call_api("DELETE", f"{url}/{fields['id']}")
             api.record_response("delete", response, **fields)
         elif response.status not in (204, NO_RESPONSE):
-            api.record_response("get", response)
+            api.record_response("get", response, node=node)
         if response.status != 204:
             time.sleep(RETRY_INTERVAL_S)
 
 
 def build_stream_tasks(plan: Plan, node: str, directory: Path) -> list[Callable[[], None]]:
-    return [
-        *(Producer(stream, directory).produce_messages for stream in plan.streams if stream.sender == node),
-        *(functools.partial(consume_messages, stream, directory) for stream in plan.streams if stream.receiver == node),
-    ]
+    tasks: list[Callable[[], None]] = []
+    for stream in plan.streams:
+        if stream.sender == node and stream.is_redirected:
+            tasks.append(functools.partial(drain_redirected_stream, stream, directory))
+        elif stream.sender == node:
+            tasks.append(Producer(stream, directory).produce_messages)
+        if node in plan.list_readers(stream.receiver):
+            tasks.append(functools.partial(consume_messages, stream, node, directory))
+    return tasks
 
 
 def wait_until_drained(

@@ -9,29 +9,38 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from audit.availability import load_pair
-from audit.check_files import check_transfer
+from audit.check_files import check_outbox, check_transfer
 from audit.check_fleet import check_fleet
 from audit.check_flow import FlowChecker, exceeds_miss_ratio
+from audit.check_marks import check_marks
+from audit.check_membership import check_guest_flow, check_policies
+from audit.check_role import check_role_uploads
 from audit.check_stream import check_stream
 from audit.faults import FAULT_KINDS
 from audit.findings import Findings, classify_kind
-from audit.plan import OVERLOADS, Plan, load_plan
+from audit.plan import OVERLOADS, POST, POST_ROLE, Plan, load_plan
 from audit.record import SECOND, Event, read_events, read_faults, read_packets
+from audit.routes import RouteTable, build_route_table
 
 EXAMPLE_COUNT = 5
 # The count that shows that faults of a kind took effect, once there were MIN_FAULT_COUNT of them.
 EFFECT_COUNTS = {
     "disk_full": "bulk.post.507",
     "read_errors": "injected.failed_reads",
+    "redirect": "bulk.redirect.200",
+    "reboot": "mark.Kestrel-Gap-Unverified",
+    "revoked": "membership.joins",
     "foreign_queue": "injected.foreign_packets",
     **{f"overload_{name}": f"overload.{name}.sent" for name in OVERLOADS},
 }
 MIN_FAULT_COUNT = 3
 
 
-def check_pair(plan: Plan, directory: Path, ends: tuple[str, str]) -> Findings:
+def check_pair(plan: Plan, directory: Path, route_table: RouteTable, ends: tuple[str, str]) -> Findings:
     """Checks all traffic from the first of ends to the second."""
     findings, pair = Findings(), load_pair(plan, directory, *ends)
+    if POST in ends:  # No fault leaves any other pair with only a route.
+        pair.routes, pair.route_breaks = route_table.get_routes(ends[ends[0] == POST]), route_table.breaks
 
     def read_both_ends(name: str) -> tuple[list[Event], list[Event]]:
         return read_events(directory / f"{name}.sent"), [
@@ -46,11 +55,15 @@ def check_pair(plan: Plan, directory: Path, ends: tuple[str, str]) -> Findings:
         received = [(sequence, pair.convert_time(time), checksum) for sequence, time, checksum in packets]
         checker = FlowChecker(flow, read_packets(directory / f"{flow.source_name}.sent"), received, pair)
         findings.merge_findings(checker.check_flow(statuses, total_video_rate_kbit))
+        findings.merge_findings(check_guest_flow(plan, directory, checker))
     lifetime = int(plan.nodes[ends[0]].lifetime_s * SECOND)
     for stream in (stream for stream in plan.streams if (stream.sender, stream.receiver) == ends):
-        findings.merge_findings(check_stream(stream, lifetime, *read_both_ends(stream.name), pair))
+        events = read_both_ends(stream.name)
+        findings.merge_findings(check_stream(stream, lifetime, *events, pair))
+        findings.merge_findings(check_marks(stream, *events, pair.faults))
     for transfer in (transfer for transfer in plan.transfers if (transfer.sender, transfer.receiver) == ends):
-        findings.merge_findings(check_transfer(transfer, *read_both_ends(transfer.name), pair.faults))
+        check_files = check_outbox if transfer.uses_outbox else check_transfer
+        findings.merge_findings(check_files(transfer, *read_both_ends(transfer.name), pair.faults))
     return findings
 
 
@@ -66,9 +79,12 @@ def check_single_links(plan: Plan, findings: Findings) -> None:
 def check_record(directory: Path) -> Findings:
     plan = load_plan(directory)
     findings = check_fleet(plan, directory)
+    findings.merge_findings(check_role_uploads(plan, directory))
+    findings.merge_findings(check_policies(plan, directory))
+    check_ends = functools.partial(check_pair, plan, directory, build_route_table(plan, directory))
     pairs = [(name, peer) for name, node in plan.nodes.items() for peer in node.peers]
     with ProcessPoolExecutor(min(8, len(pairs), len(os.sched_getaffinity(0)))) as executor:
-        for result in executor.map(functools.partial(check_pair, plan, directory), pairs):
+        for result in executor.map(check_ends, pairs):
             findings.merge_findings(result)
     check_single_links(plan, findings)
     findings.counts.update(f"faults.{fault.kind}" for node in plan.nodes for fault in read_faults(directory, node))
@@ -77,7 +93,10 @@ def check_record(directory: Path) -> Findings:
     for path in directory.glob("*.errors"):
         if errors := path.read_text().strip():
             findings.add_violation("record.error", f"{path.name}: {errors[-300:]}")
-    flow_counts = {f"{flow.category}.received" for flow in plan.flows if not flow.is_overload}
+    flow_counts = {f"{flow.category}.received" for flow in plan.flows if not flow.is_overload} - {"forbidden.received"}
+    flow_counts |= {"forbidden.sent" for flow in plan.flows if flow.is_forbidden}
+    flow_counts |= {"outbox.delivered" for transfer in plan.transfers if transfer.uses_outbox}
+    flow_counts |= {"role.delivered" for stream in plan.streams if stream.receiver == POST_ROLE}
     effects = [name for kind, name in EFFECT_COUNTS.items() if findings.counts[f"faults.{kind}"] >= MIN_FAULT_COUNT]
     for name in ("bulk.delivered", "file.delivered", *sorted(flow_counts), *effects):
         if not findings.counts[name]:

@@ -43,6 +43,9 @@ class FlowChecker:
         links = [link for link in pair.forward_links if link.medium_type != "serial" or flow.traffic_class == "command"]
         self.fast_links = [(link, self.find_fast_intervals(link, links)) for link in links]
         self.fast_intervals = unite_sets(intervals for _, intervals in self.fast_links)
+        self.fast_route_intervals = unite_sets(
+            intervals for delay_ms, intervals in pair.routes if delay_ms <= FAST_DELAY_RATIO * flow.deadline_ms
+        )
         # Only the sender's overload of the same or a higher class may take a flow's capacity.
         kinds = [f"overload_{name}" for name in CLASSES[: CLASSES.index(flow.traffic_class) + 1]]
         overloads = find_fault_intervals(pair.faults, lambda fault: fault.kind in kinds and fault.node == flow.sender)
@@ -96,7 +99,9 @@ class FlowChecker:
     def check_age(self, sequence: int, send_time: int, arrival_time: int) -> None:
         age_ms = (arrival_time - send_time) / MILLISECOND
         if age_ms > self.flow.deadline_ms:
-            has_fast_link = send_time in self.fast_intervals or arrival_time in self.fast_intervals
+            has_fast_link = any(
+                time in self.fast_intervals or time in self.fast_route_intervals for time in (send_time, arrival_time)
+            )
             limit_ms = self.flow.deadline_ms if has_fast_link else self.flow.max_deadline_ms
             if age_ms > limit_ms:
                 self.add_violation("P2.late", send_time, f"packet {sequence} took {age_ms:.2f} of {limit_ms} ms")
@@ -173,8 +178,6 @@ class FlowChecker:
 
     def check_blackouts(self, intervals: IntervalSet) -> None:
         self.count_misses("slow", intervals - self.fast_intervals, self.flow.max_deadline_ms)
-        relayed_intervals = self.pair.relayed_intervals - find_working_intervals(self.pair.forward_links)
-        self.count_misses("relayed", relayed_intervals & self.uptime, self.flow.deadline_ms)
         for run in self.find_missed_runs(intervals, self.flow.max_deadline_ms):
             start, duration = run[0][1], run[-1][1] - run[0][1]
             if len(run) >= MIN_BLACKOUT_PACKET_COUNT and duration > MAX_BLACKOUTS[self.flow.traffic_class]:
@@ -182,6 +185,15 @@ class FlowChecker:
                 follows_restart = any(f.is_restart and last_arrival < f.end < start for f in self.pair.faults)
                 evidence = f"none of {len(run)} packets in {duration / SECOND:.2f} s arrived"
                 self.add_violation("P4.suppressed" if follows_restart else "flow.blackout", start, evidence)
+
+    def check_route_ratio(self) -> None:
+        """Judges the packets that had only a fast route, outside the time that the loss of a relay may cost."""
+        intervals = (self.fast_route_intervals - find_working_intervals(self.pair.forward_links)) & self.uptime
+        miss_count, packet_count = self.count_misses(
+            "relayed", intervals - self.pair.route_breaks, self.flow.deadline_ms
+        )
+        if self.flow.traffic_class == "command" and exceeds_miss_ratio(miss_count, packet_count):
+            self.findings.add_violation("route.miss_ratio", f"{self.flow.name}: {miss_count} of {packet_count} missed")
 
     def check_slow_link_delay(self, intervals: IntervalSet) -> None:
         """Compares the median age with the best link's delay, in each period without a fast link."""
@@ -214,9 +226,13 @@ class FlowChecker:
         category = self.flow.category
         self.findings.counts.update({f"{category}.sent": len(self.sent), f"{category}.received": len(self.received)})
         self.check_deliveries()
-        if not self.flow.is_overload:
+        if self.flow.is_forbidden:
+            for sequence, arrival_time, _ in self.received:
+                self.add_violation("membership.unauthorized", arrival_time, f"command {sequence} was delivered")
+        elif not self.flow.is_overload:
             delivering_intervals = self.find_delivering_intervals(total_video_rate_kbit)
             self.check_fast_link_ratio()
+            self.check_route_ratio()
             self.check_blackouts(delivering_intervals)
             if category == "command":
                 self.check_slow_link_delay(delivering_intervals)

@@ -20,6 +20,7 @@ ALLOWED_STATUSES = {
     "delete": (204,),
     "repeat": (200, 201, 422, *REFUSAL_STATUSES),
     "retry": (200,),
+    "redirect": (200,),
 }
 UNAVAILABLE_STATUSES = (NO_RESPONSE, 503)
 LIFETIME_TOLERANCE = 2 * SECOND
@@ -44,6 +45,13 @@ def is_conflict(event: Event) -> bool:
 
 def is_store_fault(fault: Fault) -> bool:
     return fault.is_downtime or fault.kind in ("disk_full", "read_errors")
+
+
+def find_capacity_intervals(pair: Pair) -> IntervalSet:
+    """Returns the times at which both stores worked, and a link or a route had capacity in each direction."""
+    faults = find_fault_intervals(pair.faults, lambda f: is_store_fault(f) or f.kind.startswith("overload_"))
+    links = find_working_intervals(pair.forward_links, MIN_LINK_RATE_KBIT)
+    return ((links & find_working_intervals(pair.reverse_links, MIN_LINK_RATE_KBIT)) | pair.relayed_intervals) - faults
 
 
 class StreamChecker:
@@ -182,8 +190,11 @@ class StreamChecker:
             return
         erasures = [self.find_erasure(i) for i in missing if self.explain_absence(i) == "lost_with_sender_disk"]
         is_wiped = any(loss and loss.kind == "wipe" for loss in erasures)
-        if is_wiped and len(missing) > delivery["expired_count"] and not delivery["follows_gap"]:
-            self.add_violation("P3.unreported_gap", delivery, f"{len(missing)} messages were wiped, but no Kestrel-Gap")
+        # Only a rollback with a reboot cannot be told from a power loss.
+        is_provable = is_wiped or any(loss and not loss.is_reboot for loss in erasures)
+        is_reported = delivery["follows_gap"] or (not is_provable and "Kestrel-Gap-Unverified" in delivery["marks"])
+        if erasures and len(missing) > delivery["expired_count"] and not is_reported:
+            self.add_violation("P3.unreported_gap", delivery, f"{len(missing)} messages are lost, but no Kestrel-Gap")
         first_post = self.posts[previous["index"]][0] if self.posts[previous["index"]] else previous
         if delivery["expired_count"] != len(missing) and not self.find_disk_losses(
             self.stream.sender, first_post, delivery
@@ -191,12 +202,13 @@ class StreamChecker:
             evidence = f"Kestrel-Expired-Count is {delivery['expired_count']}, expected {len(missing)}"
             self.add_violation("P3.expired_count", delivery, evidence)
 
-    def check_deliveries(self) -> None:
+    def check_deliveries(self, events: list[Event]) -> None:
+        """events are those of one reader."""
         previous: Event | None = None
         is_acknowledged = False
         highest_index = 0
         latest_deliveries: dict[int, Event] = {}
-        for event in self.received:
+        for event in events:
             if event["operation"] == "delete":
                 is_acknowledged = event["status"] == 204
             if event["operation"] != "get" or event["status"] != 200:
@@ -236,7 +248,8 @@ class StreamChecker:
                     self.find_disk_losses(node, first_post, event)
                     for node in (self.stream.sender, self.stream.receiver)
                 )
-                if event["end"] < first_post["start"] + self.lifetime - LIFETIME_TOLERANCE and not is_forgotten:
+                is_early = event["end"] < first_post["start"] + self.lifetime - LIFETIME_TOLERANCE
+                if is_early and not is_forgotten and not event["is_unverified"]:
                     self.add_violation("P3.early_expiry", event, "it expired within its lifetime")
             elif event["state"] == "stored":
                 retries = [retry for retry in self.retries[index] if retry["start"] < event["start"]]
@@ -245,6 +258,7 @@ class StreamChecker:
                 )
                 # A retry must wait for the receiver's answer if the first copy may have arrived.
                 is_overdue &= not (retries and any(item["state"] == "may_have_arrived" for item in self.states[index]))
+                is_overdue &= not event["is_unverified"]  # audit.check_marks requires a reboot for that mark.
                 if is_overdue and not self.find_disk_losses(self.stream.receiver, first_post, event):
                     self.add_violation("P3.overdue", event, "it is neither delivered nor expired after its lifetime")
             elif event["state"] == "damaged":
@@ -282,18 +296,15 @@ class StreamChecker:
             if not (posts and self.find_disk_losses(self.stream.sender, posts[0], event)):
                 self.add_violation("P3.idempotency", event, "a second body under one key was delivered")
 
-    def check_progress(self) -> None:
-        """The sender polls only its oldest message, which must not stay undelivered while a link has capacity."""
-        faults = find_fault_intervals(self.faults, lambda f: is_store_fault(f) or f.kind.startswith("overload_"))
-        links = find_working_intervals(self.pair.forward_links, MIN_LINK_RATE_KBIT)
-        intervals = (links & find_working_intervals(self.pair.reverse_links, MIN_LINK_RATE_KBIT)) - faults
+    def check_progress(self, intervals: IntervalSet, waiting_states: tuple[str, ...]) -> None:
+        """The sender polls only its oldest message, which must not stay in one of waiting_states during intervals."""
         for index, states in self.states.items():
             if not states:  # A delivery that was never posted has no attempt either.
                 continue
             limit = MAX_STALL_TIME + self.attempts[index][0]["size"] * SECOND // MIN_GOODPUT_BYTES_PER_SECOND
             for state, group in itertools.groupby(states, operator.itemgetter("state")):
                 events = list(group)
-                if state == "stored" and events[-1]["start"] - events[0]["end"] > limit:
+                if state in waiting_states and events[-1]["start"] - events[0]["end"] > limit:
                     for start, end in intervals & IntervalSet([(events[0]["end"], events[-1]["start"])]):
                         if end - start > limit:
                             self.add_violation("P3.stalled", events[-1], f"it waited {(end - start) / SECOND:.1f} s")
@@ -315,8 +326,8 @@ class StreamChecker:
 def check_stream(stream: Stream, lifetime: int, sent: list[Event], received: list[Event], pair: Pair) -> Findings:
     checker = StreamChecker(stream, lifetime, sent, received, pair)
     checker.check_responses()
-    checker.check_deliveries()
+    checker.check_deliveries(checker.received)
     checker.check_confirmations()
     checker.check_conflicts()
-    checker.check_progress()
+    checker.check_progress(find_capacity_intervals(pair), ("stored",))
     return checker.findings

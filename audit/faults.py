@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import fcntl
+import functools
 import itertools
 import os
 import random
@@ -16,21 +17,24 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from audit.bulk_client import get_overload_path
-from audit.fleet import NodeOperator
+from audit.fleet import NodeOperator, run_command
+from audit.inbox import copy_inbox, replace_inbox
 from audit.link_faults import CUT_KINDS, LINK_KINDS, NARROW_RATE_KBIT, LinkInjector, Trace, run_client, run_lab
-from audit.plan import CLASSES, POST, Plan, find_allocating_node
+from audit.plan import CLASSES, POST, Plan, find_allocating_node, is_post
 from audit.record import AuditError, Fault, append_fault
+from audit.redirect import redirect_messages
 
-DAEMON_KINDS = ("kill", "pause", "wipe", "rollback", "reload")
+DAEMON_KINDS = ("kill", "pause", "wipe", "rollback", "reload", "reboot")
 DISK_KINDS = ("disk_full", "read_errors")
 OVERLOAD_KINDS = tuple(f"overload_{name}" for name in CLASSES)
 POST_KINDS = ("allocator_death", *DAEMON_KINDS, *DISK_KINDS, "clock_step", *CUT_KINDS)
-FAULT_KINDS = tuple(dict.fromkeys(POST_KINDS + LINK_KINDS + OVERLOAD_KINDS))
+FAULT_KINDS = tuple(dict.fromkeys(POST_KINDS + LINK_KINDS + OVERLOAD_KINDS + ("redirect",)))
 SHORT_KINDS = (*DAEMON_KINDS, *DISK_KINDS, "partition")  # The others show nothing unless they last for seconds.
 CLOCK_STEPS_S = (300, 7200, 3 * 86400)  # Each exceeds the minute that TimestampConverter requires.
 POLL_INTERVAL_S = 0.25
 RELEASE_TIMEOUT_S = 10
 POST_FAULT_PERIOD = 10
+REBOOT_PROBABILITY = 0.5  # Of a wipe or rollback.
 MIN_DISK_FAULT_S = 2  # Added to the duration of a full disk, and to the age of a snapshot.
 DISK_LOSS_TIME_S = 10  # From the start of a round of overlapping faults.
 
@@ -63,6 +67,15 @@ def draw_clock_step(generator: random.Random) -> int:
     return generator.choice((-1, 1)) * generator.choice(CLOCK_STEPS_S)
 
 
+def is_applicable(kind: str, node: str, plan: Plan) -> bool:
+    """The links of scouts and of further posts stay as they are, and audit.guests alone acts on guests."""
+    if kind == "redirect":
+        return any(stream.is_redirected and stream.sender == node for stream in plan.streams)
+    if node.startswith("scout-") or (is_post(node) and node != POST):
+        return kind in (*DAEMON_KINDS, *DISK_KINDS, "clock_step")
+    return not node.startswith("guest-")
+
+
 def draw_duration(kind: str, node: str, run_duration_s: float, generator: random.Random) -> float:
     longest_s = min(4 if node == POST and kind != "allocator_death" else 30, run_duration_s / 5)
     if kind in SHORT_KINDS:
@@ -80,6 +93,11 @@ def kill_daemon(node: str, state_directory: Path) -> None:
         fcntl.flock(descriptor, fcntl.LOCK_UN)  # A child that another thread has just forked shares the descriptor.
 
 
+def copy_directory(source: Path, destination: Path) -> None:
+    """Keeps the holes, without which the copy of a full disk would not fit on it."""
+    run_command("cp", "--archive", "--sparse=auto", source, destination)
+
+
 def wait_until_empty(mount_point: Path) -> None:
     """A deleted file keeps its space until the last descriptor is closed, and an exiting daemon closes them in turn."""
     deadline = time.monotonic() + RELEASE_TIMEOUT_S
@@ -92,17 +110,17 @@ def wait_until_empty(mount_point: Path) -> None:
 def draw_round(
     nodes: list[str], kinds: list[str], generator: random.Random
 ) -> dict[tuple[str, str], list[ScheduledFault]]:
-    """Returns overlapping faults by node and group. The post loses its disk, or all other nodes lose theirs."""
+    """Returns overlapping faults by node and group. The posts lose their disks, or all other nodes do."""
     is_post_target = generator.random() < 0.5
     loss_kinds = [kind for kind in ("rollback", "rollback", "wipe") if kind in kinds]
     schedule = collections.defaultdict(list)
     for node in nodes:
-        is_target = (node == POST) == is_post_target
+        is_target = is_post(node) == is_post_target
         if is_target and loss_kinds:
             schedule[node, "daemon"].append(
-                ScheduledFault(0, "rollback", DISK_LOSS_TIME_S - MIN_DISK_FAULT_S)
+                ScheduledFault(0, "rollback", DISK_LOSS_TIME_S - MIN_DISK_FAULT_S, generator.getrandbits(32))
                 if generator.choice(loss_kinds) == "rollback"
-                else ScheduledFault(DISK_LOSS_TIME_S, "wipe", 0)
+                else ScheduledFault(DISK_LOSS_TIME_S, "wipe", 0, generator.getrandbits(32))
             )
         for name, group in FAULT_GROUPS.items():
             group_kinds = [kind for kind in group.kinds if kind in kinds]
@@ -163,11 +181,13 @@ class FaultInjector:
         """Each of state_directories is on its own file system, which has room for temporary files beside it."""
         self.links = LinkInjector(plan, record_directory, traces, self.wait_or_abort)
         self.plan = plan
+        self.has_outboxes = any(item.uses_outbox for item in plan.transfers)  # A disk's image then has the inbox.
         self.operators = operators
         self.state_directories = state_directories
         self.record_directory = record_directory
         self.disks = {node: Disk(directory.parent) for node, directory in state_directories.items()}
         self.abort_event = threading.Event()
+        self.background_tasks: dict[str, Callable[[float], None]] = {"swing_lte": self.links.swing_lte}
         self.futures: dict[str, tuple[str, Future[None]]] = {}  # The description and future of each unfinished task.
 
     def wait_or_abort(self, duration_s: float) -> None:
@@ -176,27 +196,51 @@ class FaultInjector:
             raise CancelledError
 
     @contextlib.contextmanager
-    def record_fault(self, kind: str, node: str, snapshot_time: int = 0) -> Iterator[None]:
-        start = time.monotonic_ns()
-        yield
-        append_fault(self.record_directory, Fault(kind, node, start, time.monotonic_ns(), snapshot_time))
+    def record_fault(self, kind: str, node: str) -> Iterator[Fault]:
+        fault = Fault(kind, node, time.monotonic_ns(), 0)
+        yield fault
+        fault.end = time.monotonic_ns()
+        append_fault(self.record_directory, fault)
 
     @contextlib.contextmanager
-    def stop_daemon(self, kind: str, node: str, snapshot_time: int = 0) -> Iterator[None]:
-        with self.record_fault(kind, node, snapshot_time):
+    def stop_daemon(self, kind: str, node: str) -> Iterator[Fault]:
+        with self.record_fault(kind, node) as fault:
             kill_daemon(node, self.state_directories[node])
-            yield
+            yield fault
+            if fault.is_reboot:
+                self.operators[node].prepare_reboot()
             run_lab("start", node)
 
-    def roll_back_disk(self, node: str, duration_s: float) -> None:
+    def wipe_disk(self, node: str, duration_s: float, has_reboot: bool) -> None:
+        with self.stop_daemon("wipe", node) as fault:
+            fault.has_reboot, fault.has_inbox_loss = has_reboot, has_reboot and self.has_outboxes
+            with self.disks[node].replace_directory(self.state_directories[node]):
+                self.state_directories[node].mkdir(mode=0o700)
+            if fault.has_inbox_loss:
+                replace_inbox(self.plan, node, self.record_directory)
+            self.wait_or_abort(duration_s)
+
+    def roll_back_disk(self, node: str, duration_s: float, has_reboot: bool) -> None:
         state_directory = self.state_directories[node]
         snapshot_directory = self.record_directory / f"{node}.snapshot"
         snapshot_time = time.monotonic_ns()
         with self.stop_daemon("kill", node):
-            shutil.copytree(state_directory, snapshot_directory)
+            copy_directory(state_directory, snapshot_directory)
+            if has_reboot and self.has_outboxes:
+                copy_inbox(self.plan, node)
         self.wait_or_abort(MIN_DISK_FAULT_S + duration_s)
-        with self.stop_daemon("rollback", node, snapshot_time), self.disks[node].replace_directory(state_directory):
-            shutil.move(snapshot_directory, state_directory)
+        with self.stop_daemon("rollback", node) as fault:
+            fault.snapshot_time = snapshot_time
+            fault.has_reboot, fault.has_inbox_loss = has_reboot, has_reboot and self.has_outboxes
+            with self.disks[node].replace_directory(state_directory):
+                copy_directory(snapshot_directory, state_directory)
+            if fault.has_inbox_loss:
+                replace_inbox(self.plan, node, self.record_directory)
+        shutil.rmtree(snapshot_directory)
+
+    def restart_daemon(self, kind: str, node: str, duration_s: float = 0) -> None:
+        with self.stop_daemon(kind, node):
+            self.wait_or_abort(duration_s)
 
     def fill_disk(self, node: str, duration_s: float) -> None:
         """Fills the file system, and keeps taking the space that the daemon frees."""
@@ -230,6 +274,10 @@ class FaultInjector:
                 self.wait_or_abort(MIN_DISK_FAULT_S + duration_s)
         elif kind == "reload":
             self.operators[node].reload_config()
+        elif kind == "redirect":
+            stream = next(stream for stream in self.plan.streams if stream.is_redirected and stream.sender == node)
+            restart_daemon = functools.partial(self.restart_daemon, "kill", node)
+            redirect_messages(stream, self.record_directory, self.operators[node], restart_daemon, generator)
         elif kind == "clock_step":
             run_lab("event", "step_wall_clock", f"step_s={draw_clock_step(generator)}", f"--nodes={node}")
         elif kind in OVERLOAD_KINDS:
@@ -238,14 +286,11 @@ class FaultInjector:
             self.links.inject_fault(kind, node, duration_s, generator)
 
     def inject_fault(self, kind: str, node: str, duration_s: float, seed: int) -> None:
-        if kind in ("kill", "allocator_death", "wipe"):
-            with self.stop_daemon(kind, node):
-                if kind == "wipe":
-                    with self.disks[node].replace_directory(self.state_directories[node]):
-                        self.state_directories[node].mkdir(mode=0o700)
-                self.wait_or_abort(duration_s)
-        elif kind == "rollback":
-            self.roll_back_disk(node, duration_s)
+        if kind in ("kill", "allocator_death", "reboot"):
+            self.restart_daemon(kind, node, duration_s)
+        elif kind in ("wipe", "rollback"):
+            lose_disk = self.wipe_disk if kind == "wipe" else self.roll_back_disk
+            lose_disk(node, duration_s, random.Random(seed).random() < REBOOT_PROBABILITY)
         else:
             with self.record_fault(kind, node):
                 self.disturb_running_daemon(kind, node, duration_s, random.Random(seed))
@@ -265,11 +310,12 @@ class FaultInjector:
 
     @contextlib.contextmanager
     def open_executor(self, end_time: float, check_clients: Callable[[], None]) -> Iterator[ThreadPoolExecutor]:
-        """Starts swing_lte. On exit, supervises the tasks in self.futures until end_time and until all have ended."""
-        thread_count = len(self.state_directories) * len(FAULT_GROUPS) + 1
+        """Starts background_tasks. On exit, supervises self.futures until end_time and until all have ended."""
+        thread_count = len(self.state_directories) * len(FAULT_GROUPS) + len(self.background_tasks)
         with ThreadPoolExecutor(thread_count) as executor, contextlib.ExitStack() as stack:
             stack.callback(self.abort_event.set)
-            self.futures["all nodes"] = ("swing_lte on all nodes", executor.submit(self.links.swing_lte, end_time))
+            for name, task in self.background_tasks.items():
+                self.futures[name] = (name, executor.submit(task, end_time))
             yield executor
             while self.futures or time.monotonic() < end_time:
                 self.supervise_until(time.monotonic() + POLL_INTERVAL_S, check_clients)
@@ -283,16 +329,22 @@ class FaultInjector:
         post_kinds = collections.deque(kind for kind in kinds if kind in POST_KINDS)
         other_kinds = collections.deque(kind for kind in kinds if kind != "allocator_death")
         generator.shuffle(other_kinds)
+        # The queue and the nodes of each turn. A further post has faults as often as post-1.
+        turns = [(other_kinds, [node for node in self.state_directories if not is_post(node)])] * POST_FAULT_PERIOD
+        turns[0] = (post_kinds, [POST] if POST in self.state_directories else [])
+        if further_posts := [node for node in self.state_directories if is_post(node) and node != POST]:
+            further_kinds = [kind for kind in post_kinds if is_applicable(kind, further_posts[0], self.plan)]
+            turns[POST_FAULT_PERIOD // 2] = (collections.deque(further_kinds), further_posts)
         with self.open_executor(end_time, check_clients) as executor:
             for index in itertools.count(1):
                 self.supervise_until(time.monotonic() + interval_s, check_clients)
                 if time.monotonic() > end_time:
                     break
-                queue = other_kinds if index % POST_FAULT_PERIOD else post_kinds
-                nodes = [node for node in self.state_directories if (node == POST) == (queue is post_kinds)]
+                queue, nodes = turns[index % POST_FAULT_PERIOD]
                 if queue and queue[0] == "allocator_death":
                     nodes = [find_allocating_node(self.plan)]
-                if queue and (candidates := [node for node in nodes if node not in self.futures]):
+                nodes = [node for node in nodes if queue and is_applicable(queue[0], node, self.plan)]
+                if candidates := [node for node in nodes if node not in self.futures]:
                     kind, node = queue[0], generator.choice(candidates)
                     queue.rotate(-1)
                     arguments = (
@@ -319,7 +371,11 @@ class FaultInjector:
         with self.open_executor(end_time, check_clients) as executor:
             while time.monotonic() + interval_s < end_time:
                 self.supervise_until(time.monotonic() + interval_s, check_clients)
-                schedule = draw_round(list(self.state_directories), kinds, generator)
+                schedule = {
+                    (node, group): faults
+                    for (node, group), faults in draw_round(list(self.state_directories), kinds, generator).items()
+                    if all(is_applicable(fault.kind, node, self.plan) for fault in faults)
+                }
                 for (node, group), faults in schedule.items():
                     description = f"{' or '.join(fault.kind for fault in faults)} on {node}"
                     self.futures[f"{node}.{group}"] = (description, executor.submit(self.inject_sequence, node, faults))

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from audit.api import ApiConnection
-from audit.plan import CLASS_PORTS, PORTS_PER_CLASS, Plan
+from audit.plan import CLASS_PORTS, PORTS_PER_CLASS, Plan, select_group
 from audit.record import AuditError, append_event
 
 UNUSED_RULE = '\n[[rule]]\nclass = "voice"\nprotocol = "udp"\nports = "20000"\n'
@@ -32,15 +32,23 @@ def format_table(name: str, fields: dict[str, Any]) -> str:
 
 
 def format_fleet_file(plan: Plan, settings: dict[str, dict[str, Any]]) -> str:
-    text = ""
-    for name in plan.nodes:
+    """Omits the guests, of which no configuration knows."""
+    text, guests = "", select_group(plan.nodes, "guest")
+    for name in (name for name in plan.nodes if name not in guests):
         fields = {key: value for key, value in settings[name].items() if key != "links"}
         fields |= {"name": name, "address": f"{plan.nodes[name].address}/16"}
-        fields["peers"] = list(plan.nodes[name].peers)
+        fields["peers"] = [peer for peer in plan.nodes[name].peers if peer not in guests]
+        if plan.nodes[name].role:
+            fields["role"] = plan.nodes[name].role
         if groups := {flow.group_address for flow in plan.flows if flow.receiver == name} - {""}:
             fields["groups"] = sorted(groups)
         text += format_table("node", fields)
         text += "".join(format_table("node.links", link) for link in settings[name]["links"])
+    return text + format_classes(plan)
+
+
+def format_classes(plan: Plan) -> str:
+    text = ""
     for name, port in CLASS_PORTS.items():
         text += format_table(
             "rule", {"class": name, "protocol": "udp", "ports": f"{port}-{port + PORTS_PER_CLASS - 1}"}
@@ -59,8 +67,11 @@ def create_fleet(plan: Plan, settings: dict[str, dict[str, Any]], directory: Pat
     (directory / "fleet.toml").write_text(format_fleet_file(plan, settings))
     run_command("kestrel", "fleet", directory / "fleet.toml")
     for name, node in plan.nodes.items():
-        with (directory / "nodes" / name / "kestrel.toml").open("a") as file:
-            file.write(f'\n[bulk]\nlifetime_s = {node.lifetime_s}\ninbox_directory = "{node.inbox_directory}"\n')
+        if node.role != "guest":
+            with (directory / "nodes" / name / "kestrel.toml").open("a") as file:
+                file.write(f'\n[bulk]\nlifetime_s = {node.lifetime_s}\ninbox_directory = "{node.inbox_directory}"\n')
+                if any(transfer.uses_outbox and transfer.sender == name for transfer in plan.transfers):
+                    file.write(f'outbox_directory = "{node.outbox_directory}"\n')
 
 
 def build_read_error_library(directory: Path) -> None:
@@ -80,6 +91,15 @@ class NodeOperator:
     def open_connection(self) -> contextlib.closing[ApiConnection]:
         return contextlib.closing(ApiConnection(self.log_path, self.socket_path))
 
+    def replace_config(self, text: str) -> None:
+        self.config.with_suffix(".new").write_text(text)
+        self.config.with_suffix(".new").replace(self.config)
+
+    def prepare_reboot(self) -> None:
+        """The next daemon gets a new monotonic clock from the wrapper of audit.run, and finds /run erased."""
+        self.config.with_name("time_namespace").unlink()
+        Path(f"{self.socket_path}.commit").unlink(missing_ok=True)
+
     def reload_config(self) -> None:
         """Reloads an invalid file, and then one with a rule added or removed. Neither may disturb any traffic."""
         text = self.config.read_text()
@@ -87,8 +107,7 @@ class NodeOperator:
         with self.open_connection() as api:
             if api.call_api("GET", "/v1/status").status == 200 and api.process_id:
                 for new_text in (text + INVALID_TABLE, changed_text):
-                    self.config.with_suffix(".new").write_text(new_text)
-                    self.config.with_suffix(".new").replace(self.config)
+                    self.replace_config(new_text)
                     os.kill(api.process_id, signal.SIGHUP)
                     time.sleep(RELOAD_TIME_S)
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from audit.client import start_client
 from audit.fleet import run_command
-from audit.plan import POST, Plan
+from audit.plan import POST, SCOUT_RANGE, Plan, is_post, list_chain, select_group
 from audit.record import AuditError, append_event
 
 # The media that stay up. `carrier`, the second LTE carrier, is up only during two_carriers.
@@ -53,7 +53,7 @@ def run_client(role: str, node: str, directory: Path, *options: object) -> None:
 
 class LinkInjector:
     def __init__(self, plan: Plan, directory: Path, traces: list[Trace], wait_or_abort: Callable[[float], None]):
-        self.nodes = [node for node in plan.nodes if node != POST]
+        self.nodes = [node for node in plan.nodes if not is_post(node)]
         self.media = {medium["name"]: {"rate_scale": 1, "foreign_bytes": 0} | medium for medium in plan.media}
         self.directory = directory
         self.traces = traces
@@ -100,6 +100,18 @@ class LinkInjector:
         with self.set_conditions("lte", node, "", rate_kbit=rate_kbit), self.cut_other_media(node, "lte", *other_media):
             yield
         self.reserved_nodes.remove(node)
+
+    def apply_initial_cuts(self, plan: Plan) -> None:
+        """Leaves guests and scouts only the mesh, on which a scout hears only its neighbors in the chain."""
+        self.apply_event("down", "carrier", self.nodes)
+        scouts, chain = select_group(plan.nodes, "scout"), list_chain(plan.nodes)
+        if mesh_nodes := scouts + select_group(plan.nodes, "guest"):
+            for medium in (medium for medium in MEDIA if medium != "mesh"):
+                self.apply_event("down", medium, mesh_nodes)
+        for scout in scouts:
+            index = chain.index(scout)
+            neighbors = chain[max(0, index - SCOUT_RANGE) : index + SCOUT_RANGE + 1]
+            self.apply_event("block", "mesh", [node for node in plan.nodes if node not in neighbors], peer=scout)
 
     def follow_traces(self, node: str, duration_s: float, generator: random.Random) -> None:
         start_time, offset_s = time.monotonic(), generator.uniform(0, 600)

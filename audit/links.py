@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from audit.intervals import MAX_TIME, IntervalSet
-from audit.plan import POST
+from audit.plan import POST, is_post
 from audit.record import Event
 
 RATE_FALL_RATIO = 0.8
@@ -73,7 +73,7 @@ def replay_events(medium: dict[str, Any], events: list[Event], sender: str, rece
 
     def build_state(start: int, end: int) -> LinkState:
         if medium["type"] == "access":
-            hops = [side for (node, _), side in sides.items() if node != POST]
+            hops = [side for (node, _), side in sides.items() if not is_post(node)]
         else:
             hops = [min(sides.values(), key=lambda side: float(side.get("rate_scale", 1)))]
         return LinkState(start, end, *compute_state(medium, hops, bool(cuts)))
@@ -97,7 +97,7 @@ def replay_events(medium: dict[str, Any], events: list[Event], sender: str, rece
 
 
 def build_histories(media: list[dict[str, Any]], events: list[Event], sender: str, receiver: str) -> list[LinkHistory]:
-    """Every node is on every medium. The post is the hub of a serial medium, and is wired to an access medium."""
+    """Every node is on every medium. post-1 is the hub of a serial medium, and posts are wired to an access medium."""
     return [
         replay_events(medium, events, sender, receiver)
         for medium in media

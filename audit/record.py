@@ -26,15 +26,21 @@ class AuditError(Exception):
 class Fault:
     """A fault whose whole effect lies between start and end."""
 
-    kind: str  # A kind of audit.faults.FAULT_KINDS, or power_loss.
+    kind: str  # A kind of audit.faults.FAULT_KINDS, power_loss, or revoked.
     node: str
     start: int
     end: int
     snapshot_time: int = 0  # For wipe and rollback: whatever the node stored after this time is lost.
+    has_reboot: bool = False  # For wipe and rollback.
+    has_inbox_loss: bool = False  # The wipe or rollback includes the file inbox.
 
     @property
     def is_restart(self) -> bool:
-        return self.kind in ("kill", "allocator_death", "power_loss") or self.is_disk_loss
+        return self.kind in ("kill", "allocator_death") or self.is_reboot or self.is_disk_loss
+
+    @property
+    def is_reboot(self) -> bool:
+        return self.kind in ("reboot", "power_loss") or self.has_reboot
 
     @property
     def is_disk_loss(self) -> bool:
@@ -42,7 +48,7 @@ class Fault:
 
     @property
     def is_downtime(self) -> bool:
-        return self.is_restart or self.kind == "pause"
+        return self.is_restart or self.kind in ("pause", "revoked")
 
     def overlaps(self, start: int, end: int) -> bool:
         return self.start <= end and start <= self.end

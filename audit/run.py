@@ -17,20 +17,26 @@ from audit.bulk_client import wait_until_drained
 from audit.check import add_verdict_option, report_record
 from audit.client import check_clients, start_client
 from audit.faults import FAULT_KINDS, FaultInjector, kill_daemon
-from audit.fleet import NodeOperator, build_read_error_library, create_fleet, run_command
+from audit.fleet import NodeOperator, build_read_error_library, create_fleet, format_table, run_command
+from audit.guests import GuestOperator
 from audit.link_faults import parse_trace, run_lab
-from audit.plan import DEFAULT_DEADLINES_MS, POST, Node, Plan, build_plan, save_plan
+from audit.plan import DEFAULT_DEADLINES_MS, POST, Node, Plan, add_operator_traffic, build_plan, is_post, save_plan
 from audit.record import AuditError, request_stop
 
 AUDIT_ERROR_STATUS = 2
 SKIP_STATUS = 77
 OVERLAP_READ_PAUSE_S = 3  # Only a snapshot with unacknowledged messages can repeat them.
+GROUPS = ("drone", "vehicle", "post", "scout", "guest")
 ROOT = Path(__file__).parent.parent
 UNSHARE_COMMAND = ["unshare", "--mount-proc", "--pid", "--fork", "--kill-child"]
 
+# The lab gives each start a new time namespace, which is a reboot to the daemon. The wrapper keeps the previous one.
 DAEMON_WRAPPER = """#!/bin/sh
-export AUDIT_READ_ERROR_FILE="${2%/*}/read_errors" LD_PRELOAD="$LD_PRELOAD ${0%/*}/read_errors.so"
-exec "${0%/*}/../bin/kestreld" "$@"
+export AUDIT_READ_ERROR_FILE="${2%/*}/read_errors"
+libraries="$LD_PRELOAD ${0%/*}/read_errors.so" namespace="${2%/*}/time_namespace"
+unset LD_PRELOAD
+[ -e "$namespace" ] || { touch "$namespace" && mount --bind /proc/self/ns/time "$namespace"; }
+exec nsenter --time="$namespace" env LD_PRELOAD="$libraries" "${0%/*}/../bin/kestreld" "$@"
 """
 
 
@@ -67,16 +73,27 @@ def mount_disks(counts: dict[str, int], directory: Path) -> None:
     for node in (f"{group}-{number}" for group, count in counts.items() for number in range(1, count + 1)):
         disk = directory / "disks" / node
         disk.mkdir(parents=True)
-        run_command("mount", "-t", "tmpfs", "-o", "size=512m" if node == POST else "size=96m", "tmpfs", disk)
+        run_command("mount", "-t", "tmpfs", "-o", "size=512m" if is_post(node) else "size=96m", "tmpfs", disk)
         (disk / "state").mkdir(mode=0o700)
+
+
+def format_scenario(path: Path, counts: dict[str, int]) -> str:
+    """Adds the groups, each on every medium, and a flow that only makes the lab list each node's endpoints."""
+    text = path.read_text()
+    media = [medium["name"] for medium in tomllib.loads(text)["medium"]]
+    for group, count in counts.items():
+        text += format_table("group", {"name": group, "count": count, "media": media})
+    flow = {"class": "position", "from": list(counts), "to": "post", "rate_hz": 1, "payload_bytes": 200}
+    return text + format_table("flow", flow)
 
 
 def start_fleet(arguments: argparse.Namespace, directory: Path) -> tuple[Plan, FaultInjector]:
     """Starts the lab, and restarts each daemon with its state on its own tmpfs."""
-    mount_disks({"post": 1, "drone": arguments.drones, "vehicle": arguments.vehicles}, directory)
+    counts = {group: count for group in GROUPS if (count := getattr(arguments, f"{group}s"))}
+    mount_disks(counts, directory)
+    (directory / "scenario.toml").write_text(format_scenario(arguments.scenario, counts))
     run_lab(
-        *("up", str(arguments.scenario), "--quiet", f"--seed={arguments.seed}"),
-        *("--set", f"group.drone.count={arguments.drones}", "--set", f"group.vehicle.count={arguments.vehicles}"),
+        *("up", str(directory / "scenario.toml"), "--quiet", f"--seed={arguments.seed}"),
         *(f"--output-directory={directory}/nodes", f"--bin-directory={directory}/fleet"),
     )
     paths = {path.parent.name: path for path in sorted(directory.glob("nodes/*/kestrel.toml"))}
@@ -91,24 +108,31 @@ def start_fleet(arguments: argparse.Namespace, directory: Path) -> tuple[Plan, F
         deadlines_ms = dict.fromkeys(deadlines_ms, (arguments.deadline_ms, arguments.deadline_ms))
     plan = build_plan(nodes, deadlines_ms, arguments.seed)
     plan.media = tomllib.loads(arguments.scenario.read_text())["medium"]
-    for stream in plan.streams:
-        stream.read_pause_s = OVERLAP_READ_PAUSE_S * arguments.overlap
+    add_operator_traffic(plan, arguments.outboxes)
+    for stream in plan.streams if arguments.overlap else ():
+        stream.read_pause_s = OVERLAP_READ_PAUSE_S
     save_plan(plan, directory)
     create_fleet(plan, settings, directory / "fleet")
     state_directories, operators = {}, {}
     for name, path in paths.items():
         state_directory = Path(settings[name]["state_directory"])
         kill_daemon(name, Path(configs[name]["node"]["state_directory"]))
-        shutil.copytree(directory / "fleet/nodes" / name, path.parent, dirs_exist_ok=True)
-        run_lab("start", name)
-        state_directories[name] = state_directory
         operators[name] = NodeOperator(name, directory, path, settings[name]["control_socket"])
+        operators[name].prepare_reboot()  # Otherwise the new state directory counts as a wipe.
+        if nodes[name].role != "guest":
+            shutil.copytree(directory / "fleet/nodes" / name, path.parent, dirs_exist_ok=True)
+            run_lab("start", name)
+        state_directories[name] = state_directory
     texts = [path.read_text() for path in arguments.traces] or [
         run_lab("trace", "lte", f"--rate={rate_kbit}", f"--seed={arguments.seed + rate_kbit}")
         for rate_kbit in (6000, 13000)
     ]
     injector = FaultInjector(plan, state_directories, operators, directory, [parse_trace(text) for text in texts])
-    injector.links.apply_event("down", "carrier", injector.links.nodes)
+    injector.links.apply_initial_cuts(plan)
+    for name in (name for name, node in nodes.items() if node.role == "guest"):
+        guest_operator = GuestOperator(name, injector, settings[name], arguments.seed)
+        guest_operator.start_daemon()
+        injector.background_tasks[f"membership of {name}"] = guest_operator.cycle_membership
     return plan, injector
 
 
@@ -142,6 +166,10 @@ def main() -> int:
     parser.add_argument("--scenario", type=Path, default=ROOT / "audit/wifi-links.toml", help="the link models")
     parser.add_argument("--drones", type=int, default=12)
     parser.add_argument("--vehicles", type=int, default=40)
+    parser.add_argument("--posts", type=int, default=1, help="with 2 or more, vehicles also upload to the role")
+    parser.add_argument("--scouts", type=int, default=4, help="nodes in a chain on the mesh, two for each hop")
+    parser.add_argument("--guests", type=int, default=2, help="nodes that join by certificate and are revoked")
+    parser.add_argument("--outboxes", type=int, default=4, help="vehicles that exchange outbox files with post-1")
     parser.add_argument("--deadline-ms", type=int, help="replaces both deadlines of every class")
     parser.add_argument("--traces", type=Path, nargs=2, default=[], help="two carriers' rates; default: generated")
     parser.add_argument("--bin-directory", type=Path, default=ROOT / "build/release/bin")

@@ -4,6 +4,7 @@ import contextlib
 import re
 import time
 from pathlib import Path
+from typing import Any
 
 from audit.api import ApiConnection
 
@@ -17,6 +18,11 @@ def read_peak_memory_mib(process_id: int) -> float:
     return 0
 
 
+def count_revocations(status: dict[str, Any]) -> int:
+    policies = (status.get("membership") or {}).get("policies", [])
+    return max((int(policy["revoked_count"]) for policy in policies), default=0)
+
+
 def record_statuses(node: str, directory: Path) -> None:
     api = ApiConnection(directory / f"{node}.status")
     while True:
@@ -26,6 +32,7 @@ def record_statuses(node: str, directory: Path) -> None:
                 "status",
                 response,
                 holding_peers=[peer["name"] for peer in status["peers"] if peer["command_state"] == "holding"],
+                revoked_count=count_revocations(status),
                 memory_mib=read_peak_memory_mib(api.process_id),
             )
         time.sleep(POLL_INTERVAL_S)

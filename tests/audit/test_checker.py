@@ -30,8 +30,14 @@ def build_event(operation, index, status, time_s, **fields):
 
 
 def build_delivery(index, time_s, **fields):
-    fields = {"checksum": index, "expired_count": 0, "follows_gap": False, "is_marked_as_repeat": True} | fields
-    return [build_event("get", index, 200, time_s, **fields), build_event("delete", index, 204, time_s)]
+    fields = {"checksum": index, "expired_count": 0, "follows_gap": False, "is_marked_as_repeat": False} | fields
+    fields = {"node": RECEIVER, "marks": ["Kestrel-Stream-Start"] * (index == 1)} | fields
+    deletion = build_event("delete", index, 204, time_s, node=fields["node"])
+    return [build_event("get", index, 200, time_s, **fields), deletion]
+
+
+def build_repeat(index, time_s, **fields):
+    return build_delivery(index, time_s, is_marked_as_repeat=True, **fields)
 
 
 class RecordTest(unittest.TestCase):
@@ -56,6 +62,7 @@ class RecordTest(unittest.TestCase):
         self.other_files = {}
         self.events = collections.defaultdict(list)
         file = {"name": "0.log", "sha256": "digest", "status": 0, "output": "", "start": 5 * SECOND, "end": 6 * SECOND}
+        file |= {"node": RECEIVER, "is_marked_as_repeat": False}
         self.sent_files = [file | {"operation": operation} for operation in ("create", "send")]
         self.received_files = [file | {"operation": operation} for operation in ("read", "delete")]
 
@@ -64,14 +71,15 @@ class RecordTest(unittest.TestCase):
         self.events["links.events"].append(build_event("", 0, 0, time_s, values=values, **fields))
 
     def add_status(self, node, time_s, **fields):
-        fields = {"holding_peers": [], "memory_mib": 20} | fields
+        fields = {"holding_peers": [], "memory_mib": 20, "revoked_count": 0} | fields
         self.events[f"{node}.status"].append(build_event("status", 0, 200, time_s, **fields))
 
-    def build_state(self, index, state, time_s):
-        return build_event("state", index, 200, time_s, state=state)
+    def build_state(self, index, state, time_s, is_unverified=False):
+        return build_event("state", index, 200, time_s, state=state, is_unverified=is_unverified)
 
-    def add_fault(self, kind, node, start_s, end_s, snapshot_s=0):
-        self.faults.append(Fault(kind, node, int(start_s * SECOND), int(end_s * SECOND), int(snapshot_s * SECOND)))
+    def add_fault(self, kind, node, start_s, end_s, snapshot_s=0, **fields):
+        times = (int(time_s * SECOND) for time_s in (start_s, end_s, snapshot_s))
+        self.faults.append(Fault(kind, node, *times, **fields))
 
     def set_age(self, traffic_class, indexes, age_ms):
         for index in indexes:
@@ -289,7 +297,7 @@ class BulkTest(RecordTest):
         self.add_fault("disk_full", SENDER, 6, 20)
         self.add_fault("rollback", RECEIVER, 7, 7.1, snapshot_s=5.05)
         self.add_fault("kill", SENDER, 14, 20)
-        self.deliveries[5] += build_delivery(5, 19)
+        self.deliveries[5] += build_repeat(5, 19)
         self.assert_violations("P3.duplicate")
         self.add_fault("pause", SENDER, 7, 13)
         self.assert_violations("P3.duplicate")
@@ -297,7 +305,7 @@ class BulkTest(RecordTest):
     def test_second_restart_of_receiver_does_not_excuse_repeat(self):
         self.add_fault("rollback", RECEIVER, 7, 7.1, snapshot_s=5.05)
         self.add_fault("kill", RECEIVER, 7.2, 10)
-        self.deliveries[5] += build_delivery(5, 16)
+        self.deliveries[5] += build_repeat(5, 16)
         self.assert_violations("P3.duplicate")
         self.add_fault("pause", SENDER, 13, 17)
         self.assert_violations("P3.duplicate")
@@ -305,12 +313,12 @@ class BulkTest(RecordTest):
     def test_sender_rollback_excuses_repeat_only_if_snapshot_precedes_acknowledgement(self):
         self.add_fault("rollback", SENDER, 7, 7.1, snapshot_s=6)
         self.add_fault("rollback", RECEIVER, 9, 9.1, snapshot_s=5.05)
-        self.deliveries[5] += build_delivery(5, 10)
+        self.deliveries[5] += build_repeat(5, 10)
         self.assert_violations("P3.duplicate")
         self.faults[0].snapshot_time = int(5.4 * SECOND)
         self.assert_violations("P3.repeat_after_disk_loss")
         self.add_fault("rollback", RECEIVER, 17, 17.1, snapshot_s=9.5)
-        self.deliveries[5] += build_delivery(5, 18)
+        self.deliveries[5] += build_repeat(5, 18)
         self.assert_violations("P3.repeat_after_disk_loss")
 
     def test_second_id_of_a_key_is_acknowledged_without_a_delivery(self):
@@ -328,7 +336,7 @@ class BulkTest(RecordTest):
         self.posts[5].append(build_event("post", 5, 201, 5.05, id="other"))
         self.add_fault("wipe", RECEIVER, 5.12, 5.13)
         self.add_fault("wipe", RECEIVER, 5.201, 5.251)
-        self.deliveries[5] += build_delivery(5, 5.15, id="other") + build_delivery(5, 5.4, id="other")
+        self.deliveries[5] += build_delivery(5, 5.15, id="other") + build_repeat(5, 5.4, id="other")
         self.states[5] = [self.build_state(5, "acknowledged", 5.02)]
         self.assert_violations("P3.repeat_after_disk_loss")
         self.states[5] = [self.build_state(5, "acknowledged", 5.2) | {"id": "other"}]
