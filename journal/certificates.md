@@ -36,6 +36,7 @@ The first design put the version in handshakes and beacons. A summary on the ses
 It costs three messages of 13 to 22 bytes for each connection, and nothing afterwards.
 
 A node fetches from one peer, and from up to two more after 400 ms each, so the stolen vehicle cannot hold a revocation back by offering it and then stalling.
+A peer gets one fetch in 2 s. Otherwise each new offer would cost a signature check, and would restart those 400 ms. A reading of the code showed the second effect, and three attempts to provoke it in a test failed.
 
 ### A wrong guess: the position class crosses a radio
 

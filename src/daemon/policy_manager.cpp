@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "config/identity_files.hpp"
 #include "identity/armor.hpp"
 #include "platform/clock.hpp"
 
@@ -32,7 +33,7 @@ void remove_revoked_peers(const TrustStore& trust_store, Config& config) {
 PolicyManager::PolicyManager(EventLoop& loop, const Config& config, Callbacks callbacks)
     : loop_(loop),
       callbacks_(std::move(callbacks)),
-      file_(config.node.state_directory, [this](std::uint64_t number, Result<> result) {
+      file_(config.node.state_directory / kPolicyFileName, 0us, [this](std::uint64_t number, Result<> result) {
         loop_.post_task([this, number, result = std::move(result)] { handle_write(number, result); });
       }) {
   update_config(config);
@@ -49,18 +50,23 @@ void PolicyManager::update_config(const Config& config) {
   applied_store_.reset();
   if (!newest_store_) return;
   has_unsaved_change_ |= !config.engine.trust_store->get_policies().empty();
-  if (!std::exchange(has_started_file_, true)) {
-    file_content_ = file_.start([this] {
-      loop_.post_task([this] {
-        if (!is_reading_file()) return;
-        merge_file_content();
-        apply_policies();
-        save_configured_policies();
-      });
-    });
-    if (file_content_.wait_for(kMaxDiskWait) == std::future_status::ready) merge_file_content();
-  }
+  if (!std::exchange(has_started_file_, true)) start_file();
   applied_store_ = std::make_shared<const TrustStore>(*newest_store_);
+}
+
+void PolicyManager::start_file() {
+  const auto promise = std::make_shared<std::promise<StoredPolicies>>();
+  file_content_ = promise->get_future();
+  file_.start([this, promise] {
+    promise->set_value(read_stored_policies(file_.get_path()));
+    loop_.post_task([this] {
+      if (!is_reading_file()) return;
+      merge_file_content();
+      apply_policies();
+      save_configured_policies();
+    });
+  });
+  if (file_content_.wait_for(kMaxDiskWait) == std::future_status::ready) merge_file_content();
 }
 
 void PolicyManager::add_stored_policies(std::vector<Bytes> policies) {
@@ -195,7 +201,7 @@ void PolicyManager::save_policies() {
   if (newest_store_) {
     for (const auto& policy : newest_store_->get_policies()) content.policies.push_back(policy->bytes);
   }
-  write_number_ = file_.request_write(content);
+  write_number_ = file_.set_content(format_stored_policies(content));
 }
 
 void PolicyManager::apply_policies() {

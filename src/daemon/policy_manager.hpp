@@ -1,10 +1,13 @@
 // Verifies, stores and applies the signed policies, on the daemon's control thread. See journal/certificates.md.
 #pragma once
 
+#include <future>
+
 #include "api/event.hpp"
 #include "api/router.hpp"
 #include "config/config.hpp"
 #include "daemon/policy_file.hpp"
+#include "daemon/state_file.hpp"
 #include "platform/event_loop.hpp"
 
 namespace kestrel {
@@ -51,6 +54,7 @@ class PolicyManager {
     Responder respond;
   };
 
+  void start_file();
   void add_stored_policies(std::vector<Bytes> policies);
   void merge_file_content();
   void handle_peer_policy(ByteView policy, const std::string& peer_name);
@@ -61,7 +65,7 @@ class PolicyManager {
 
   EventLoop& loop_;
   Callbacks callbacks_;
-  PolicyFile file_;
+  StateFile file_;
   bool has_started_file_ = false;
   std::future<StoredPolicies> file_content_;  // Until it is merged. A write before that would lose it.
   std::optional<Certificate> certificate_;

@@ -146,6 +146,35 @@ TEST_F(MembershipTest, DivergentPoliciesMergeEverywhereAndThenCostNothing) {
   }
 }
 
+TEST_F(MembershipTest, PeerThatOffersAPolicyAndNeverSendsItDoesNotHoldItBack) {
+  create_network(std::vector(3, Role::kCrew));
+  std::vector<Key> keys;
+  for (std::uint64_t seed = 100; seed < 120; ++seed) keys.push_back(make_test_key(seed));
+  network->start_engines();
+  network->filter_frame = [](const WireFrame& frame) { return frame.source != 0 || frame.bytes.size() < 190; };
+  get_host(0).apply_policy(home.make_policy(1, keys));
+  network->run_for(200ms);
+  ASSERT_FALSE(is_revoked_at(1, keys.back()));
+  get_host(2).apply_policy(home.make_policy(1, keys));
+  network->run_for(1s);
+  EXPECT_TRUE(is_revoked_at(1, keys.back()));
+}
+
+TEST_F(MembershipTest, PeerThatOffersOneUselessPolicyAfterAnotherCausesFewFetches) {
+  create_network(std::vector(2, Role::kCrew));
+  const auto empty_store = get_host(0).settings.trust_store;
+  for (std::uint64_t version = 1; version <= TrustStore::kMaxPolicyCount; ++version) {
+    get_host(1).apply_policy(home.make_policy(version, {make_test_key(100 + version)}));  // It refuses further ones.
+  }
+  network->start_engines();
+  for (std::uint64_t version = 10; version < 40; ++version) {
+    get_host(0).settings.trust_store = empty_store;
+    get_host(0).apply_policy(home.make_policy(version, {make_test_key(100 + version)}));
+    network->run_for(100ms);
+  }
+  EXPECT_EQ(get_host(1).received_policy_count, 2);
+}
+
 TEST_F(MembershipTest, PeerWithoutACertificateIsListedAndCatchesUpAfterAReload) {
   create_network({Role::kPost, Role::kCrew});
   const EngineSettings certified_settings = get_host(1).settings;

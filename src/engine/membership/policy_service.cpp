@@ -13,12 +13,13 @@ constexpr Duration kMinLivenessInterval = 10ms;
 constexpr Duration kRefetchInterval = 10s;
 // A peer that stalls a fetch cannot keep the policy from this node, because others are asked as well.
 constexpr std::size_t kMaxFetchCount = 3;
+// Nor can it by starting fetch after fetch, each of which defers the others.
+constexpr Duration kMinFetchInterval = 2s;
 constexpr std::size_t kFirstChunkSize = 192;
 constexpr std::size_t kCommandChunkSize = 32;
 constexpr Duration kCommandChunkInterval = 100ms;
 constexpr std::size_t kWitnessCount = 2;
 constexpr Duration kAskDuration = 1s;
-constexpr double kMessageOverhead = 60;
 
 // The position class delays no command. But the repeats of a control stream can fill a radio, and a revocation must
 // still reach the drone. It then travels as a light command flow.
@@ -55,6 +56,7 @@ void PolicyService::update_settings() {
     first_connection_time_ = std::min(first_connection_time_, node_.now);
     PeerState& state = states_[peer->get_id()];
     state.summary_retry = {};
+    state.next_fetch_time = kDistantPast;
     review_witness(*peer, state);
     schedule_peer(peer->get_id());
   }
@@ -64,7 +66,7 @@ void PolicyService::handle_connection(const Peer& peer) {
   if (inventory_.empty() && !states_.contains(peer.get_id())) return;
   first_connection_time_ = std::min(first_connection_time_, node_.now);
   PeerState& state = states_[peer.get_id()];
-  state = {.inventory = std::move(state.inventory)};
+  state = {.inventory = std::move(state.inventory), .next_fetch_time = state.next_fetch_time};
   schedule_peer(peer.get_id());
 }
 
@@ -99,9 +101,9 @@ void PolicyService::handle_content(Peer& peer, const PolicyRequest& request, Tra
   for (const auto& policy : node_.settings.trust_store->get_policies()) {
     if (policy->digest != request.digest || request.offset >= policy->bytes.size()) continue;
     const ByteView rest = ByteView(policy->bytes).subspan(request.offset);
-    send_message(peer,
-                 PolicyChunk{request.digest, request.offset, rest.size() <= request.size,
-                             rest.first(std::min(rest.size(), request.size))},
+    const std::size_t size =
+        std::min({rest.size(), request.size, traffic_class == TrafficClass::kCommand ? kCommandChunkSize : SIZE_MAX});
+    send_message(peer, PolicyChunk{request.digest, request.offset, size == rest.size(), rest.first(size)},
                  traffic_class);
   }
 }
@@ -209,7 +211,11 @@ void PolicyService::serve_peers() {
 
 TimePoint PolicyService::announce_inventory(Peer& peer, PeerState& state) {
   if (state.acknowledged_revision >= revision_) return kNever;
+  if (state.summary_retry.due_time <= node_.now && pacer_.get_ready_time() > node_.now) {
+    return pacer_.get_ready_time() + kMinLivenessInterval;
+  }
   if (take_attempt(peer, state.summary_retry)) {
+    pacer_.add_bytes(1, node_.now);
     send_summary(peer, state, select_class(peer, state.summary_retry.attempt_count > 1));
   }
   return state.summary_retry.due_time;
@@ -229,7 +235,9 @@ TimePoint PolicyService::advance_fetch(Peer& peer, PeerState& state) {
   }
   if (digests.empty()) return kNever;
   if (!fetch) {
+    if (node_.now < state.next_fetch_time) return state.next_fetch_time;
     if (!peer.is_reachable() || !may_start_fetch(*next_digest)) return node_.now + kRetryInterval / 2;
+    state.next_fetch_time = node_.now + kMinFetchInterval;
     fetch = {.digest = *next_digest, .start_time = node_.now, .chunk_size = kFirstChunkSize};
   }
   if (!fetch->has_ended && fetch->retry.due_time <= node_.now &&
@@ -255,11 +263,6 @@ bool PolicyService::take_attempt(const Peer& peer, Retry& retry) {
     retry = {.due_time = now + std::clamp(connection_age / 2, kMinLivenessInterval, kRetryInterval)};
     return false;
   }
-  if (pacer_.get_ready_time() > now) {
-    retry.due_time = pacer_.get_ready_time() + kMinLivenessInterval;
-    return false;
-  }
-  pacer_.add_bytes(2 * kMessageOverhead, now);
   retry.due_time = now + kRetryInterval * (1 << retry.attempt_count);
   retry.attempt_count = std::min(retry.attempt_count + 1, kMaxBackoffCount);
   return true;

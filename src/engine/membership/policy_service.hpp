@@ -49,6 +49,7 @@ class PolicyService {
     std::uint64_t acknowledged_revision = 0;
     Retry summary_retry;
     std::optional<Fetch> fetch;
+    TimePoint next_fetch_time = kDistantPast;  // Unless this node gets a policy before then.
   };
 
   [[nodiscard]] Peer* find_peer(PeerId id) const;
@@ -79,7 +80,7 @@ class PolicyService {
   bool has_confirmation_ = false;
   TimePoint first_connection_time_ = kNever;
   // Every pair of nodes exchanges summaries at a start and at a change.
-  Pacer pacer_{50'000, 200ms};
+  Pacer pacer_{400, 200ms};  // Counts summaries.
   Timer timer_{node_.timers, [this] { serve_peers(); }};
 };
 
