@@ -19,7 +19,11 @@ commands from the stolen vehicle, and any peer could command any drone.
 | Expiry is optional, with no start date | A clock that is unset is in the past, so it strands nobody. | |
 | The fleet file's `peers` is in the certificate | Otherwise certificates would make all nodes peers, and an existing hub-and-spoke file would change its meaning. | A list in each configuration, which a new spoke would have to change on the hub |
 
-`kestrel fleet` still writes every `[[peer]]` table. They carry the endpoints and serial paths, and let status name a vehicle that has never been heard. Removing a node from the
+`kestrel fleet` at first still wrote every `[[peer]]` table. They carry the endpoints and serial paths, and let status name a vehicle that has never been heard. With real daemons, such a fleet on a
+mesh with DHCP did not connect at all, because discovery ignored configured peers. Once that was fixed, the tables still cost a session for each pair, and exempted each pilot from the confirmation
+below. A file with the role `post`, which no earlier file has, now omits those that add nothing.
+
+Removing a node from the
 file used to revoke it, and its certificate would now let it back in. So the command also revokes each key that its last run certified and this one does not, and writes the policy into
 each node's directory. It keeps its own list of those keys, because the same authority may have signed guests.
 
@@ -68,7 +72,7 @@ Such a drone cannot tell whether its pilot is revoked. It needs a post, two peer
 
 - It counted a stored policy as proof. The stolen vehicle could then supply an old one and wait for a restart. The confirmation is now stored separately.
 - It applied to every node. Anyone may send commands to a node that is not a drone, so there it would only have cost telemetry. It applies to nodes that restrict commands.
-- It exempted `[[peer]]` tables entirely, and a generated fleet has one for every node. Those with a role now wait 1 s after the first connection, so an informed peer in range wins the race.
+- It exempted `[[peer]]` tables entirely, and a generated fleet can have one for every node. Those with a role now wait 1 s after the first connection, so an informed peer in range wins the race.
   They do not wait for a confirmation, because a pilot and a drone that were just deployed must work alone.
 
 A guest confirms nothing, since another agency can make any number of them.

@@ -37,7 +37,8 @@ void add_membership_problems(const EngineStatus& engine, std::vector<Problem>& p
     } else if (peer.command_refusal == CommandRefusal::kUnconfirmedPolicy) {
       problems.push_back({Topic::kCommands, peer.name, "", Severity::kFailing,
                           "its commands are refused, because this node may have missed a revocation",
-                          "bring a post or a second peer in range, or run `kestrel policy apply` on this node"});
+                          "bring a post or a second peer in range, or give this node the output of `kestrel ca policy` "
+                          "with `kestrel policy apply`"});
     }
     if (!peer.has_newest_policies && engine.role == Role::kPost) {
       problems.push_back({Topic::kPeer, peer.name, "", Severity::kWarning, "is not known to have the newest policy",

@@ -108,6 +108,10 @@ Result<Certificate> AuthorityDirectory::issue_certificate(Certificate fields) {
 
 Result<> AuthorityDirectory::update_policy(MembershipPolicy fields) {
   if (fields.revoked_keys == policy_.revoked_keys && fields.command_rules == policy_.command_rules) return {};
+  return sign_next_policy(std::move(fields));
+}
+
+Result<> AuthorityDirectory::sign_next_policy(MembershipPolicy fields) {
   fields.version = policy_.version + 1;
   return sign_policy(fields, signing_key_).map([this](MembershipPolicy policy) {
     policy_ = std::move(policy);

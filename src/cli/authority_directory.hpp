@@ -26,7 +26,8 @@ class AuthorityDirectory {
 
   // Sets the serial. Fails for a revoked key, and outside the authority's limits.
   Result<Certificate> issue_certificate(Certificate fields);
-  // Signs `fields` as the next version, unless it has the content of the current one.
+  Result<> sign_next_policy(MembershipPolicy fields);
+  // The same, unless `fields` has the content of the current one.
   Result<> update_policy(MembershipPolicy fields);
   Result<> save_files();
 

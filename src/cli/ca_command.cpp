@@ -157,6 +157,11 @@ Result<> restrict_commands(const CommandContext& context, const CaOptions& optio
   return publish_policy(context, directory, std::move(policy));
 }
 
+Result<> print_policy(const CommandContext& context, AuthorityDirectory& directory) {
+  const Result<> result = directory.get_policy().version == 0 ? directory.sign_next_policy({}) : Result<>();
+  return result.and_then([&] { return publish_policy(context, directory, directory.get_policy()); });
+}
+
 void list_members(const CommandContext& context, const AuthorityDirectory& directory) {
   Json certificates = Json::array();
   std::vector<Row> rows = {make_heading({"NAME", "ROLE", "ADDRESSES", "STATE", "PUBLIC KEY"})};
@@ -249,6 +254,7 @@ CommandAction define_ca_command(CLI::App& command) {
   const CLI::Option* clear =
       restrict->add_flag("--clear")->description("Remove the rule for TARGET")->excludes(sources);
 
+  const CLI::App* policy = add_command("policy", "Print the current policy, also if it revokes nothing");
   add_command("list", "List the certificates that the authority has signed, and its policy");
   command.require_subcommand(1);
   return [=](CommandContext& context) -> Result<int> {
@@ -262,6 +268,7 @@ CommandAction define_ca_command(CLI::App& command) {
       if (sign->parsed()) return sign_member(context, *options, directory);
       if (revoke->parsed()) return revoke_members(context, *options, directory);
       if (restrict->parsed()) return restrict_commands(context, *options, directory);
+      if (policy->parsed()) return print_policy(context, directory);
       list_members(context, directory);
       return {};
     };

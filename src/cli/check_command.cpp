@@ -25,7 +25,6 @@ Result<int> check_configs(const CommandContext& context, const std::vector<std::
   TopologyChecker checker(list_local_prefixes());
   std::vector<std::pair<Json, std::string>> results;
   std::vector<std::string> warnings;
-  bool has_certificate = false;
   for (const std::string& path : paths) {
     const Result<Config> config = load_config(path);
     if (!config) return tl::unexpected(config.error());
@@ -42,7 +41,6 @@ Result<int> check_configs(const CommandContext& context, const std::vector<std::
                     format_count(engine.links.size(), "link"), format_count(engine.peers.size(), "peer"),
                     format_count(engine.rules.size(), "rule"), encode_key(public_key)));
     if (!engine.certificate) continue;
-    has_certificate = true;
     if (const Finding finding = diagnose_certificate(engine); finding.remedy.empty()) {
       results.back().second += "; " + finding.message;
     } else {
@@ -50,7 +48,7 @@ Result<int> check_configs(const CommandContext& context, const std::vector<std::
     }
   }
   auto& [last_value, last_text] = results.back();
-  std::ranges::move(checker.list_warnings(has_certificate), std::back_inserter(warnings));
+  std::ranges::move(checker.list_warnings(), std::back_inserter(warnings));
   const std::vector<std::string> unchecked_peers = checker.list_unchecked_peers();
   last_value["warnings"] = warnings;
   last_value["peers_without_path"] = unchecked_peers;

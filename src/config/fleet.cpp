@@ -53,6 +53,7 @@ struct FleetNode {
   std::vector<IpPrefix> served_prefixes;
   std::vector<std::string> peer_patterns;  // As in Certificate.
   std::optional<Key> listed_key;
+  bool has_lan = false;
   std::set<std::size_t> peer_indexes;
   Key public_key{};
   std::optional<Role> role;
@@ -122,6 +123,7 @@ class FleetReader {
       node.served_prefixes.push_back(host);
     }
     for (const TomlValue& item : take_items(node.entries, "lan_prefixes")) {
+      node.has_lan = true;
       std::ranges::copy(read_networks(item), std::back_inserter(node.served_prefixes));
     }
     if (const auto entry = node.entries.extract("public_key")) node.listed_key = read_listed_key(entry.mapped());
@@ -166,7 +168,8 @@ class FleetReader {
   UniqueValues public_keys_;
 };
 
-// The [[peer]] tables have every pair, so a pattern that does not fit only leaves later nodes to those tables.
+// Two nodes that both set `peers` have [[peer]] tables, so a pattern that does not fit only leaves later nodes to those
+// tables.
 std::vector<std::string> select_certificate_patterns(std::vector<std::string> patterns, const std::string& own_name) {
   std::ranges::stable_partition(patterns, [](const std::string& pattern) { return has_wildcard(pattern); });
   std::vector<std::string> selection;
@@ -218,6 +221,26 @@ void pair_nodes(std::vector<FleetNode>& nodes, const TomlValue& node_list) {
       return node_list.report_error("the fleet has over {} pairs; set peers, like peers = \"post-*\" under [defaults]",
                                     kMaxPeerTableCount / 2);
     }
+  }
+}
+
+bool has_path(const FleetNode& node, const FleetNode& peer) {
+  return std::ranges::any_of(peer.links, [&](const FleetLink& link) {
+    return (link.is_serial || link.endpoint) && std::ranges::count(node.links, link.name, &FleetLink::name) > 0;
+  });
+}
+
+// A [[peer]] table keeps its peer connected, exempts it from the confirmation of the policy, and changes with each new
+// vehicle. So a pair that needs none relies on its certificates. A post has them all, to show who was never heard.
+// A LAN needs one, because no packet for its prefix enters the tunnel before it has a route.
+void remove_needless_peer_tables(std::vector<FleetNode>& nodes) {
+  for (FleetNode& node : nodes) {
+    std::erase_if(node.peer_indexes, [&](std::size_t index) {
+      const FleetNode& peer = nodes[index];
+      return node.role != Role::kPost && peer.role != Role::kPost && !node.has_lan && !peer.has_lan &&
+             (node.peer_patterns.empty() || peer.peer_patterns.empty()) && !has_path(node, peer) &&
+             !has_path(peer, node);
+    });
   }
 }
 
@@ -318,6 +341,9 @@ Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const P
     for (FleetNode& node : nodes) node.role = node.role.value_or(Role::kCrew);
   }
   pair_nodes(nodes, node_list);
+  if (has_certificates && std::ranges::count(nodes, Role::kPost, &FleetNode::role) > 0) {
+    remove_needless_peer_tables(nodes);
+  }
   if (const auto result = document->check_errors(); !result) return tl::unexpected(result.error());
   for (FleetNode& node : nodes) {
     const auto key = get_public_key(node.name, node.listed_key);
@@ -330,16 +356,17 @@ Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const P
   for (const FleetNode& node : nodes) {
     ConfigWriter writer = write_config(root, nodes, node, has_certificates);
     if (const auto result = document->check_errors(); !result) return tl::unexpected(result.error());
-    const auto config =
+    auto config =
         TomlDocument::parse(writer.text, path, std::move(writer.source_lines)).and_then([](TomlDocument generated) {
           return read_config(generated, Key{});  // The private key may exist only on the node.
         });
     if (!config) return make_error("{}\nin the configuration of node {:?}", config.error().message, node.name);
     const Member member{node.name, node.public_key, node.served_prefixes, node.role.value_or(Role::kCrew)};
     configs.push_back({node.name, std::move(writer.text), {.member = member, .peer_patterns = node.peer_patterns}});
+    if (has_certificates) config->engine.certificate = configs.back().certificate_fields;
     checker.add_node(*config, node.public_key);
   }
-  return GeneratedFleet{std::move(configs), checker.list_warnings(has_certificates), has_certificates};
+  return GeneratedFleet{std::move(configs), checker.list_warnings(), has_certificates};
 }
 
 }  // namespace kestrel

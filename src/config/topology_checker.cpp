@@ -60,7 +60,8 @@ void TopologyChecker::add_node(const Config& config, const Key& public_key) {
   const EngineSettings& engine = config.engine;
   const std::size_t index = find_or_add_node(public_key, engine.name);
   if (nodes_[index].has_config) return;  // A spare has the key of the node that it replaces.
-  Node node{engine.name, true, engine.relays_traffic};
+  Node node{engine.name, true, engine.relays_traffic, engine.certificate.has_value(),
+            engine.certificate && engine.certificate->peer_patterns.empty()};
   for (const PeerSettings& peer : engine.peers) {
     node.peers.push_back(find_or_add_node(peer.public_key, peer.name));
     if (!peer.paths.empty()) node.peers_with_paths.push_back(node.peers.back());
@@ -117,14 +118,21 @@ std::vector<std::string> TopologyChecker::list_unchecked_peers() const {
   return names;
 }
 
-std::vector<std::string> TopologyChecker::list_warnings(bool has_discovery) const {
+std::vector<std::string> TopologyChecker::list_warnings() const {
   const std::size_t node_count = nodes_.size();
   std::vector<NodeSet> peers(node_count, NodeSet(node_count));
   std::vector<NodeSet> neighbors = peers;
   NodeSet relays(node_count);
+  NodeSet certified = relays;
+  NodeSet unrestricted = relays;
   for (std::size_t index = 0; index < node_count; ++index) {
     relays[index] = nodes_[index].relays_traffic;
+    certified[index] = nodes_[index].has_certificate;
+    unrestricted[index] = nodes_[index].accepts_any_certificate;
     for (const std::size_t peer : nodes_[index].peers) peers[index].set(peer);
+  }
+  for (std::size_t index = certified.find_first(); index != NodeSet::npos; index = certified.find_next(index)) {
+    peers[index] |= unrestricted[index] ? certified : unrestricted;
   }
   const auto accepts = [&](std::size_t index, std::size_t peer) {
     return !nodes_[index].has_config || peers[index][peer];
@@ -164,7 +172,7 @@ std::vector<std::string> TopologyChecker::list_warnings(bool has_discovery) cons
   one_sided_pairs.append_warning("only one of two nodes has the other's key", "add the [[peer]] table", warnings);
   const std::string path_remedy =
       fmt::format("give one of the two an endpoint on a link that both have{}",
-                  has_discovery ? ", unless they discover each other on one that can broadcast" : "");
+                  certified.any() ? ", unless they discover each other on one that can broadcast" : "");
   unreachable_pairs.append_warning("peers cannot reach each other", path_remedy, warnings);
   relayed_pairs.append_warning("peers reach each other only through a relay", path_remedy, warnings);
 

@@ -16,7 +16,7 @@ class TopologyChecker {
   void add_node(const Config& config, const Key& public_key);
 
   // Each is one line of the form "problem; remedy".
-  [[nodiscard]] std::vector<std::string> list_warnings(bool has_discovery = false) const;
+  [[nodiscard]] std::vector<std::string> list_warnings() const;
   // The part of them that is about broadcast addresses.
   [[nodiscard]] std::vector<std::string> list_endpoint_warnings() const;
   // Returns the peers that have no path in the added configurations, and whose own configuration was not added.
@@ -28,6 +28,8 @@ class TopologyChecker {
     std::string name;
     bool has_config = false;
     bool relays_traffic = true;
+    bool has_certificate = false;
+    bool accepts_any_certificate = false;
     std::vector<std::size_t> peers;
     std::vector<std::size_t> peers_with_paths;
   };

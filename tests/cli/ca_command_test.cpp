@@ -127,6 +127,10 @@ TEST_F(CaCommandTest, EachPolicyHasEveryRevocationSoFarAndASpareTakesTheName) {
   EXPECT_EQ(load_policy(run_ca("revoke", {"pilot-1"})).get_policies()[0]->version, 2);
 }
 
+TEST_F(CaCommandTest, PolicyExistsBeforeAnyRevocation) {
+  for (int run = 0; run < 2; ++run) EXPECT_EQ(load_policy(run_ca("policy")).get_policies()[0]->version, 1);
+}
+
 TEST_F(CaCommandTest, RestrictNarrowsAndClears) {
   const Member drone = make_test_member("drone-1", 3, Role::kDrone);
   EXPECT_FALSE(

@@ -50,6 +50,24 @@ TEST_F(FleetCertificateTest, NodeThatWasNotDeployedAgainAdmitsANewOneWithinPeers
   EXPECT_EQ(load_node("engine-1").certificate, engine.certificate);
 }
 
+TEST_F(FleetCertificateTest, VehiclesWithoutAPathToEachOtherRelyOnTheirCertificates) {
+  const std::string keys = "groups = '239.2.3.1'\n";
+  const std::string radio =
+      "links = [{ name = 'mesh', type = 'udp' }, { name = 'radio', type = 'serial', device = '/dev/ttyS0', baud = 9600 "
+      "}]\n";
+  std::map<std::string, std::string> nodes = {
+      {"post", keys + "role = 'post'\nlinks = [{ name = 'mesh', type = 'udp', endpoint = '192.0.2.1' }]"},
+      {"drone", keys + radio},
+      {"pilot", keys + radio},
+      {"engine", keys}};
+  EXPECT_EQ(Json::parse(run_fleet(nodes).output)["warnings"], Json::array());
+  EXPECT_EQ(load_node("post").peers.size(), 3);
+  EXPECT_EQ(load_node("drone").peers.size(), 2);
+  EXPECT_EQ(load_node("engine").peers.size(), 1);
+  nodes["tender"] = "";
+  EXPECT_EQ(Json::parse(run_fleet(nodes).output)["changed"], Json({"post", "tender"}));
+}
+
 TEST_F(FleetCertificateTest, LinksListTheEndpointsOfPosts) {
   const auto format_links = [](std::string_view endpoint) {
     return fmt::format("links = [{{ name = 'mesh', type = 'udp', endpoint = '{}' }}]", endpoint);

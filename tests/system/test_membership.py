@@ -101,6 +101,9 @@ class MembershipTest(unittest.TestCase):
     def has_peer(self, node, name):
         return any(peer["name"] == name for peer in self.fleet.get_status(node)["peers"])
 
+    def has_drone_policy(self):
+        return bool(self.fleet.get_status(DRONE)["membership"]["policies"])
+
     def wait_for_event(self, node, text):
         wait_until(lambda: text in self.run_on_node(node, "kestrel", "events").stdout, f"{node} did not log {text!r}")
 
@@ -115,6 +118,7 @@ class MembershipTest(unittest.TestCase):
 
     def test_guest_joins_without_a_post_and_only_pilots_command(self):
         wait_until(lambda: self.obeys_command(POST), "the drone did not obey the post")
+        wait_until(lambda: self.fleet.get_status(DRONE)["membership"]["policy_confirmed"], "the post confirmed nothing")
         self.fleet.run_command("kill", POST)
         self.start_guest()
         for target in (CREW, DRONE):
@@ -126,7 +130,7 @@ class MembershipTest(unittest.TestCase):
         self.start_nodes(POST)
         wait_until(lambda: self.answers_ping(GUEST, POST), "the guest did not reach the post")
         self.apply_policy(GUEST, "restrict", DRONE, "--from", POST)
-        wait_until(lambda: self.fleet.get_status(DRONE)["membership"]["policies"], "the drone did not get the policy")
+        wait_until(self.has_drone_policy, "the drone did not get the policy")
         self.wait_for_refusal(PILOT)
         wait_until(lambda: self.obeys_command(POST), "the drone did not obey the post")
 
@@ -150,13 +154,14 @@ class MembershipTest(unittest.TestCase):
         self.fleet.run_command("kill", POST)
         for options in ((), ("--wipe",)):
             self.start_nodes(*options, DRONE)
-            wait_until(lambda: not self.has_peer(DRONE, PILOT), "the drone did not learn of the revocation")
-            self.assertFalse(self.obeys_command(PILOT))
+            wait_until(self.has_drone_policy, "the drone did not learn of the revocation")
+            self.assertFalse(self.has_peer(DRONE, PILOT) or self.obeys_command(PILOT))
             self.fleet.run_command("kill", DRONE)
 
         # With no informed peer left, only its disk can tell it.
         self.fleet.run_command("kill", CREW)
         self.start_nodes(DRONE)
+        wait_until(self.has_drone_policy, "the drone did not read its stored policy")
         self.assertFalse(self.has_peer(DRONE, PILOT) or self.obeys_command(PILOT) or self.answers_ping(GUEST, DRONE))
 
 
