@@ -18,6 +18,7 @@ endforeach()
 target_include_directories(file_protocol_fuzzer PRIVATE ${PROJECT_BINARY_DIR}/layers/files)
 target_include_directories(file_channel_fuzzer PRIVATE ${PROJECT_BINARY_DIR}/layers/files)
 target_link_libraries(file_protocol_fuzzer PRIVATE PkgConfig::zstd)
+target_link_libraries(file_channel_fuzzer PRIVATE kestrel_platform PkgConfig::zstd)
 target_link_libraries(bulk_channel_fuzzer PRIVATE kestrel_storage)
 target_link_libraries(bulk_store_fuzzer PRIVATE kestrel_storage)
 target_compile_definitions(bulk_store_fuzzer PRIVATE KESTREL_BULK_TEST_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/bulk")
@@ -28,7 +29,8 @@ if(KESTREL_FUZZ)
   target_sources(file_protocol_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/files/protocol.cpp)
   target_sources(link_trace_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/lab/core/link_trace.cpp)
   target_sources(file_channel_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/files/channel_multiplexer.cpp
-                 ${PROJECT_SOURCE_DIR}/src/files/file_channel.cpp)
+                 ${PROJECT_SOURCE_DIR}/src/files/file_channel.cpp ${PROJECT_SOURCE_DIR}/src/files/file_channel_role.cpp
+                 ${PROJECT_SOURCE_DIR}/src/files/protocol.cpp)
   target_sources(faulty_peer_fuzzer PRIVATE ${tests}/delivery_checker.cpp ${tests}/engine_network.cpp
                  ${tests}/faulty_peer.cpp ${tests}/faulty_peer_script.cpp ${tests}/test_host.cpp)
 endif()

@@ -71,6 +71,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [full-disk.md](full-disk.md) | What happens while the disk stays full? |
 | [keep-sent.md](keep-sent.md) | How does a sent file survive the loss of the receiver's disk? |
 | [file-transfer.md](file-transfer.md) | How does a file outlive its messages? |
+| [role-uploads.md](role-uploads.md) | How does an upload survive the loss of a post? |
 | [file-speed.md](file-speed.md) | How does `kestrel send` keep up with rsync? |
 | [file-identity.md](file-identity.md) | When are two files the same, and what does a file cost the inbox? |
 

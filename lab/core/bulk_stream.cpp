@@ -22,7 +22,9 @@ BulkStream::BulkStream(const Topology& topology, const Stream& stream, EventQueu
       flow_(topology.scenario.flows[stream.flow_index]),
       queue_(queue),
       testbed_(testbed),
-      recorder_(recorder) {
+      recorder_(recorder),
+      remaining_destinations_(stream.destinations.begin(), stream.destinations.end()) {
+  if (flow_.is_for_role()) counts_["repeat_count"] = 0;
   for (const char* kind :
        {"confirmed", "refused", "expired", "stranded", "lost", "duplicate", "reordered", "corrupt"}) {
     counts_[fmt::format("{}_count", kind)] = 0;
@@ -84,7 +86,7 @@ bool BulkStream::may_have_expired(const MissingMessages::value_type& message) co
   return queue_.get_time() - message.second >= lifetime - kExpiryTolerance;
 }
 
-bool BulkStream::handle_message(ByteView body, std::uint64_t expired_count) {
+bool BulkStream::handle_message(ByteView body, const BulkArrival& arrival) {
   const std::uint64_t index = ByteReader(body).read_integer(kIndexBytes);
   const bool is_checked = index >= first_checked_index_;
   if (index >= next_index_ || (is_checked && refused_indexes_.contains(index)) ||
@@ -93,20 +95,33 @@ bool BulkStream::handle_message(ByteView body, std::uint64_t expired_count) {
     return false;
   }
   auto message = missing_messages_.find(index);
+  const bool is_allowed_copy =
+      flow_.is_for_role() && record_role_copy(index, message != missing_messages_.end(), arrival);
   if (message == missing_messages_.end()) {
-    if (is_checked) count_violation("duplicate", index);
+    if (is_allowed_copy) {
+      counts_["repeat_count"] += 1;
+    } else if (is_checked) {
+      count_violation("duplicate", index);
+    }
     return false;
   }
   if (index < next_received_index_) count_violation("reordered", index);
   next_received_index_ = std::max(next_received_index_, index + 1);
   // A message that is reported as expired before its lifetime has passed stays missing.
   message = missing_messages_.erase(message);
-  for (; expired_count > 0 && message != missing_messages_.begin(); --expired_count) {
+  for (std::uint64_t expired_count = arrival.expired_count; expired_count > 0 && message != missing_messages_.begin();
+       --expired_count) {
     if (!may_have_expired(*--message)) continue;
     message = missing_messages_.erase(message);
     counts_["expired_count"] += 1;
   }
   return true;
+}
+
+bool BulkStream::record_role_copy(std::uint64_t index, bool is_first, const BulkArrival& arrival) {
+  const bool is_new_at_node = index >= std::exchange(next_indexes_by_node_[arrival.node], index + 1);
+  if (is_first && arrival.is_possible_repeat) marked_indexes_.insert(index);
+  return (arrival.is_possible_repeat || marked_indexes_.erase(index) > 0) && is_new_at_node;
 }
 
 bool BulkStream::poll_expired_messages() {
@@ -120,18 +135,18 @@ bool BulkStream::poll_expired_messages() {
 
 void BulkStream::handle_destruction(NodeIndex node) {
   is_source_destroyed_ |= node == stream_.source;
-  is_destination_destroyed_ |= node == stream_.destinations[0];
+  remaining_destinations_.erase(node);
 }
 
 bool BulkStream::is_drained() const {
-  if (is_source_destroyed_ || is_destination_destroyed_) return true;
+  if (is_source_destroyed_ || remaining_destinations_.empty()) return true;
   return !is_sending_ && missing_messages_.lower_bound(first_checked_index_) == missing_messages_.end();
 }
 
 const Metrics& BulkStream::finish_counts() {
   for (const auto& [index, submit_time] : std::exchange(missing_messages_, {})) {
     if (index < first_checked_index_ || is_source_destroyed_) continue;
-    count_violation(is_destination_destroyed_ ? "stranded" : "lost", index);
+    count_violation(remaining_destinations_.empty() ? "stranded" : "lost", index);
   }
   return counts_;
 }

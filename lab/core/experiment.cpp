@@ -271,8 +271,8 @@ void Experiment::handle_submit_result(const Stream& stream, SubmitResult result)
   implementation_->reliable_traffic.handle_submit_result(stream, result);
 }
 
-void Experiment::handle_bulk_message(const Stream& stream, ByteView body, std::uint64_t expired_count) {
-  implementation_->reliable_traffic.handle_bulk_message(stream, body, expired_count);
+void Experiment::handle_bulk_message(const Stream& stream, ByteView body, const BulkArrival& arrival) {
+  implementation_->reliable_traffic.handle_bulk_message(stream, body, arrival);
 }
 
 void Experiment::handle_command_status(NodeIndex source, NodeIndex destination, CommandStatus status) {

@@ -19,6 +19,12 @@ enum class SubmitResult : std::uint8_t {
   kFailed,     // No answer: the daemon is stopped, or died during the request.
 };
 
+struct BulkArrival {
+  std::uint64_t expired_count = 0;
+  bool is_possible_repeat = false;
+  NodeIndex node = 0;
+};
+
 class Experiment {
  public:
   // The arguments must outlive the experiment. The links carry packets from now on.
@@ -44,7 +50,7 @@ class Experiment {
   void handle_tcp_bytes(const Stream& stream, std::size_t byte_count, bool is_corrupt);
   void handle_submit_result(const Stream& stream, SubmitResult result);
   // The receiving application read a message. Leave out a repeat of a message whose deletion was not confirmed.
-  void handle_bulk_message(const Stream& stream, ByteView body, std::uint64_t expired_count);
+  void handle_bulk_message(const Stream& stream, ByteView body, const BulkArrival& arrival);
   // What the daemon of `source` now says about its commands. Call it at each multiple of kStatusSampleInterval.
   void handle_command_status(NodeIndex source, NodeIndex destination, CommandStatus status);
 

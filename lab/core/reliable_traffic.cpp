@@ -54,16 +54,16 @@ void ReliableTraffic::handle_submit_result(const Stream& stream, SubmitResult re
   streams_.at(stream.index).bulk->handle_submit_result(result);
 }
 
-void ReliableTraffic::handle_bulk_message(const Stream& stream, ByteView body, std::uint64_t expired_count) {
+void ReliableTraffic::handle_bulk_message(const Stream& stream, ByteView body, const BulkArrival& arrival) {
   StreamState& state = streams_.at(stream.index);
-  if (!state.bulk->handle_message(body, expired_count)) return;
+  if (!state.bulk->handle_message(body, arrival)) return;
   record_goodput(state, body.size());
   progress_time_ = std::max(progress_time_, queue_.get_time());
 }
 
 void ReliableTraffic::handle_wipe(NodeIndex node) {
   for (auto& [index, state] : streams_) {
-    if (state.bulk && (state.stream->source == node || state.stream->destinations[0] == node)) {
+    if (state.bulk && (state.stream->source == node || std::ranges::count(state.stream->destinations, node) > 0)) {
       state.bulk->handle_wipe();
     }
   }

@@ -12,7 +12,7 @@ class ReliableTraffic {
   void start_sending();
   void handle_tcp_bytes(const Stream& stream, std::size_t byte_count, bool is_corrupt);
   void handle_submit_result(const Stream& stream, SubmitResult result);
-  void handle_bulk_message(const Stream& stream, ByteView body, std::uint64_t expired_count);
+  void handle_bulk_message(const Stream& stream, ByteView body, const BulkArrival& arrival);
   void handle_wipe(NodeIndex node);
   void handle_destruction(NodeIndex node);
 

@@ -162,6 +162,10 @@ struct FlowSpec {
     const auto frame_count = static_cast<double>(gop_frames);
     return stream_rate_kbit * 125 * frame_count / fps / (frame_count - 1 + keyframe_ratio);
   }
+  // Its messages are addressed to the role `post`, which its destinations have.
+  [[nodiscard]] bool is_for_role() const {
+    return traffic_class == TrafficClass::kBulk && addressing == Addressing::kAnycast;
+  }
   // The receivers of a stream that are judged apart. The servers of an anycast address count as one.
   [[nodiscard]] std::size_t count_listeners(const NodeList& stream_destinations) const {
     return addressing == Addressing::kMulticast ? stream_destinations.size() : 1;

@@ -358,6 +358,15 @@ void read_listener_keys(TableReader& table, const Scenario& scenario, FlowSpec& 
   }
 }
 
+void check_bulk_addressing(const TableReader& table, const Scenario& scenario, const FlowSpec& flow) {
+  if (flow.addressing == Addressing::kMulticast) table.throw_error("addressing", "a bulk flow is unicast or anycast");
+  for (NodeIndex node = 0; flow.is_for_role() && node < scenario.nodes.size(); ++node) {
+    if ((scenario.nodes[node].role == Role::kPost) != std::ranges::binary_search(flow.destinations, node)) {
+      table.throw_error("to", "an anycast bulk flow must select exactly the nodes with the role post");
+    }
+  }
+}
+
 FlowSpec read_flow(TableReader& table, const Scenario& scenario) {
   FlowSpec flow;
   flow.traffic_class = static_cast<TrafficClass>(table.read_choice("class", kClassNames));
@@ -373,9 +382,10 @@ FlowSpec read_flow(TableReader& table, const Scenario& scenario) {
   }
   flow.sources = read_nodes(table, "from", scenario, medium);
   flow.destinations = read_nodes(table, "to", scenario, medium);
-  if (is_real_time(flow.traffic_class)) {
+  if (flow.traffic_class != TrafficClass::kDefault) {
     flow.addressing = static_cast<Addressing>(table.read_choice("addressing", kAddressingNames, 0));
   }
+  if (flow.traffic_class == TrafficClass::kBulk) check_bulk_addressing(table, scenario, flow);
   read_listener_keys(table, scenario, flow);
   if (flow.min_rate_kbit > 0 && flow.addressing != Addressing::kUnicast) {
     table.throw_error("adaptive", "the usable rate is reported for one peer, so the flow must be unicast");

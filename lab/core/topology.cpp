@@ -88,6 +88,12 @@ IpAddress get_group_address(const Scenario& scenario, const Stream& stream) {
 
 void assign_endpoints(const Scenario& scenario, Stream& stream, std::vector<NodePlan>& nodes) {
   const FlowSpec& flow = scenario.flows[stream.flow_index];
+  stream.bulk_addressee = scenario.nodes[stream.destinations[0]].name;
+  if (flow.is_for_role()) {
+    stream.bulk_addressee = get_role_name(Role::kPost);
+    for (const NodeIndex node : stream.destinations) nodes[node].is_post = true;
+    return;
+  }
   const auto get_address = [&](NodeIndex node) {
     return flow.bypass_medium ? get_link_address(*flow.bypass_medium, node) : nodes[node].overlay_address;
   };
@@ -149,6 +155,7 @@ void assign_peers(Topology& topology) {
 PeerSettings make_peer_settings(const Topology& topology, NodeIndex node, NodeIndex peer) {
   const NodePlan& plan = topology.nodes[peer];
   PeerSettings settings{topology.scenario.nodes[peer].name, plan.public_key, {{plan.overlay_address, 32}}};
+  if (plan.is_post) settings.role = Role::kPost;
   for (const IpAddress& address : plan.anycast_addresses) {
     if (std::ranges::count(topology.nodes[node].anycast_addresses, address) == 0) {
       settings.allowed_ips.push_back({address, 32});

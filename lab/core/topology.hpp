@@ -28,6 +28,7 @@ struct NodePlan {
   NodeList peers;
   std::vector<IpAddress> anycast_addresses;  // Further addresses of this host, which other nodes serve too.
   std::vector<IpAddress> multicast_groups;
+  bool is_post = false;
   double drift_ppm = 0;
   Duration wall_clock_error{};
 };
@@ -42,6 +43,7 @@ struct Stream {
   // Overlay endpoints, or those on FlowSpec::bypass_medium. Unused by bulk.
   Endpoint source_endpoint;
   Endpoint destination_endpoint;
+  std::string bulk_addressee;  // The name of a peer or of the role.
   std::string bulk_stream_name;
   double rate_factor = 1;  // From FlowSpec::zipf.
 };

@@ -17,18 +17,18 @@ std::string get_json_string(const HttpResponse& response, const char* key) {
 }  // namespace
 
 BulkClient::BulkClient(Reactor& reactor, RealTimeExperiment& experiment, const Scenario& scenario, const Stream& stream,
-                       const std::filesystem::path& source_socket, const std::filesystem::path& destination_socket,
+                       const std::function<std::filesystem::path(NodeIndex)>& get_control_socket,
                        ErrorHandler error_handler)
     : reactor_(reactor),
       experiment_(experiment),
       stream_(stream),
-      outbox_target_(
-          fmt::format("/v1/outbox/{}/{}", scenario.nodes[stream.destinations.front()].name, stream.bulk_stream_name)),
+      outbox_target_(fmt::format("/v1/outbox/{}/{}", stream.bulk_addressee, stream.bulk_stream_name)),
       inbox_target_(fmt::format("/v1/inbox/{}/{}", scenario.nodes[stream.source].name, stream.bulk_stream_name)),
-      sender_(reactor, source_socket),
-      receiver_(reactor, destination_socket),
-      state_reader_(reactor, source_socket),
-      error_handler_(std::move(error_handler)) {}
+      sender_(reactor, get_control_socket(stream.source)),
+      state_reader_(reactor, get_control_socket(stream.source)),
+      error_handler_(std::move(error_handler)) {
+  for (const NodeIndex node : stream.destinations) readers_.emplace_back(reactor, node, get_control_socket(node));
+}
 
 void BulkClient::submit_message(const std::string& idempotency_key, Bytes body) {
   sender_.send_request({"POST", outbox_target_, idempotency_key, std::move(body)},
@@ -71,31 +71,38 @@ void BulkClient::request_next_state() {
                              });
 }
 
-void BulkClient::request_next_message() {
-  receiver_.send_request({"GET", fmt::format("{}?timeout_ms={}", inbox_target_, kLongPollTimeoutMs)},
-                         [this](const HttpResponse& response) {
-                           if (response.status == 204) return request_next_message();
-                           if (response.status == 200 && !response.message_id.empty()) return handle_message(response);
-                           retry_after_failure("GET", response);
-                         });
+void BulkClient::start_reading() {
+  for (Reader& reader : readers_) request_next_message(reader);
 }
 
-void BulkClient::handle_message(const HttpResponse& response) {
-  if (response.message_id != undeleted_message_id_) {
-    undeleted_message_id_ = response.message_id;
-    experiment_.advance_experiment().handle_bulk_message(stream_, response.body, response.expired_count);
+void BulkClient::request_next_message(Reader& reader) {
+  reader.client.send_request({"GET", fmt::format("{}?timeout_ms={}", inbox_target_, kLongPollTimeoutMs)},
+                             [this, &reader](const HttpResponse& response) {
+                               if (response.status == 204) return request_next_message(reader);
+                               if (response.status == 200 && !response.message_id.empty()) {
+                                 return handle_message(reader, response);
+                               }
+                               retry_after_failure(reader, "GET", response);
+                             });
+}
+
+void BulkClient::handle_message(Reader& reader, const HttpResponse& response) {
+  if (response.message_id != reader.undeleted_message_id) {
+    reader.undeleted_message_id = response.message_id;
+    experiment_.advance_experiment().handle_bulk_message(
+        stream_, response.body, {response.expired_count, response.is_possible_repeat, reader.node});
   }
-  receiver_.send_request({"DELETE", fmt::format("{}/{}", inbox_target_, response.message_id)},
-                         [this](const HttpResponse& deletion) {
-                           if (deletion.status != 204) return retry_after_failure("DELETE", deletion);
-                           undeleted_message_id_.clear();
-                           request_next_message();
-                         });
+  reader.client.send_request({"DELETE", fmt::format("{}/{}", inbox_target_, response.message_id)},
+                             [this, &reader](const HttpResponse& deletion) {
+                               if (deletion.status != 204) return retry_after_failure(reader, "DELETE", deletion);
+                               reader.undeleted_message_id.clear();
+                               request_next_message(reader);
+                             });
 }
 
-void BulkClient::retry_after_failure(std::string_view method, const HttpResponse& response) {
+void BulkClient::retry_after_failure(Reader& reader, std::string_view method, const HttpResponse& response) {
   report_response(method, inbox_target_, response);
-  reactor_.schedule_callback(kRetryDelay, [this] { request_next_message(); });
+  reactor_.schedule_callback(kRetryDelay, [this, &reader] { request_next_message(reader); });
 }
 
 void BulkClient::report_response(std::string_view method, const std::string& target, const HttpResponse& response) {

@@ -1,6 +1,7 @@
 // The sending and the receiving application of one bulk stream, as clients of the local API.
 #pragma once
 
+#include <deque>
 #include <set>
 #include <unordered_map>
 
@@ -15,20 +16,29 @@ class BulkClient {
   using ErrorHandler = std::function<void(std::string)>;
 
   BulkClient(Reactor& reactor, RealTimeExperiment& experiment, const Scenario& scenario, const Stream& stream,
-             const std::filesystem::path& source_socket, const std::filesystem::path& destination_socket,
-             ErrorHandler error_handler);
+             const std::function<std::filesystem::path(NodeIndex)>& get_control_socket, ErrorHandler error_handler);
 
   void submit_message(const std::string& idempotency_key, Bytes body);
   // Reads and deletes messages from now on, across restarts of the daemon.
-  void request_next_message();
+  void start_reading();
   // Whether the sender has reported the message as expired. If not, asks it, so that a later call has the answer.
   bool poll_expiry(const std::string& idempotency_key);
 
  private:
+  struct Reader {
+    Reader(Reactor& reactor, NodeIndex reader_node, const std::filesystem::path& socket)
+        : node(reader_node), client(reactor, socket) {}
+
+    NodeIndex node;
+    HttpClient client;
+    std::string undeleted_message_id;
+  };
+
+  void request_next_message(Reader& reader);
   void record_confirmation(const std::string& idempotency_key, const HttpResponse& response);
   void request_next_state();
-  void handle_message(const HttpResponse& response);
-  void retry_after_failure(std::string_view method, const HttpResponse& response);
+  void handle_message(Reader& reader, const HttpResponse& response);
+  void retry_after_failure(Reader& reader, std::string_view method, const HttpResponse& response);
   void report_response(std::string_view method, const std::string& target, const HttpResponse& response);
 
   Reactor& reactor_;
@@ -37,13 +47,12 @@ class BulkClient {
   std::string outbox_target_;
   std::string inbox_target_;
   HttpClient sender_;
-  HttpClient receiver_;
+  std::deque<Reader> readers_;
   HttpClient state_reader_;
   ErrorHandler error_handler_;
   std::unordered_map<std::string, std::string> message_ids_;  // By idempotency key.
   std::set<std::string> queried_ids_;                         // A request is outstanding while this is not empty.
   std::set<std::string> expired_ids_;
-  std::string undeleted_message_id_;
 };
 
 }  // namespace kestrel::lab::namespaces

@@ -99,8 +99,9 @@ void Fleet::add_stream_endpoints(const Stream& stream) {
   const Host& destination = *hosts_[stream.destinations.front()];
   if (stream.traffic_class == TrafficClass::kBulk) {
     endpoints.bulk = std::make_unique<BulkClient>(
-        reactor_, experiment_, topology_.scenario, stream, source.get_paths().get_control_socket(),
-        destination.get_paths().get_control_socket(), [this](const std::string& description) {
+        reactor_, experiment_, topology_.scenario, stream,
+        [this](NodeIndex node) { return hosts_[node]->get_paths().get_control_socket(); },
+        [this](const std::string& description) {
           // The clients still poll while stop_fleet waits, and a daemon that is stopping answers 503.
           if (!has_stopped_) record_incident(api_error_count_, description);
         });
@@ -143,7 +144,7 @@ void Fleet::start_fleet() {
   experiment_.restart_experiment(-scenario.settle);
   experiment_.advance_experiment().start_scenario();
   for (const StreamEndpoints& stream : streams_) {
-    if (stream.bulk) stream.bulk->request_next_message();
+    if (stream.bulk) stream.bulk->start_reading();
   }
   reactor_.schedule_callback(-read_clock(), [this] { initial_cpu_times_ = read_cpu_times(); });
   reactor_.schedule_callback(scenario.duration - read_clock(), [this] {

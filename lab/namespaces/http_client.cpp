@@ -86,6 +86,7 @@ std::optional<HttpResponse> HttpClient::read_response() {
       .status = message.result_int(),
       .message_id = std::string(message["Kestrel-Message-Id"]),
       .expired_count = std::strtoull(std::string(message["Kestrel-Expired-Count"]).c_str(), nullptr, 10),
+      .is_possible_repeat = message["Kestrel-Possible-Repeat"] == "true",
       .body = std::move(message.body()),
   };
 }

@@ -20,6 +20,7 @@ struct HttpResponse {
   unsigned status = 0;  // 0 if the connection failed.
   std::string message_id;
   std::uint64_t expired_count = 0;
+  bool is_possible_repeat = false;
   Bytes body;
 };
 

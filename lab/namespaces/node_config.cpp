@@ -45,6 +45,7 @@ toml::table make_link_table(const LinkSettings& link, const NodePlan& node, Link
 
 toml::table make_peer_table(const PeerSettings& peer, const NodePlan& plan) {
   toml::table table{{"name", peer.name}, {"public_key", encode_key(peer.public_key)}};
+  if (peer.role) table.insert("role", get_role_name(*peer.role));
   std::vector<IpPrefix> allowed_ips = peer.allowed_ips;
   allowed_ips.push_back({get_ipv6_address(plan), 128});
   insert_list(table, "allowed_ips", allowed_ips, format_prefix);

@@ -17,9 +17,9 @@ BulkClients::BulkClients(const Topology& topology, EventQueue& queue, std::deque
     if (stream.traffic_class != TrafficClass::kBulk) continue;
     Client& client = clients_[stream.index];
     client.stream = &stream;
-    client.outbox = {topology.scenario.nodes[stream.destinations[0]].name, stream.bulk_stream_name};
+    client.outbox = {stream.bulk_addressee, stream.bulk_stream_name};
     client.inbox = {topology.scenario.nodes[stream.source].name, stream.bulk_stream_name};
-    readers_[stream.destinations[0]][client.inbox] = &client;
+    for (const NodeIndex node : stream.destinations) readers_[node][client.inbox] = &client;
   }
 }
 
@@ -81,18 +81,17 @@ void BulkClients::schedule_read(NodeIndex node, const StreamAddress& address) {
     return;
   }
   Client& client = *reader->second;
-  if (client.is_read_scheduled) return;
-  client.is_read_scheduled = true;
-  queue_.schedule_event(queue_.get_time() + kRequestLatency, [this, &client] { read_messages(client); });
+  if (!client.scheduled_readers.insert(node).second) return;
+  queue_.schedule_event(queue_.get_time() + kRequestLatency, [this, &client, node] { read_messages(client, node); });
 }
 
 void BulkClients::schedule_all_reads(NodeIndex node) {
   for (const auto& [address, client] : readers_[node]) schedule_read(node, address);
 }
 
-void BulkClients::read_messages(Client& client) {
-  client.is_read_scheduled = false;
-  hosts_[client.stream->destinations[0]].run_bulk_operation([&](BulkCore& core, TimePoint now) {
+void BulkClients::read_messages(Client& client, NodeIndex node) {
+  client.scheduled_readers.erase(node);
+  hosts_[node].run_bulk_operation([&](BulkCore& core, TimePoint now) {
     for (std::optional<MessageId> previous_id;;) {
       const BulkResult<std::optional<InboxMessage>> result = core.read_inbox(client.inbox, now);
       if (result && !*result) return;
@@ -103,7 +102,8 @@ void BulkClients::read_messages(Client& client) {
       const InboxMessage& message = **result;
       previous_id = message.id;
       if (const auto key = client.unread_keys.extract(message.id)) client.unread_ids.erase(key.mapped());
-      experiment_.handle_bulk_message(*client.stream, message.payload, message.expired_count);
+      experiment_.handle_bulk_message(*client.stream, message.payload,
+                                      {message.expired_count, message.is_possible_repeat, node});
     }
   });
 }

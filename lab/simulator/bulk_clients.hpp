@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "lab/experiment.hpp"
 #include "simulator/simulated_host.hpp"
@@ -25,7 +26,7 @@ class BulkClients {
     const Stream* stream = nullptr;
     StreamAddress outbox;
     StreamAddress inbox;
-    bool is_read_scheduled = false;
+    std::set<NodeIndex> scheduled_readers;
     std::map<std::string, MessageId> unread_ids;  // By idempotency key.
     std::map<MessageId, std::string> unread_keys;
   };
@@ -33,7 +34,7 @@ class BulkClients {
   void post_message(Client& client, const std::string& idempotency_key, ByteView body);
   // Delays the confirmation of a stored message, as BulkService::post_message does.
   void wait_for_rate(const Client& client);
-  void read_messages(Client& client);
+  void read_messages(Client& client, NodeIndex node);
 
   EventQueue& queue_;
   std::deque<SimulatedHost>& hosts_;

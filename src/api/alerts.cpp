@@ -60,7 +60,12 @@ void add_bulk_problems(const Snapshot& snapshot, Problems& problems) {
     const auto add_warning = [&](const char* message, std::string_view remedy) {
       problems.push_back({Topic::kBulk, peer.name, "", Severity::kWarning, message, remedy});
     };
-    if (peer.usage.stored.count + peer.usage.expired.count > 0 && !configured_names.contains(peer.name)) {
+    if (peer.is_role && peer.usage.stored.count > 0 && bulk.posts.empty()) {
+      add_warning("messages wait for the role post, and no peer has it",
+                  "give a peer that role, give them to a peer with `kestrel bulk redirect post TO`, or purge them");
+    }
+    if (!peer.is_role && peer.usage.stored.count + peer.usage.expired.count > 0 &&
+        !configured_names.contains(peer.name)) {
       add_warning("messages wait for a peer that is not configured",
                   "configure it again, give them to its successor with `kestrel bulk redirect FROM TO`, or purge them");
     }

@@ -96,7 +96,7 @@ class RoutingApiServer final : public ApiServer {
   // A node with a certificate knows only the peers that it has met.
   void route_control_request(const std::shared_ptr<HttpExchange>& exchange) {
     const std::optional<std::string> name = has_peer_ ? find_peer_name(exchange->get_request().target) : std::nullopt;
-    if (!name || has_peer_(*name)) return control_router_.route_request(exchange);
+    if (!name || *name == kRoleName || has_peer_(*name)) return control_router_.route_request(exchange);
     look_up_peer_(*name, [this, task_queue = task_queue_, waiting_exchange = std::weak_ptr(exchange)] {
       task_queue->post_task([this, waiting_exchange] {
         if (const auto locked = waiting_exchange.lock()) control_router_.route_request(locked);

@@ -139,6 +139,7 @@ Json encode_bulk(const BulkStatus& bulk) {
           {"max_bytes", bulk.max_bytes},
           {"used_bytes", bulk.used_bytes},
           {"lost_messages", bulk.lost_count},
+          {"role_enabled", bulk.is_role_enabled},
           {"usage", encode_bulk_usage(bulk.usage)},
           {"counters",
            {{"posted", encode_totals(counters.posted)},
@@ -155,7 +156,9 @@ Json encode_bulk(const BulkStatus& bulk) {
              return Json{{"name", peer.name},
                          {"usage", encode_bulk_usage(peer.usage)},
                          {"inbox_closed", peer.is_inbox_closed},
-                         {"at_stream_limit", peer.is_at_stream_limit}};
+                         {"at_stream_limit", peer.is_at_stream_limit},
+                         {"is_role", peer.is_role},
+                         {"carrier", encode_optional_text(peer.carrier)}};
            })}};
 }
 

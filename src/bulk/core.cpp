@@ -24,6 +24,7 @@ class BulkCore::Driver {
         responder_(buffers_, environment_),
         retained_state_{.commit_number = environment_.commit_number} {
     status_.max_bytes = settings.max_bytes;
+    update_post_names();
   }
 
   ChannelBuffers& get_buffers() { return buffers_; }
@@ -49,6 +50,7 @@ class BulkCore::Driver {
     }
     const std::lock_guard lock(status_mutex_);
     status_.max_bytes = settings.max_bytes;
+    update_post_names();
     if (!is_renamed) return;
     status_.is_available = false;
     peer_statuses_.clear();
@@ -69,6 +71,8 @@ class BulkCore::Driver {
   [[nodiscard]] BulkStatus get_status() const {
     const std::lock_guard lock(status_mutex_);
     BulkStatus status = status_;
+    status.posts = post_names_;
+    status.is_role_enabled = !post_names_.empty() || expects_posts_;
     for (const auto& [name, peer] : peer_statuses_) status.peers.push_back(peer);
     return status;
   }
@@ -96,6 +100,14 @@ class BulkCore::Driver {
 
  private:
   [[nodiscard]] bool is_writable() const { return store_ && !store_->get_context().is_read_only; }
+
+  void update_post_names() {
+    expects_posts_ = settings_.expects_posts;
+    post_names_.clear();
+    for (const BulkPeer& peer : peers_) {
+      if (peer.is_post) post_names_.push_back(peer.name);
+    }
+  }
 
   // Returns whether it committed.
   bool run_writing_step(const std::function<void()>& operations, TimePoint now) {
@@ -245,10 +257,11 @@ class BulkCore::Driver {
     status_.usage = context.usage;
     status_.counters = counters_;
     for (const BulkPeerStatus& peer : changed_peers) {
+      const std::string key(peer.is_role ? kRoleStorageName : peer.name);
       if (count_messages(peer.usage) > 0) {
-        peer_statuses_[peer.name] = peer;
+        peer_statuses_[key] = peer;
       } else {
-        peer_statuses_.erase(peer.name);
+        peer_statuses_.erase(key);
       }
     }
   }
@@ -277,6 +290,8 @@ class BulkCore::Driver {
   mutable std::mutex status_mutex_;
   BulkStatus status_;
   std::map<std::string, BulkPeerStatus> peer_statuses_;
+  std::vector<std::string> post_names_;
+  bool expects_posts_ = false;
 };
 
 BulkCore::BulkCore(const BulkSettings& settings, const std::vector<BulkPeer>& peers, Volume& volume,

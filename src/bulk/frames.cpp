@@ -75,7 +75,7 @@ class FieldDecoder {
   void visit_stream(std::string& name) {
     const ByteView bytes = reader_.read_remaining_bytes();
     name.assign(bytes.begin(), bytes.end());
-    if (!is_valid_stream_name(name)) reader_.invalidate();
+    if (!is_valid_stream_name(get_plain_stream_name(name))) reader_.invalidate();
   }
 
   void visit_optional_id(MessageId& id) {

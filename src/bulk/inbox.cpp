@@ -19,6 +19,20 @@ std::uint64_t get_partial_cost(const PartialMessage& partial) {
   return partial.payload_key == 0 ? 0 : get_message_cost(partial.size);
 }
 
+// Returns the stream that a reader gets merged with `stream`.
+std::string get_merged_stream(const std::string& stream) {
+  return stream.starts_with(kRoleStreamPrefix) ? stream.substr(1) : kRoleStreamPrefix + stream;
+}
+
+// An id is the same in both merged streams, unlike a key.
+StreamAddress make_id_address(const std::string& peer, const std::string& stream) {
+  return {peer, std::string(get_plain_stream_name(stream))};
+}
+
+bool have_same_plain_name(std::string_view first, std::string_view second) {
+  return get_plain_stream_name(first) == get_plain_stream_name(second);
+}
+
 }  // namespace
 
 void Inbox::restore_epoch(Epoch epoch) {
@@ -27,7 +41,7 @@ void Inbox::restore_epoch(Epoch epoch) {
   context_.partial_cost += get_partial_cost(partial);
   context_.unwritten_bytes += partial.size - partial.offset;
   if (partial.payload_key != 0 && !context_.is_read_only) set_partial_timeout(epoch, context_.settings.lifetime);
-  if (epoch.usage.inbox.count > 0) readable_streams_.insert(epoch.stream);
+  if (epoch.usage.inbox.count > 0) readable_streams_.emplace(get_plain_stream_name(epoch.stream));
   epochs_.restore_epoch(std::move(epoch));
 }
 
@@ -80,8 +94,18 @@ void Inbox::finish_catch_up(const SyncReplyFrame& frame) {
   if (std::exchange(record_, record) != record) context_.store.save_peer(epochs_.get_peer(), record);
 }
 
-// A second copy is kept until the first is acknowledged, so that the sender keeps its payload for as long.
 bool Inbox::discard_duplicates(const std::string& stream) {
+  const bool has_discarded = discard_stream_duplicates(stream);
+  return discard_stream_duplicates(get_merged_stream(stream)) || has_discarded;
+}
+
+std::optional<MessageLocation> Inbox::find_message(const std::string& stream, MessageId id) {
+  const std::optional<MessageLocation> location = epochs_.find_message(get_merged_stream(stream), id);
+  return location ? location : epochs_.find_message(stream, id);
+}
+
+// A second copy is kept until the first is acknowledged, so that the sender keeps its payload for as long.
+bool Inbox::discard_stream_duplicates(const std::string& stream) {
   bool has_discarded = false;
   for (auto first = find_first_message(stream); first && is_duplicate(*first->epoch, first->row);
        first = find_first_message(stream)) {
@@ -92,7 +116,11 @@ bool Inbox::discard_duplicates(const std::string& stream) {
 }
 
 BulkResult<std::optional<InboxMessage>> Inbox::read_message(const std::string& stream, std::size_t max_size) {
-  const std::optional<MessageLocation> first = find_first_message(stream);
+  std::optional<MessageLocation> first = find_first_message(stream);
+  if (const auto other = find_first_message(get_merged_stream(stream));
+      other && (!first || other->row.expiry_time < first->row.expiry_time)) {
+    first = other;
+  }
   if (!first) return std::nullopt;
   const MessageRow& row = first->row;
   if (row.size > max_size) {
@@ -118,7 +146,7 @@ void Inbox::acknowledge_message(Epoch& epoch, const MessageRow& row) {
   const StreamAddress address{epochs_.get_peer(), epoch.stream};
   if (row.key.name_hash != 0) identities.save_acknowledged_key(address, row.key, context_.get_uptime());
   // The epoch's watermarks record the acknowledgement of a first copy.
-  if (row.origin.epoch != 0) identities.save_acknowledged_id(address, row.origin);
+  if (row.origin.epoch != 0) identities.save_acknowledged_id(make_id_address(address.peer, epoch.stream), row.origin);
   const std::optional<MessageLocation> first = find_first_message(epoch.stream);
   if (first && first->epoch == &epoch && first->row.sequence == row.sequence) {
     delete_message(epoch, row);
@@ -270,7 +298,8 @@ Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
   Result<Epoch*> opened = open_epoch(frame);
   if (!opened) return opened;
   Epoch* epoch = *opened;
-  if (epoch->stream != frame.stream) return make_error("an epoch changed its stream");
+  // A redirect can move an epoch to or from the role.
+  if (!have_same_plain_name(epoch->stream, frame.stream)) return make_error("an epoch changed its stream");
   epoch->last_sequence = std::max(epoch->last_sequence, frame.last_sequence);
   epochs_.mark_modified(*epoch);
 
@@ -283,8 +312,14 @@ Result<Epoch*> Inbox::apply_watermarks(const EpochFrame& frame) {
   };
   // This node is behind the sender's consumed watermark only after a wipe or a rollback. The watermark does not say
   // which of its messages expired.
-  if (get_consumed_sequence(*epoch) < frame.consumed_sequence) {
-    forget_up_to(frame.consumed_sequence);
+  if (const std::uint64_t consumed_sequence = get_consumed_sequence(*epoch);
+      consumed_sequence < frame.consumed_sequence) {
+    // A post is also behind when another has had its turn, and must still recognize a retry of what its reader has got.
+    if (frame.stream.starts_with(kRoleStreamPrefix) && progress.skipped_ranges.size() < kMaxSkippedRangeCount / 2) {
+      merge_ranges(progress.skipped_ranges, {{consumed_sequence + 1, frame.consumed_sequence}});
+    } else {
+      forget_up_to(frame.consumed_sequence);
+    }
     progress.lost_sequence = std::max(progress.lost_sequence, frame.consumed_sequence);
   }
   while (epoch->usage.inbox.count > 0 && get_consumed_sequence(*epoch) < frame.consumed_sequence) {
@@ -339,7 +374,9 @@ void Inbox::discard_partial_messages(const std::string& stream, TimePoint time) 
   for (const auto& [name, epochs] : epochs_.get_streams()) {
     for (Epoch* epoch : epochs) {
       const PartialMessage& partial = epoch->inbound.partial;
-      if (partial.timeout <= time && (stream.empty() || name == stream)) discard_partial_message(*epoch);
+      if (partial.timeout <= time && (stream.empty() || have_same_plain_name(name, stream))) {
+        discard_partial_message(*epoch);
+      }
       if (partial.payload_key != 0) partial_timeout_ = std::min(partial_timeout_, partial.timeout);
     }
   }
@@ -357,6 +394,7 @@ void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame, bool is_age_un
   const StreamMarks marks = take_marks(epoch);
   // A wiped sender does not know that it has lost its keys.
   const bool may_be_lost_key = frame.key.name_hash != 0 && context_.get_uptime() < record_.gap_timeout;
+  const bool is_merged = epochs_.get_stream_usage(get_merged_stream(epoch.stream)).inbox.count > 0;
   const MessageRow row{.sequence = ++epoch.resolved_sequence,
                        .origin = frame.origin,
                        .key = frame.key,
@@ -365,6 +403,7 @@ void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame, bool is_age_un
                        .state = RowState::kReceived,
                        .is_lifetime_unverified = is_age_unverified,
                        .may_have_arrived = frame.may_have_arrived,
+                       .expiry_time = is_merged ? context_.get_store_time() + Duration{1} : Duration{},
                        .posting_number = may_be_lost_key ? 0 : frame.posting_number,
                        .marks = marks};
   if (epoch.usage.inbox.count == 0) epoch.inbound.deleted_sequence = row.sequence - 1;
@@ -375,8 +414,8 @@ void Inbox::commit_message(Epoch& epoch, const BeginFrame& frame, bool is_age_un
     context_.store.save_peer(epochs_.get_peer(), record_);
   }
   if (row.origin.epoch != 0 && is_duplicate(epoch, row)) delete_out_of_order(epoch, row);
-  if (row.origin.epoch != 0 || row.key.name_hash != 0) discard_duplicates(epoch.stream);
-  readable_streams_.insert(epoch.stream);
+  if (row.origin.epoch != 0 || row.key.name_hash != 0) discard_stream_duplicates(epoch.stream);
+  readable_streams_.emplace(get_plain_stream_name(epoch.stream));
   ++context_.counters.received.count;
   context_.counters.received.bytes += row.size;
 }
@@ -410,7 +449,9 @@ Result<> Inbox::skip_messages(Epoch& epoch, const SkipFrame& frame) {
 
 Inbox::FirstCopy Inbox::find_first_copy(const std::string& stream, MessageId id) {
   const std::optional<Epoch> epoch = epochs_.load_epoch(id.epoch);
-  if (!epoch || epoch->stream != stream || id.sequence > epoch->resolved_sequence) return FirstCopy::kAbsent;
+  if (!epoch || !have_same_plain_name(epoch->stream, stream) || id.sequence > epoch->resolved_sequence) {
+    return FirstCopy::kAbsent;
+  }
   if (contains_sequence(epoch->inbound.skipped_ranges, id.sequence)) return FirstCopy::kSkipped;
   if (epoch->inbound.is_format_1 || id.sequence <= epoch->inbound.forgotten_sequence) return FirstCopy::kForgotten;
   return context_.store.find_message(epoch->key, id.sequence) ? FirstCopy::kHeld : FirstCopy::kAcknowledged;
@@ -423,7 +464,7 @@ bool Inbox::is_duplicate(const Epoch& epoch, const MessageRow& row) {
   return (row.key.name_hash != 0 && identities.has_acknowledged_key(address, row.key)) ||
          (is_retried && find_first_copy(epoch.stream, row.origin) == FirstCopy::kAcknowledged) ||
          ((is_retried || may_be_in_lost_disk(row)) &&
-          identities.has_acknowledged_id(address, epoch.get_message_id(row)));
+          identities.has_acknowledged_id(make_id_address(address.peer, epoch.stream), epoch.get_message_id(row)));
 }
 
 // A message that is posted again after a purge has a new posting number, so uncertain_number cannot be compared with

@@ -33,8 +33,10 @@ class Inbox {
     return has_watermarks() ? record_.uncertain_number : kMaxSequence;
   }
 
-  // Deletes the second copies that precede the stream's first message. Returns whether there were any.
+  // The next three cover the stream with this plain name and the one that was addressed to the role.
+  // Deletes the second copies that precede each first message. Returns whether there were any.
   bool discard_duplicates(const std::string& stream);
+  std::optional<MessageLocation> find_message(const std::string& stream, MessageId id);
   BulkResult<std::optional<InboxMessage>> read_message(const std::string& stream, std::size_t max_size);
   void acknowledge_message(Epoch& epoch, const MessageRow& row);
   // For a message that the inbox does not hold. It may have been read before a purge, or from a disk that is lost, and
@@ -86,6 +88,7 @@ class Inbox {
   bool may_have_lost_first_copy(const std::string& stream, MessageId id);
   // Whether the peer had sent anything before a start of this node that may have followed the loss of a disk.
   [[nodiscard]] bool may_have_lost_records() const { return record_.uncertain_number > 0 || record_.held_number > 0; }
+  bool discard_stream_duplicates(const std::string& stream);
   bool is_duplicate(const Epoch& epoch, const MessageRow& row);
   [[nodiscard]] bool may_be_in_lost_disk(const MessageRow& row) const;
   std::optional<MessageLocation> find_first_message(const std::string& stream);

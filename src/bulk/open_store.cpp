@@ -93,7 +93,57 @@ bool OpenStore::set_peers(const std::vector<BulkPeer>& peers) {
   }
   peers_by_id_ = std::move(peers_by_id);
   context_.peer_count = peers.size();
+  update_posts(peers);
   return true;
+}
+
+void OpenStore::update_posts(const std::vector<BulkPeer>& peers) {
+  std::vector<PeerEndpoint*> posts;
+  for (const BulkPeer& peer : peers) {
+    if (peer.is_post) posts.push_back(peers_by_id_.at(peer.id));
+  }
+  const bool is_enabled = !posts.empty() || context_.settings.expects_posts;
+  if (!is_enabled && role_router_.get_route().role == nullptr) return;
+  open_role();
+  role_router_.set_posts(std::move(posts), is_enabled);
+}
+
+PeerEndpoint* OpenStore::find_peer(const std::string& name) {
+  const auto entry = peers_.find(name);
+  PeerEndpoint* peer = entry == peers_.end() ? nullptr : &entry->second;
+  // A removed peer keeps the role's name only while it has messages.
+  if (PeerEndpoint* role = role_router_.get_route().role;
+      role != nullptr && name == kRoleName &&
+      (peer == nullptr || (!peer->is_configured() && count_messages(peer->get_status().usage) == 0))) {
+    peer = role;
+  }
+  const bool is_found =
+      peer != nullptr && (peer->is_configured() || peer->get_epochs(Mailbox::kOutbox).get_epoch_count() > 0 ||
+                          peer->get_epochs(Mailbox::kInbox).get_epoch_count() > 0);
+  return is_found ? peer : nullptr;
+}
+
+std::string OpenStore::get_listed_name(const PeerEndpoint& peer) {
+  if (!peer.is_role()) return peer.get_name();
+  const std::string role_name(kRoleName);
+  return find_peer(role_name) == &peer ? role_name : peer.get_name();
+}
+
+void OpenStore::update_role() {
+  const RoleRoute& route = role_router_.get_route();
+  const auto is_active = [&](const PeerEndpoint* peer) {
+    return peer != nullptr && active_peers_.contains(peer->get_name());
+  };
+  if (!is_active(route.role) && !is_active(route.carrier)) return;
+  mark_active(*route.role);
+  const PeerEndpoint* previous = route.carrier;
+  role_router_.update_carrier();
+  if (route.carrier == nullptr) return;
+  mark_active(*route.carrier);
+  if (previous != nullptr && previous != route.carrier) {
+    environment_.log_event(fmt::format("{} takes over the messages for the role post from {}",
+                                       route.carrier->get_name(), previous->get_name()));
+  }
 }
 
 void OpenStore::begin_step(TimePoint now) {
@@ -111,6 +161,7 @@ void OpenStore::begin_step(TimePoint now) {
 
 void OpenStore::commit_step() {
   activate_due_peers();
+  update_role();
   for (const auto& [name, peer] : active_peers_) {
     peer->update_store(kStepInputBytes / active_peers_.size());
     peer->get_inbox().update_catch_up_timeout(peer->get_channel().is_reachable);
@@ -163,7 +214,7 @@ std::vector<BulkPeerStatus> OpenStore::publish_step() {
   std::vector<BulkPeerStatus> statuses;
   for (const auto& [name, peer] : std::exchange(active_peers_, {})) {
     peer->publish_changes();
-    statuses.push_back(peer->get_status());
+    statuses.emplace_back(peer->get_status()).name = get_listed_name(*peer);
     if (peer->is_credit_low()) {
       low_credit_peers_.emplace(name, peer);
     } else {
@@ -171,7 +222,7 @@ std::vector<BulkPeerStatus> OpenStore::publish_step() {
     }
     TimePoint& timeout = peer_timeouts_[peer];
     timers_.erase({timeout, name});
-    timeout = peer->get_next_timeout();
+    timeout = std::min(peer->get_next_timeout(), peer->is_role() ? role_router_.get_next_timeout() : kNever);
     if (peer->get_channel().peer_clock.boot_wall_time) {
       const Duration tick_age = context_.now.time_since_epoch() % kClockCheckInterval;
       timeout = std::min(timeout, context_.now - tick_age + kClockCheckInterval);
@@ -204,11 +255,21 @@ TimePoint OpenStore::get_next_timeout() const {
 }
 
 PeerEndpoint& OpenStore::open_peer(const std::string& name) {
-  PeerEndpoint& peer =
-      peers_.try_emplace(name, context_, buffers_, environment_, name, peer_names_.get_storage_name(name))
-          .first->second;
+  PeerEndpoint& peer = peers_
+                           .try_emplace(name, context_, buffers_, environment_, role_router_.get_route(), name,
+                                        peer_names_.get_storage_name(name))
+                           .first->second;
   mark_active(peer);
   return peer;
+}
+
+PeerEndpoint& OpenStore::open_role() {
+  const std::string name(kRoleStorageName);
+  const auto [entry, is_new] =
+      peers_.try_emplace(name, context_, buffers_, environment_, role_router_.get_route(), name, name);
+  if (is_new) role_router_.set_role_endpoint(entry->second);
+  mark_active(entry->second);
+  return entry->second;
 }
 
 // Within one boot the monotonic clock measures the time since the last commit. Across a reboot only the wall clock
@@ -240,7 +301,7 @@ void OpenStore::restore_clock(const std::optional<StoreHeader>& header) {
 void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers, bool is_current) {
   std::vector<StoredEpoch> epochs;
   for (auto stored = store_.find_next_epoch(0); stored; stored = store_.find_next_epoch(stored->position + 1)) {
-    peer_names_.add_stored_peer(epochs.emplace_back(*stored).peer);
+    if (epochs.emplace_back(*stored).peer != kRoleStorageName) peer_names_.add_stored_peer(stored->peer);
   }
   // A damaged page header can hide rows without an error.
   const std::uint64_t outbox_count = std::ranges::count(epochs, Mailbox::kOutbox, &StoredEpoch::mailbox);
@@ -255,7 +316,7 @@ void OpenStore::restore_epochs(const std::vector<BulkPeer>& peers, bool is_curre
     merge_outboxes(epochs, spare_name, storage_name);
   }
   for (StoredEpoch& stored : epochs) {
-    PeerEndpoint& peer = open_peer(peer_names_.get_name(stored.peer));
+    PeerEndpoint& peer = stored.peer == kRoleStorageName ? open_role() : open_peer(peer_names_.get_name(stored.peer));
     if (stored.epoch.outbound.is_copy_outdated && !context_.is_read_only) {
       peer.get_epochs(stored.mailbox).mark_modified(stored.epoch);
     }

@@ -6,6 +6,7 @@
 #include "bulk/peer_endpoint.hpp"
 #include "bulk/peer_names.hpp"
 #include "bulk/recovery.hpp"
+#include "bulk/role_router.hpp"
 #include "bulk/run_marker.hpp"
 
 namespace kestrel {
@@ -49,6 +50,10 @@ class OpenStore {
   StoreContext& get_context() { return context_; }
   // The peers that are configured or have epochs.
   PeerMap& get_peers() { return peers_; }
+  // Returns the peer that is configured or has epochs under `name`, or else the role's endpoint, or null.
+  PeerEndpoint* find_peer(const std::string& name);
+  // The name by which find_peer returns `peer`.
+  std::string get_listed_name(const PeerEndpoint& peer);
   // Required before a change to the peer's mailboxes.
   void mark_active(PeerEndpoint& peer) { active_peers_.emplace(peer.get_name(), &peer); }
 
@@ -63,6 +68,10 @@ class OpenStore {
 
  private:
   PeerEndpoint& open_peer(const std::string& name);
+  PeerEndpoint& open_role();
+  void update_posts(const std::vector<BulkPeer>& peers);
+  // The role and its carrier are active together.
+  void update_role();
   void restore_clock(const std::optional<StoreHeader>& header);
   void restore_epochs(const std::vector<BulkPeer>& peers, bool is_current);
   // Leaves out RecoveryEvidence::lacks_messages, which needs the epochs.
@@ -83,6 +92,7 @@ class OpenStore {
   DiskManager disk_manager_;
   PeerNames peer_names_;
   RunMarker run_marker_;
+  RoleRouter role_router_{context_};
   PeerMap peers_;
   std::unordered_map<PeerId, PeerEndpoint*> peers_by_id_;
 

@@ -25,14 +25,14 @@ tl::unexpected<BulkError> make_epoch_limit_error(const std::string& peer) {
 
 // A peer that has been removed from the configuration is found while it has epochs.
 BulkResult<PeerEndpoint*> find_peer(OpenStore& store, const std::string& name) {
-  if (const auto entry = store.get_peers().find(name); entry != store.get_peers().end()) {
-    PeerEndpoint& peer = entry->second;
-    if (peer.get_id() || peer.get_epochs(Mailbox::kOutbox).get_epoch_count() > 0 ||
-        peer.get_epochs(Mailbox::kInbox).get_epoch_count() > 0) {
-      return &peer;
-    }
-  }
-  return make_bulk_error(BulkErrorCode::kUnknownPeer, "no peer is named \"{}\"", name);
+  if (PeerEndpoint* peer = store.find_peer(name)) return peer;
+  return make_bulk_error(BulkErrorCode::kUnknownPeer, "no peer is named \"{}\"{}", name,
+                         name == kRoleName ? ", and none has that role" : "");
+}
+
+tl::unexpected<BulkError> make_removed_peer_error(const PeerEndpoint& peer) {
+  if (peer.is_role()) return make_bulk_error(BulkErrorCode::kUnknownPeer, "no peer has the role \"{}\"", kRoleName);
+  return make_bulk_error(BulkErrorCode::kUnknownPeer, "the peer \"{}\" is no longer configured", peer.get_name());
 }
 
 BulkResult<PeerEndpoint*> find_stream_peer(OpenStore& store, const StreamAddress& address) {
@@ -40,6 +40,13 @@ BulkResult<PeerEndpoint*> find_stream_peer(OpenStore& store, const StreamAddress
   return make_bulk_error(BulkErrorCode::kInvalidArgument,
                          "a stream name must be 1 to {} printable ASCII characters, without a space or a slash",
                          kMaxStreamNameBytes);
+}
+
+BulkResult<PeerEndpoint*> find_inbox_peer(OpenStore& store, const StreamAddress& address) {
+  BulkResult<PeerEndpoint*> peer = find_stream_peer(store, address);
+  if (!peer || !(*peer)->is_role()) return peer;
+  return make_bulk_error(BulkErrorCode::kUnknownPeer,
+                         "no peer is named \"{}\"; an inbox has its sender's name, not a role", address.peer);
 }
 
 // An empty `name` selects all.
@@ -58,9 +65,9 @@ MessageRow refresh_message(OpenStore& store, PeerEndpoint& peer, Epoch& epoch, c
 }
 
 // `row` must be refreshed.
-MessageInfo describe_message(const StoreContext& context, PeerEndpoint& peer, const Epoch& epoch,
-                             const MessageRow& row) {
-  MessageInfo info{.address = {peer.get_name(), epoch.stream},
+MessageInfo describe_message(OpenStore& store, PeerEndpoint& peer, const Epoch& epoch, const MessageRow& row) {
+  const StoreContext& context = store.get_context();
+  MessageInfo info{.address = {store.get_listed_name(peer), std::string(get_plain_stream_name(epoch.stream))},
                    .id = epoch.get_message_id(row),
                    .is_damaged = row.is_damaged,
                    .size = row.size};
@@ -105,7 +112,7 @@ BulkResult<MatchPage> scan_messages(OpenStore& store, const MessageFilter& filte
   MatchPage page;
   const auto add_match = [&](PeerEndpoint* peer, Epoch* epoch, const MessageRow& stored_row) {
     const MessageRow row = refresh_message(store, *peer, *epoch, stored_row);
-    MessageInfo info = describe_message(context, *peer, *epoch, row);
+    MessageInfo info = describe_message(store, *peer, *epoch, row);
     if (!filter.state || info.state == filter.state) page.matches.push_back({peer, epoch, row, std::move(info)});
   };
 
@@ -113,7 +120,7 @@ BulkResult<MatchPage> scan_messages(OpenStore& store, const MessageFilter& filte
   for (PeerEndpoint* peer : *peers) {
     EpochSet& epoch_set = peer->get_epochs(filter.mailbox);
     for (const auto& [stream, epochs] : epoch_set.get_streams()) {
-      if (!filter.stream.empty() && stream != filter.stream) continue;
+      if (!filter.stream.empty() && get_plain_stream_name(stream) != filter.stream) continue;
       if (filter.id) {
         if (const auto found = epoch_set.find_message(stream, *filter.id)) add_match(peer, found->epoch, found->row);
         continue;
@@ -163,7 +170,7 @@ BulkResult<MatchPage> scan_expired_messages(OpenStore& store, const MessageFilte
   for (const auto& [epoch_key, row] : messages) {
     if (const auto candidate = candidates.find(epoch_key); candidate != candidates.end()) {
       const auto [peer, epoch] = candidate->second;
-      page.matches.push_back({peer, epoch, row, describe_message(context, *peer, *epoch, row)});
+      page.matches.push_back({peer, epoch, row, describe_message(store, *peer, *epoch, row)});
     }
   }
   if (messages.size() == kMessageBatchCount) page.next = {.sequence = messages.back().row.payload_key + 1};
@@ -185,14 +192,12 @@ BulkResult<PostReceipt> post_message(OpenStore& store, const StreamAddress& addr
   const auto found = find_stream_peer(store, address);
   if (!found) return tl::unexpected(found.error());
   PeerEndpoint& peer = **found;
-  if (!peer.get_id()) {
-    return make_bulk_error(BulkErrorCode::kUnknownPeer, "the peer \"{}\" is no longer configured", address.peer);
-  }
+  if (!peer.is_configured()) return make_removed_peer_error(peer);
 
   StoreContext& context = store.get_context();
   const EpochSet& epochs = peer.get_epochs(Mailbox::kOutbox);
   const ChannelSnapshot channel = peer.get_channel();
-  const Backlog backlog{epochs.get_usage().stored, epochs.get_stream_usage(address.stream).stored, channel.recent_rate,
+  const Backlog backlog{peer.get_channel_backlog(), epochs.get_stream_usage(address.stream).stored, channel.recent_rate,
                         channel.is_contended};
   const StreamAddress storage_address{epochs.get_peer(), address.stream};
   IdentityTables& identities = context.store.get_identities();
@@ -236,8 +241,7 @@ BulkResult<bool> is_measuring_rate(OpenStore& store, const std::string& peer_nam
 BulkResult<MessageInfo> get_message_info(OpenStore& store, const StreamAddress& address, MessageId id) {
   return find_stream_peer(store, address).and_then([&](PeerEndpoint* peer) -> BulkResult<MessageInfo> {
     if (const auto found = peer->get_epochs(Mailbox::kOutbox).find_message(address.stream, id)) {
-      return describe_message(store.get_context(), *peer, *found->epoch,
-                              refresh_message(store, *peer, *found->epoch, found->row));
+      return describe_message(store, *peer, *found->epoch, refresh_message(store, *peer, *found->epoch, found->row));
     }
     if (peer->get_outbox().is_acknowledged(address.stream, id)) {
       return MessageInfo{.address = address, .id = id, .state = MessageState::kDelivered, .is_acknowledged = true};
@@ -249,7 +253,7 @@ BulkResult<MessageInfo> get_message_info(OpenStore& store, const StreamAddress& 
 
 BulkResult<std::optional<InboxMessage>> read_inbox(OpenStore& store, const StreamAddress& address, std::size_t max_size,
                                                    InboxAccess access) {
-  return find_stream_peer(store, address).and_then([&](PeerEndpoint* peer) -> BulkResult<std::optional<InboxMessage>> {
+  return find_inbox_peer(store, address).and_then([&](PeerEndpoint* peer) -> BulkResult<std::optional<InboxMessage>> {
     Inbox& inbox = peer->get_inbox();
     if (!inbox.is_caught_up() && access == InboxAccess::kAfterCatchUp) return std::nullopt;
     if (inbox.discard_duplicates(address.stream)) store.mark_active(*peer);
@@ -258,9 +262,9 @@ BulkResult<std::optional<InboxMessage>> read_inbox(OpenStore& store, const Strea
 }
 
 BulkResult<> acknowledge_message(OpenStore& store, const StreamAddress& address, MessageId id) {
-  return find_stream_peer(store, address).map([&](PeerEndpoint* peer) {
+  return find_inbox_peer(store, address).map([&](PeerEndpoint* peer) {
     Inbox& inbox = peer->get_inbox();
-    if (const auto found = inbox.get_epochs().find_message(address.stream, id)) {
+    if (const auto found = inbox.find_message(address.stream, id)) {
       store.mark_active(*peer);
       inbox.acknowledge_message(*found->epoch, found->row);
       inbox.discard_duplicates(address.stream);
@@ -271,18 +275,18 @@ BulkResult<> acknowledge_message(OpenStore& store, const StreamAddress& address,
 }
 
 BulkResult<std::vector<BulkStreamStatus>> list_streams(OpenStore& store, const std::string& peer_name) {
-  return select_peers(store, peer_name).map([](const std::vector<PeerEndpoint*>& peers) {
+  return select_peers(store, peer_name).map([&](const std::vector<PeerEndpoint*>& peers) {
     std::vector<BulkStreamStatus> statuses;
     for (PeerEndpoint* peer : peers) {
       std::map<std::string, BulkUsage> usages;
       for (const Mailbox mailbox : {Mailbox::kOutbox, Mailbox::kInbox}) {
         const EpochSet& epoch_set = peer->get_epochs(mailbox);
         for (const auto& [stream, epochs] : epoch_set.get_streams()) {
-          add_usage(usages[stream], epoch_set.get_stream_usage(stream));
+          add_usage(usages[std::string(get_plain_stream_name(stream))], epoch_set.get_stream_usage(stream));
         }
       }
       for (const auto& [stream, usage] : usages) {
-        if (count_messages(usage) > 0) statuses.push_back({peer->get_name(), stream, usage});
+        if (count_messages(usage) > 0) statuses.push_back({store.get_listed_name(*peer), stream, usage});
       }
     }
     return statuses;
@@ -311,7 +315,7 @@ BulkResult<ScanProgress> retry_messages(OpenStore& store, const MessageFilter& f
       }
       store.mark_active(*match.peer);
       if (!match.peer->get_outbox().retry_message(*match.epoch, match.row)) {
-        return make_epoch_limit_error(match.peer->get_name());
+        return make_epoch_limit_error(match.info.address.peer);
       }
       ++progress.message_count;
       if (store.get_context().count_batch_message() && &match != &page.matches.back()) {
@@ -350,7 +354,7 @@ BulkResult<ScanProgress> purge_messages(OpenStore& store, const MessageFilter& f
         return make_bulk_error(BulkErrorCode::kUnavailable,
                                "stream {} has too many separate purged messages to record message {}; read or purge "
                                "the earlier ones while {} is reachable",
-                               match.epoch->stream, format_message_id(match.info.id), match.peer->get_name());
+                               match.info.address.stream, format_message_id(match.info.id), match.peer->get_name());
       }
       purged_bytes += match.row.size;
       is_batch_full = (store.get_context().count_batch_message() || purged_bytes >= kMaxPurgeBytes) && !filter.id;
@@ -366,14 +370,12 @@ BulkResult<std::uint64_t> redirect_messages(OpenStore& store, const std::string&
   if (!source) return tl::unexpected(source.error());
   const auto target = find_peer(store, target_name);
   if (!target) return tl::unexpected(target.error());
-  if ((*source)->get_id()) {
+  if ((*source)->is_configured()) {
     return make_bulk_error(BulkErrorCode::kInvalidArgument,
                            "the peer \"{}\" is configured and may still receive its messages; remove it first",
                            source_name);
   }
-  if (!(*target)->get_id()) {
-    return make_bulk_error(BulkErrorCode::kUnknownPeer, "the peer \"{}\" is no longer configured", target_name);
-  }
+  if (!(*target)->is_configured()) return make_removed_peer_error(**target);
   const std::uint64_t message_count = count_messages((*source)->get_epochs(Mailbox::kOutbox).get_usage());
   store.mark_active(**source);
   store.mark_active(**target);

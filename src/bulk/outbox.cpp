@@ -148,6 +148,26 @@ void Outbox::link_epochs(const std::set<std::uint64_t>& adopted_ids) {
   }
 }
 
+bool Outbox::has_sent_unconsumed_messages() const {
+  return std::ranges::any_of(epochs_.get_streams(), [](const auto& entry) {
+    return std::ranges::any_of(entry.second, [](const Epoch* epoch) {
+      return epoch->outbound.sent_sequence > epoch->outbound.consumed_sequence;
+    });
+  });
+}
+
+void Outbox::record_receiver_change() {
+  for (const auto& [stream, epochs] : epochs_.get_streams()) {
+    for (Epoch* epoch : epochs) {
+      OutboundProgress& progress = epoch->outbound;
+      if (progress.redirected_sequence >= progress.sent_sequence) continue;
+      progress.redirected_sequence = progress.sent_sequence;
+      progress.is_copy_outdated = true;
+      epochs_.mark_modified(*epoch);
+    }
+  }
+}
+
 std::uint64_t Outbox::release_message(Epoch& epoch, std::uint64_t sequence) {
   if (contains_sequence(epoch.outbound.released_ranges, sequence)) {
     remove_sequence(epoch.outbound.released_ranges, sequence);
@@ -251,6 +271,11 @@ bool Outbox::may_have_arrived(const Epoch& epoch, const MessageRow& row) {
 
 bool Outbox::may_have_reached_other_peer(const Epoch& epoch, const MessageRow& row) {
   if (row.sequence <= epoch.outbound.redirected_sequence) return true;
+  // Neither an old copy of the store nor a finished epoch records the changes of the post.
+  if (is_for_role() && (row.may_have_arrived || row.payload_key < context_.recovery_key ||
+                        (row.origin.epoch != 0 && epochs_.find_epoch(row.origin.epoch) == nullptr))) {
+    return true;
+  }
   const std::optional<Epoch> origin = row.origin.epoch == 0 ? std::nullopt : epochs_.load_epoch(row.origin.epoch);
   return origin && row.origin.sequence <= origin->outbound.redirected_sequence;
 }
@@ -271,6 +296,14 @@ std::vector<Epoch> Outbox::load_unconfirmed_predecessors(const Epoch& epoch) {
   }
   std::ranges::reverse(predecessors);
   return predecessors;
+}
+
+void Outbox::write_announcement(const Epoch& epoch, Bytes& output) {
+  EpochFrame frame = make_epoch_frame(epoch);
+  frame.missing_count = count_missing_messages(epoch);
+  if (is_for_role()) frame.stream.insert(0, 1, kRoleStreamPrefix);
+  append_bulk_frame(output, frame);
+  append_range_frames<ReleasedFrame>(output, epoch.id, epoch.outbound.released_ranges);
 }
 
 std::uint64_t Outbox::count_missing_messages(const Epoch& epoch) {
@@ -304,7 +337,8 @@ void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arr
   MessageRow new_row = row;
   new_row.state = RowState::kExpired;
   new_row.may_have_arrived |= may_have_arrived || row.state == RowState::kDelivered;
-  if (row.state == RowState::kStored || row.state == RowState::kDelivered) {
+  if (row.state == RowState::kStored || row.state == RowState::kDelivered ||
+      (row.state == RowState::kRetryPending && is_for_role())) {
     // A read-only store can have skipped it in an earlier boot, by a downtime that it could not record.
     const bool is_early = !keeps_lifetime && row.expiry_time > context_.get_store_time();
     new_row.is_lifetime_unverified =
@@ -314,7 +348,7 @@ void Outbox::mark_skipped(Epoch& epoch, const MessageRow& row, bool may_have_arr
   if (!keeps_lifetime) new_row.expiry_time = std::min(row.expiry_time, context_.get_store_time());
   epochs_.replace_message(epoch, row, new_row);
   // Format 1 left a pending retry at its first position, which the receiver may have skipped.
-  if (row.state == RowState::kRetryPending) retry_message(epoch, new_row);
+  if (row.state == RowState::kRetryPending && !is_for_role()) retry_message(epoch, new_row);
 }
 
 // A second copy that is still stored is sent, and the receiver discards it. An expired one returns to its first
@@ -349,7 +383,8 @@ void Outbox::revoke_deliveries(Epoch& epoch, std::uint64_t sequence) {
     const auto row = epochs_.find_message(epoch, epoch.resolved_sequence);
     if (!row || row->state != RowState::kDelivered) continue;
     MessageRow new_row = *row;
-    new_row.state = row->is_damaged ? RowState::kOverdue : RowState::kStored;
+    new_row.state = is_for_role() ? RowState::kRetryPending : RowState::kStored;
+    if (row->is_damaged) new_row.state = RowState::kOverdue;
     new_row.may_have_arrived = true;
     epochs_.replace_message(epoch, *row, new_row);
   }

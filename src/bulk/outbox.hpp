@@ -21,6 +21,7 @@ class Outbox {
 
   EpochSet& get_epochs() { return epochs_; }
   [[nodiscard]] const EpochSet& get_epochs() const { return epochs_; }
+  [[nodiscard]] bool is_for_role() const { return epochs_.get_peer() == kRoleStorageName; }
   // `epoch` must have its sent_sequence.
   void restore_epoch(Epoch epoch);
   // Corrects the lifetimes of messages from earlier boots. It must precede the sending of any of them.
@@ -38,6 +39,10 @@ class Outbox {
   // Takes over all epochs and keys of `source`. Returns false, and moves nothing, if there would be too many epochs. No
   // session of either outbox may exist.
   bool adopt_messages(Outbox& source);
+  // Whether the receiver may hold a message that is not known to be consumed.
+  [[nodiscard]] bool has_sent_unconsumed_messages() const;
+  // Another post gets the messages from now on, so those that may have been sent are possible repeats.
+  void record_receiver_change();
   // The receiver has consumed `sequence`. Deletes its message if that is delivered, and returns the deleted bytes.
   std::uint64_t release_message(Epoch& epoch, std::uint64_t sequence);
   // The same for a message above the consumed sequence number.
@@ -59,8 +64,8 @@ class Outbox {
   bool may_have_reached_other_peer(const Epoch& epoch, const MessageRow& row);
   // The finished epochs directly before `epoch` of which the receiver may never have heard, oldest first.
   std::vector<Epoch> load_unconfirmed_predecessors(const Epoch& epoch);
-  // Returns EpochFrame::missing_count.
-  std::uint64_t count_missing_messages(const Epoch& epoch);
+  // Appends the epoch's EpochFrame and ReleasedFrames.
+  void write_announcement(const Epoch& epoch, Bytes& output);
 
   // Records that the receiver has committed or skipped a message.
   void mark_delivered(Epoch& epoch, const MessageRow& row);
@@ -75,6 +80,7 @@ class Outbox {
   // The receiver is past the message, and no longer knows whether it committed it.
   void mark_forgotten(Epoch& epoch, const MessageRow& row);
   // The receiver has lost the messages after `sequence`. They are stored again, and expire at their original time.
+  // Those of the role do not expire, as they would not have at the post that held them.
   void revoke_deliveries(Epoch& epoch, std::uint64_t sequence);
 
   // No message with a higher posting number has been sent.
@@ -96,6 +102,8 @@ class Outbox {
   std::vector<std::uint64_t> take_evicted_epochs() { return std::exchange(evicted_ids_, {}); }
 
  private:
+  // Returns EpochFrame::missing_count.
+  std::uint64_t count_missing_messages(const Epoch& epoch);
   Epoch* open_current_epoch(const std::string& stream, std::size_t max_count);
   // Updates the unacknowledged ranges of the epoch of `id`, also if it is finished.
   void set_acknowledged(MessageId id, bool is_acknowledged);

@@ -24,6 +24,16 @@ inline constexpr std::uint64_t kLostPostingNumber = 1;
 // For this long after the loss of a sender's disk, a stream of which neither side has a record starts with a gap.
 inline constexpr Duration kUnknownStreamGapTime = std::chrono::hours(24);
 
+// The outbox of the role is stored under this name, which no peer can have.
+inline constexpr std::string_view kRoleStorageName = "/post";
+// On the channel and in an inbox, it precedes the name of a stream that was addressed to the role. Such a stream has
+// epochs, keys and marks of its own, and its reader gets it merged with the stream of the plain name.
+inline constexpr char kRoleStreamPrefix = '/';
+
+constexpr std::string_view get_plain_stream_name(std::string_view stream) {
+  return stream.substr(stream.starts_with(kRoleStreamPrefix) ? 1 : 0);
+}
+
 // No time counts as having passed since a commit at this wall time.
 inline constexpr Duration kUnknownWallTime = Duration::max();
 
@@ -43,9 +53,10 @@ constexpr std::uint64_t get_outbox_cost(const BulkUsage& usage) {
 enum class RowState : std::uint8_t {
   kStored,
   kDelivered,
-  kOverdue,       // The lifetime has ended, and the receiver has not said whether the message arrived.
-  kRetryPending,  // Only from format 1: retried while overdue. It has no lifetime, so it waits for the peer.
-  kExpired,       // The receiver has skipped it, or no longer knows whether it did.
+  kOverdue,  // The lifetime has ended, and the receiver has not said whether the message arrived.
+  // It has no lifetime, and waits for the peer: another post has had it unread, or format 1 retried it while overdue.
+  kRetryPending,
+  kExpired,  // The receiver has skipped it, or no longer knows whether it did.
   kReceived,
 };
 
@@ -107,8 +118,10 @@ struct MessageRow {
   // A receiver that had it has lost its disk, has forgotten whether it had it, or has been replaced by a redirect.
   bool may_have_arrived = false;
 
+  // In store time. In an inbox it is the time of arrival, or 0 if the stream to merge with held no message then.
+  Duration expiry_time{};
+
   // Outbox only.
-  Duration expiry_time{};   // In store time.
   bool is_damaged = false;  // It has no payload.
 
   // Inbox only.

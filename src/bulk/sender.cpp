@@ -37,8 +37,8 @@ bool was_retry_or_released(const OutboundProgress& progress, std::uint64_t seque
 
 }  // namespace
 
-BulkSender::BulkSender(StoreContext& context, Outbox& outbox)
-    : context_(context), outbox_(outbox), sync_reply_{outbox.get_sent_number()} {
+BulkSender::BulkSender(StoreContext& context, Outbox& outbox, SendState& state)
+    : context_(context), outbox_(outbox), state_(state), sync_reply_{outbox.get_sent_number()} {
   for (const auto& [stream, epochs] : outbox_.get_epochs().get_streams()) {
     for (const Epoch* epoch : epochs) {
       if (epoch->outbound.consumed_sequence == epoch->last_sequence) continue;
@@ -96,13 +96,6 @@ void BulkSender::announce_finished_epoch(std::uint64_t id) {
   if (epoch && queried_ids_.insert(id).second) finished_announcements_.push_back(*epoch);
 }
 
-void BulkSender::write_announcement(const Epoch& epoch, Bytes& output) {
-  EpochFrame frame = make_epoch_frame(epoch);
-  frame.missing_count = outbox_.count_missing_messages(epoch);
-  append_bulk_frame(output, frame);
-  append_range_frames<ReleasedFrame>(output, epoch.id, epoch.outbound.released_ranges);
-}
-
 // The receiver has skipped messages that it once committed, because of damage or a purge.
 void BulkSender::apply_late_skips(Epoch& epoch, const AckFrame& frame) {
   for (const SequenceRange& range : frame.skipped_ranges) {
@@ -142,9 +135,13 @@ Result<> BulkSender::handle_frame(const DeletedFrame& frame) {
   return {};
 }
 
-Result<> BulkSender::handle_frame(const CreditFrame& frame) {
-  credit_ = frame;
-  return {};
+bool BulkSender::take_progress() {
+  const bool has_sent_fragment = std::exchange(has_sent_fragment_, false);
+  if (std::exchange(has_resolved_message_, false)) return true;
+  return has_sent_fragment && std::ranges::none_of(transfers_, [&](const auto& entry) {
+           const Epoch* epoch = outbox_.get_epochs().find_epoch(entry.first);
+           return epoch != nullptr && epoch->resolved_sequence + 1 < entry.second.sequence;
+         });
 }
 
 void BulkSender::update_outbox() {
@@ -192,6 +189,7 @@ void BulkSender::apply_ack(Epoch& epoch, Transfer& transfer, std::uint64_t& budg
   };
   while (budget > 0 && epoch.resolved_sequence < transfer.ack.resolved_sequence) {
     resolve_message(epoch, transfer, ++epoch.resolved_sequence);
+    has_resolved_message_ = true;
     charge_message(0);
   }
   if (epoch.resolved_sequence + 1 >= transfer.sequence && !transfer.has_begun) transfer.in_flight_cost = 0;
@@ -248,7 +246,7 @@ bool BulkSender::write_control_frames(Bytes& output, std::size_t max_size) {
   }
   for (; !finished_announcements_.empty(); finished_announcements_.pop_front()) {
     if (output.size() >= max_size) return true;
-    write_announcement(finished_announcements_.front(), output);
+    outbox_.write_announcement(finished_announcements_.front(), output);
   }
   // The order of the keys gives the receiver the order of each stream's epochs.
   for (; !announcements_.empty(); announcements_.erase(announcements_.begin())) {
@@ -258,11 +256,11 @@ bool BulkSender::write_control_frames(Bytes& output, std::size_t max_size) {
       // An epoch that was evicted at the limit can be the only one that shows a gap.
       if (!std::exchange(transfer.is_announced, true)) {
         for (const Epoch& predecessor : outbox_.load_unconfirmed_predecessors(*epoch)) {
-          write_announcement(predecessor, output);
+          outbox_.write_announcement(predecessor, output);
           append_bulk_frame(output, ForgetFrame{predecessor.id});
         }
       }
-      write_announcement(*epoch, output);
+      outbox_.write_announcement(*epoch, output);
       transfer.announced_sequences = {epoch->resolved_sequence, epoch->outbound.consumed_sequence};
     }
   }
@@ -413,7 +411,7 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
       skipped_sequence != 0) {
     return write_skip_frame(epoch, transfer, skipped_sequence, output);
   }
-  if (used_window_ >= credit_.window_limit) return SendResult::kBlocked;
+  if (state_.used_window >= state_.credit.window_limit) return SendResult::kBlocked;
 
   if (transfer.has_begun) {
     select_epoch(epoch, output);
@@ -422,7 +420,7 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
     // The receiver has already reserved the space of a message that resumes.
     if (transfer.offset == 0) {
       if (!has_space_credit(epoch, *row)) return SendResult::kBlocked;
-      used_space_ += get_message_cost(row->size);
+      state_.used_space += get_message_cost(row->size);
     }
     std::uint64_t expiry_ms = 0;
     if (row->state != RowState::kRetryPending) {
@@ -438,7 +436,7 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
                                  may_be_lost_key ? 0 : row->payload_key, row->key, std::min(uncertainty_ms, expiry_ms),
                                  outbox_.may_have_reached_other_peer(epoch, *row)});
     outbox_.record_sent_message(*row);
-    used_window_ += kBeginWindowBytes;
+    state_.used_window += kBeginWindowBytes;
     transfer.has_begun = true;
     outbox_.record_sent_sequence(epoch, row->sequence);
   }
@@ -450,7 +448,8 @@ BulkSender::SendResult BulkSender::write_epoch_frame(Epoch& epoch, Transfer& tra
   const MutableByteView bytes = MutableByteView(buffer).first(std::min(size, row->size - transfer.offset));
   context_.store.get_payloads().read_payload(row->payload_key, transfer.offset, bytes);
   transfer.offset += bytes.size();
-  used_window_ += bytes.size();
+  has_sent_fragment_ = true;
+  state_.used_window += bytes.size();
   append_bulk_frame(output, DataFrame{transfer.offset == row->size, bytes});
   if (transfer.offset == row->size) transfer.advance_to(row->sequence + 1);
   return SendResult::kSent;
@@ -474,7 +473,7 @@ BulkSender::SendResult BulkSender::write_skip_frame(Epoch& epoch, Transfer& tran
 }
 
 void BulkSender::select_epoch(const Epoch& epoch, Bytes& output) {
-  if (std::exchange(selected_id_, epoch.id) != epoch.id) append_bulk_frame(output, SelectFrame{epoch.id});
+  if (std::exchange(state_.selected_id, epoch.id) != epoch.id) append_bulk_frame(output, SelectFrame{epoch.id});
 }
 
 // A row is in kDelivered here only in a read-only store, which cannot revoke the delivery.
@@ -486,7 +485,7 @@ bool BulkSender::is_sendable(const MessageRow& row) const {
 }
 
 bool BulkSender::has_space_credit(const Epoch& epoch, const MessageRow& row) const {
-  const std::uint64_t credit = subtract_saturating(credit_.space_limit, used_space_);
+  const std::uint64_t credit = subtract_saturating(state_.credit.space_limit, state_.used_space);
   if (get_message_cost(row.size) > credit) return false;
   // A stream whose reader is slow stops while there is still credit for the others.
   std::uint64_t unread_cost = transfers_.at(epoch.id).in_flight_cost;

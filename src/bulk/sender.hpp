@@ -9,13 +9,20 @@
 
 namespace kestrel {
 
+// What the senders of one session share.
+struct SendState {
+  std::uint64_t selected_id = 0;
+  CreditFrame credit;
+  std::uint64_t used_window = 0;
+  std::uint64_t used_space = 0;
+};
+
 class BulkSender {
  public:
-  BulkSender(StoreContext& context, Outbox& outbox);
+  BulkSender(StoreContext& context, Outbox& outbox, SendState& state);
 
   Result<> handle_frame(const AckFrame& frame);
   Result<> handle_frame(const DeletedFrame& frame);
-  Result<> handle_frame(const CreditFrame& frame);
 
   // Applies one batch of what the receiver has acknowledged, and picks up changes to the outbox.
   void update_outbox();
@@ -29,6 +36,9 @@ class BulkSender {
   bool write_message_frames(Bytes& output, std::size_t max_size, std::size_t fragment_size, double rate);
   // Whether a stream has become active since write_message_frames last had room.
   [[nodiscard]] bool has_waiting_stream() const { return has_waiting_stream_; }
+  [[nodiscard]] bool has_queued_streams() const { return !stream_queue_.empty(); }
+  // Whether a message has been resolved since the last call, or one has been sent further while none awaits that.
+  bool take_progress();
 
  private:
   struct Transfer {
@@ -59,7 +69,6 @@ class BulkSender {
   void apply_late_skips(Epoch& epoch, const AckFrame& frame);
   void resolve_message(Epoch& epoch, Transfer& transfer, std::uint64_t sequence);
   void apply_ack(Epoch& epoch, Transfer& transfer, std::uint64_t& budget);
-  void write_announcement(const Epoch& epoch, Bytes& output);
   void activate_stream(const std::string& stream);
   void collect_outbox_changes();
   void update_read_only_costs(const Epoch& epoch, Transfer& transfer, const AckFrame& frame);
@@ -81,6 +90,7 @@ class BulkSender {
 
   StoreContext& context_;
   Outbox& outbox_;
+  SendState& state_;
   SyncReplyFrame sync_reply_;
   std::map<std::uint64_t, Transfer> transfers_;           // By epoch id.
   std::map<std::uint64_t, std::uint64_t> announcements_;  // The ids of the epochs to announce, by epoch key.
@@ -94,11 +104,8 @@ class BulkSender {
   bool has_waiting_stream_ = false;
   std::uint64_t turn_count_ = 0;
   double rate_ = 0;
-
-  std::uint64_t selected_id_ = 0;
-  CreditFrame credit_;
-  std::uint64_t used_window_ = 0;
-  std::uint64_t used_space_ = 0;
+  bool has_resolved_message_ = false;  // Since the last take_progress, as is the next.
+  bool has_sent_fragment_ = false;
 };
 
 }  // namespace kestrel

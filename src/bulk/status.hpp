@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,8 @@ struct BulkPeerStatus {
   BulkUsage usage;
   bool is_inbox_closed = false;     // It holds messages, and waits for the peer's watermarks.
   bool is_at_stream_limit = false;  // The outbox refuses messages to further streams.
+  bool is_role = false;             // This is the outbox of the role `post`.
+  std::string carrier;              // Of the role: the post that gets its messages, or empty if none answers.
 };
 
 struct BulkStreamStatus {
@@ -62,7 +65,36 @@ struct BulkStatus {
   std::uint64_t lost_count = 0;
   BulkUsage usage;
   BulkCounters counters;
-  std::vector<BulkPeerStatus> peers;  // Those with messages in the store, sorted by name.
+  std::vector<BulkPeerStatus> peers;  // Those with messages in the store: the role, and the others by name.
+  std::vector<std::string> posts;     // The peers with that role.
+  bool is_role_enabled = false;       // The role takes new messages.
+};
+
+// The connections that stored messages need.
+struct ConnectionDemand {
+  std::set<std::string> waiting_peers;  // Data waits for them.
+  std::set<std::string> kept_peers;     // Their connections must not be closed as idle.
+
+  // Without a carrier, any post may be the first to answer.
+  void add_role(const std::vector<std::string>& posts, const std::string& carrier, bool has_waiting_data) {
+    kept_peers.insert(posts.begin(), posts.end());
+    if (carrier.empty()) {
+      waiting_peers.insert(posts.begin(), posts.end());
+    } else if (has_waiting_data) {
+      waiting_peers.insert(carrier);
+    }
+  }
+
+  void add_messages(const BulkStatus& status) {
+    for (const BulkPeerStatus& peer : status.peers) {
+      if (!peer.is_role) {
+        kept_peers.insert(peer.name);
+        if (peer.usage.stored.count > 0) waiting_peers.insert(peer.name);
+      } else if (peer.usage.stored.count + peer.usage.delivered.count > 0) {
+        add_role(status.posts, peer.carrier, peer.usage.stored.count > 0);
+      }
+    }
+  }
 };
 
 }  // namespace kestrel

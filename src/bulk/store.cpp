@@ -38,6 +38,7 @@ std::uint64_t compute_header_checksum(const StoreHeader& header) {
 using ClockColumns = std::array<std::uint64_t, 4>;
 constexpr const char* kWallOffsetsSuffix = "/wall";
 constexpr const char* kRunRecordName = "/run";
+constexpr const char* kCarrierRecordName = "/carrier";
 
 std::uint64_t compute_clock_checksum(const std::string& name, const ClockColumns& columns) {
   return compute_checksum(compute_checksum(0, to_bytes(name)), columns);
@@ -235,6 +236,10 @@ void Store::save_peer_clock(const std::string& peer, const PeerClockRecord& reco
                    {record.boot_hash, uptime, encode_time(offsets->local), encode_time(offsets->peer)});
   }
 }
+
+std::uint64_t Store::load_carrier_hash() { return load_clock_row(database_, kCarrierRecordName)[0]; }
+
+void Store::save_carrier_hash(std::uint64_t hash) { save_clock_row(database_, kCarrierRecordName, {hash}); }
 
 RunRecord Store::load_run_record() {
   const ClockColumns columns = load_clock_row(database_, kRunRecordName);

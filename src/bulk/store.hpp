@@ -50,6 +50,9 @@ class Store {
   // A damaged record counts as missing.
   PeerClockRecord load_peer_clock(const std::string& peer);
   void save_peer_clock(const std::string& peer, const PeerClockRecord& record);
+  // The hash of the storage name of the post that last got the role's messages, or 0.
+  std::uint64_t load_carrier_hash();
+  void save_carrier_hash(std::uint64_t hash);
   RunRecord load_run_record();
   void save_run_record(const RunRecord& record);
 

@@ -1,9 +1,11 @@
 // This process reads the files, so the daemon needs no access to them.
 #include <fcntl.h>
 
+#include <deque>
 #include <future>
 #include <thread>
 
+#include "bulk/settings.hpp"
 #include "cli/command.hpp"
 #include "cli/send_lock.hpp"
 #include "cli/send_progress.hpp"
@@ -82,9 +84,12 @@ class SendOperation {
       while (has_more && can_add_file()) has_more = add_next_file(walker);
       const Result<TimePoint> send_time = sender_.advance_transfers(read_clock());
       if (!send_time) return tl::unexpected(send_time.error());
+      has_more |= handle_carrier_change();
       if (sender_.is_idle() || (has_more && can_add_file())) continue;
       const TimePoint now = read_clock();
-      const TimePoint display_time = display_.update_display(sender_.get_progress(), done_count_, now);
+      SendProgress progress = sender_.get_progress();
+      progress.done_bytes -= repeated_bytes_;
+      const TimePoint display_time = display_.update_display(progress, done_count_, now);
       if (now >= deadline) return make_error("{}", describe_timeout(options_));
       transport_.wait_for_change(std::min({*send_time, display_time, deadline}) - read_clock());
     }
@@ -93,7 +98,26 @@ class SendOperation {
 
   [[nodiscard]] bool can_add_file() const { return sender_.can_add_file() && snapshot_bytes_ < kMaxSnapshotBytes; }
 
+  // The previous post may have died with the files unread, so the next one gets them too. Returns whether there are
+  // any.
+  bool handle_carrier_change() {
+    if (std::exchange(carrier_key_, sender_.get_progress().carrier_key) == sender_.get_progress().carrier_key) {
+      return false;
+    }
+    for (OutgoingFile& file : std::exchange(confirmed_files_, {})) {
+      file.is_possible_repeat = true;
+      repeated_bytes_ += file.version.size;
+      repeated_files_.push_back(std::move(file));
+    }
+    return !repeated_files_.empty();
+  }
+
   bool add_next_file(TreeWalker& walker) {
+    if (!repeated_files_.empty()) {
+      sender_.add_file(std::move(repeated_files_.front()));
+      repeated_files_.pop_front();
+      return true;
+    }
     std::optional<TreeEntry> entry = walker.read_entry();
     if (!entry) return false;
     OutgoingFile& file = entry->file;
@@ -111,8 +135,16 @@ class SendOperation {
 
   void print_outcome(const FileOutcome& outcome) {
     const OutgoingFile& file = outcome.file;
-    ++done_count_;
-    if (file.snapshot) snapshot_bytes_ -= file.version.size;
+    if (outcome.is_delivered() && sender_.get_progress().carrier_key != Key{}) confirmed_files_.push_back(file);
+    if (!file.is_possible_repeat) {
+      ++done_count_;
+      if (file.snapshot) snapshot_bytes_ -= file.version.size;
+    } else if (outcome.is_delivered()) {
+      return;
+    } else {
+      --delivered_count_;
+      delivered_bytes_ -= file.version.size;
+    }
     if (outcome.is_delivered()) {
       ++delivered_count_;
       delivered_bytes_ += file.version.size;
@@ -160,6 +192,10 @@ class SendOperation {
   ProgressDisplay display_;
   ApiTransport& transport_;
   FileSender sender_;
+  Key carrier_key_{};
+  std::vector<OutgoingFile> confirmed_files_;  // By the carrier, if the files are for the role.
+  std::deque<OutgoingFile> repeated_files_;
+  std::uint64_t repeated_bytes_ = 0;
   std::uint64_t snapshot_bytes_ = 0;  // Of the sender's files.
   std::uint64_t done_count_ = 0;
   std::uint64_t delivered_count_ = 0;
@@ -176,8 +212,9 @@ Result<int> send_files(CommandContext& context, const SendOptions& options) {
     watchdog = std::jthread(exit_after_timeout, std::cref(context), std::cref(options), completion.get_future());
   }
   if (const Result<> result = TreeWalker(options.paths).check_paths(); !result) return tl::unexpected(result.error());
+  // For the role, this only shows that the daemon runs, and the transfer fails if no peer has it.
   return context.get_client()
-      .request_json("GET", "/v1/peers/" + encode_url_component(options.peer))
+      .request_json("GET", options.peer == kRoleName ? "/v1/status" : "/v1/peers/" + encode_url_component(options.peer))
       .and_then([&](const Json&) {
         ApiTransport transport(context.get_client(), options.peer);
         // From here on, the daemon counts this command. The transfer reports a lasting error.
@@ -190,7 +227,7 @@ Result<int> send_files(CommandContext& context, const SendOptions& options) {
 
 CommandAction define_send_command(CLI::App& command) {
   const auto options = std::make_shared<SendOptions>();
-  command.add_option("--to", options->peer, "The peer's name")->type_name("PEER")->required();
+  command.add_option("--to", options->peer, "The peer's name, or the role post")->type_name("PEER")->required();
   command.add_option("FILE", options->paths, "Files and directories")->type_name("PATH")->required();
   command.add_flag("--again", options->is_repeated, "Also send files that the peer has received before");
   add_seconds_option(command, "--timeout", options->timeout_seconds, "Fail after this time")->default_str("none");

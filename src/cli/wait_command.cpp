@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "bulk/settings.hpp"
 #include "cli/command.hpp"
 #include "cli/send_lock.hpp"
 
@@ -39,6 +40,10 @@ Result<std::string> find_pending_condition(ApiClient& client, const Json& status
       if (is_idle) connect_idle_peer(client, name);
     }
   }
+  // The role needs no connection to any one peer.
+  if (options.waits_for_bulk && status.at("bulk").value("role_enabled", false)) {
+    unknown_peers.erase(std::string(kRoleName));
+  }
   for (const std::string& name : unknown_peers) {
     if (status.value("membership", Json()).is_null()) return make_error("no peer is named {:?}", name);
     // A node with a certificate looks the name up.
@@ -75,8 +80,9 @@ std::string describe_running_command(const std::string& peer) {
 
 // Returns what is still awaited, or an empty string.
 std::string find_running_command(const CommandContext& context, const Json& status, const WaitOptions& options) {
-  for (const Json& peer : status.at("peers")) {
-    const std::string name = peer.at("name");
+  std::vector<std::string> names = {std::string(kRoleName)};
+  for (const Json& peer : status.at("peers")) names.push_back(peer.at("name"));
+  for (const std::string& name : names) {
     if (is_awaited_peer(options, name) && is_send_lock_held(context.get_socket_path(), name)) {
       return describe_running_command(name);
     }

@@ -371,18 +371,15 @@ void Daemon::handle_peers(const std::vector<PeerEntry>& peers) {
 // The engine reads a peer's channel only once it has a path, so it cannot see what waits for one.
 void Daemon::report_backlogs(TimePoint now) {
   backlog_report_time_ = now + kBacklogReportInterval;
-  std::set<std::string> peers = files_->list_waiting_peers();
-  std::set<std::string> peers_with_data = files_->list_peers_with_kept_files();
-  for (const BulkPeerStatus& peer : bulk_->get_status().peers) {
-    peers_with_data.insert(peer.name);
-    if (peer.usage.stored.count > 0) peers.insert(peer.name);
-  }
-  for (const std::string& peer : peers) data_plane_.notify_channel_backlog(peer);
-  peers.merge(files_->list_unknown_outbox_names());
-  for (const std::string& name : peers) {
+  ConnectionDemand demand;
+  demand.add_messages(bulk_->get_status());
+  files_->extend_demand(demand);
+  for (const std::string& peer : demand.waiting_peers) data_plane_.notify_channel_backlog(peer);
+  demand.waiting_peers.merge(files_->list_unknown_outbox_names());
+  for (const std::string& name : demand.waiting_peers) {
     if (!certified_peers_.has_peer(name)) data_plane_.look_up_peer(name, [] {});
   }
-  if (!peers_with_data.empty()) data_plane_.keep_connections(peers_with_data);
+  if (!demand.kept_peers.empty()) data_plane_.keep_connections(demand.kept_peers);
 }
 
 void Daemon::save_endpoints(TimePoint now) {

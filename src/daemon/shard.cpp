@@ -372,6 +372,7 @@ void Shard::update_config(const Config& config) {
 void Shard::apply_config(const Config& config) {
   command_rules_.set_configured_rules(config.engine.rules);
   bulk_settings_ = config.bulk;
+  bulk_settings_.expects_posts = config.engine.certificate.has_value();
   command_deadline_ = config.engine.classes[to_index(TrafficClass::kCommand)].deadline;
   has_serial_link_ =
       is_primary() && std::ranges::count(config.engine.links, LinkType::kSerial, &LinkSettings::type) > 0;
@@ -402,8 +403,10 @@ void Shard::publish_peers() {
   shared_.peer_list_count = peer_list_count_;
   std::vector<BulkPeer> peers;
   peers.reserve(entries.size());
-  for (const PeerEntry& entry : entries) peers.push_back({entry.id, entry.name, entry.public_key});
-  shared_.files->set_peers(peers);
+  for (const PeerEntry& entry : entries) {
+    peers.push_back({entry.id, entry.name, entry.public_key, entry.role == Role::kPost});
+  }
+  shared_.files->set_peers(peers, bulk_settings_.expects_posts);
   shared_.bulk->update_settings(bulk_settings_, std::move(peers));
   shared_.callbacks.handle_peers(std::move(entries));
 }

@@ -48,6 +48,7 @@ struct PeerEntry {
   std::string name;
   Key public_key{};
   std::shared_ptr<const Certificate> certificate;  // Null for a [[peer]].
+  std::optional<Role> role;
 };
 
 struct ShardComponents;

@@ -39,9 +39,8 @@ class FileChannel::Transport final : public FileTransport {
   ~Transport() override {
     channel_.set_listener(id_, {});
     const std::lock_guard lock(channel_.mutex_);
-    if (const auto entry = channel_.peer_ids_.find(peer_); entry != channel_.peer_ids_.end()) {
-      channel_.peers_.at(entry->second).sessions.erase(id_);
-    }
+    if (const std::optional<PeerId> id = find_peer_id()) channel_.peers_.at(*id).sessions.erase(id_);
+    if (channel_.role_.carrier) channel_.peers_.at(*channel_.role_.carrier).sessions.erase(id_);
   }
 
   BulkResult<> post_request(Bytes payload) override {
@@ -66,6 +65,37 @@ class FileChannel::Transport final : public FileTransport {
   }
 
   BulkResult<TransportState> take_state() override {
+    BulkResult<TransportState> state = take_session_state();
+    if (state && !state->replies.empty() && state->carrier_key != Key{}) record_deferral(state->replies.back());
+    return state;
+  }
+
+  [[nodiscard]] std::uint64_t get_channel_generation() const override {
+    const std::lock_guard lock(channel_.mutex_);
+    const std::optional<PeerId> id = find_peer_id();
+    return id ? channel_.peers_.at(*id).stream.generation : 0;
+  }
+
+ private:
+  [[nodiscard]] bool is_for_role() const { return channel_.role_.is_enabled && peer_ == kRoleName; }
+
+  [[nodiscard]] std::optional<PeerId> find_peer_id() const {
+    if (is_for_role()) return channel_.role_.carrier;
+    const auto entry = channel_.peer_ids_.find(peer_);
+    return entry == channel_.peer_ids_.end() ? std::nullopt : std::optional(entry->second);
+  }
+
+  void record_deferral(const Bytes& payload) {
+    const Result<FileReply> reply = unpack_body(payload).and_then(decode_reply);
+    const bool is_deferred =
+        reply && std::ranges::count(reply->results, RecordStatus::kDeferred, &RecordResult::status) > 0;
+    const std::lock_guard lock(channel_.mutex_);
+    if (const BulkResult<PeerId> id = admit_session()) {
+      channel_.peers_.at(*id).sessions.at(id_).is_deferred = is_deferred;
+    }
+  }
+
+  BulkResult<TransportState> take_session_state() {
     const std::lock_guard lock(channel_.mutex_);
     return admit_session().map([&](PeerId id) {
       Peer& peer = channel_.peers_.at(id);
@@ -75,37 +105,42 @@ class FileChannel::Transport final : public FileTransport {
                             state.queued_bytes,
                             peer.is_reachable,
                             peer.stream.sent_request_bytes,
-                            peer.key};
+                            *key_,
+                            is_for_role() ? peer.key : Key{}};
     });
   }
 
-  [[nodiscard]] std::uint64_t get_channel_generation() const override {
-    const std::lock_guard lock(channel_.mutex_);
-    const auto entry = channel_.peer_ids_.find(peer_);
-    return entry == channel_.peer_ids_.end() ? 0 : channel_.peers_.at(entry->second).stream.generation;
-  }
-
- private:
   // Adds the session to its peer, unless it is there.
   BulkResult<PeerId> admit_session() {
-    const auto entry = channel_.peer_ids_.find(peer_);
-    if (entry == channel_.peer_ids_.end()) {
-      return tl::unexpected(BulkError{BulkErrorCode::kUnknownPeer, fmt::format("no peer is named {:?}", peer_)});
+    const std::optional<PeerId> peer_id = find_peer_id();
+    if (!peer_id && is_for_role()) {
+      return tl::unexpected(BulkError{BulkErrorCode::kUnavailable, "no post has answered"});
+    }
+    if (!peer_id) {
+      return tl::unexpected(BulkError{
+          BulkErrorCode::kUnknownPeer,
+          fmt::format("no peer is named {:?}{}", peer_, peer_ == kRoleName ? ", and none has that role" : "")});
     }
     // The files that are already confirmed are at the node with the earlier key.
-    if (!key_) key_ = channel_.peers_.at(entry->second).key;
-    if (key_ != channel_.peers_.at(entry->second).key) {
+    const Key key = is_for_role() ? Key{} : channel_.peers_.at(*peer_id).key;
+    if (!key_) key_ = key;
+    if (key_ != key) {
       return tl::unexpected(
           BulkError{BulkErrorCode::kUnknownPeer,
                     fmt::format("the name {:?} now has another public key; send the files again", peer_)});
     }
-    auto& sessions = channel_.peers_.at(entry->second).sessions;
+    auto& sessions = channel_.peers_.at(*peer_id).sessions;
     if (sessions.size() == kMaxSenderCount && !sessions.contains(id_)) {
       return tl::unexpected(BulkError{BulkErrorCode::kBacklogFull,
                                       fmt::format("{} other transfers to the peer are running", kMaxSenderCount)});
     }
-    sessions[id_].is_command = is_command_;
-    return entry->second;
+    const auto [session, is_new] =
+        sessions.try_emplace(id_, Session{.is_command = is_command_, .is_for_role = is_for_role()});
+    if (is_new && is_for_role()) {
+      channel_.role_.carrier_key = channel_.peers_.at(*peer_id).key;
+      channel_.wakeup_.notify_thread();
+    }
+    return *peer_id;
   }
 
   FileChannel& channel_;
@@ -115,10 +150,12 @@ class FileChannel::Transport final : public FileTransport {
   std::optional<Key> key_;
 };
 
-FileChannel::FileChannel(std::function<void(PeerId)> notify_readable)
-    : notify_readable_(std::move(notify_readable)), thread_(std::bind_front(&FileChannel::run_listeners, this)) {}
+FileChannel::FileChannel(std::function<void(PeerId)> notify_readable, std::function<TimePoint()> read_time)
+    : notify_readable_(std::move(notify_readable)),
+      read_time_(std::move(read_time)),
+      thread_(std::bind_front(&FileChannel::run_listeners, this)) {}
 
-void FileChannel::set_peers(const std::vector<BulkPeer>& peers) {
+void FileChannel::set_peers(const std::vector<BulkPeer>& peers, bool expects_posts) {
   const std::lock_guard lock(mutex_);
   peer_ids_.clear();
   std::map<PeerId, Key> keys;
@@ -135,12 +172,14 @@ void FileChannel::set_peers(const std::vector<BulkPeer>& peers) {
     }
     reset_stream(peer);
     requesters_.erase(id);
+    if (role_.carrier == id) role_.carrier.reset();
     entry = peers_.erase(entry);
   }
   for (const BulkPeer& peer : peers) {
     peers_[peer.id].name = peer.name;
     peers_[peer.id].key = peer.public_key;
   }
+  update_posts(peers, expects_posts);
   if (std::ranges::equal(peers, *configured_peers_, [](const BulkPeer& first, const BulkPeer& second) {
         return first.name == second.name && first.public_key == second.public_key;
       })) {
@@ -169,7 +208,7 @@ std::map<std::string, std::size_t> FileChannel::count_commands() const {
   std::map<std::string, std::size_t> counts;
   for (const auto& [peer_id, peer] : peers_) {
     for (const auto& [session_id, session] : peer.sessions) {
-      if (session.is_command) ++counts[peer.name];
+      if (session.is_command) ++counts[session.is_for_role ? std::string(kRoleName) : peer.name];
     }
   }
   return counts;
@@ -357,6 +396,7 @@ void FileChannel::finish_input(PeerId id, Peer& peer) {
   if (entry == peer.sessions.end()) return;
   TransportState& state = entry->second.state;
   --state.pending_count;
+  role_.has_reply |= entry->second.is_for_role;
   if (!payload.empty()) state.replies.push_back(std::move(payload));
   notify_listener(entry->first);
 }
@@ -389,9 +429,11 @@ void FileChannel::set_listener(SessionId id, Listener listener) {
 void FileChannel::run_listeners(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "kestrel-files");
   const std::stop_callback wake_thread(stop_token, [this] { wakeup_.notify_thread(); });
-  while (!stop_token.stop_requested()) {
-    wakeup_.wait_for(1h);
+  for (Duration timeout = 1h; !stop_token.stop_requested();) {
+    wakeup_.wait_for(timeout);
+    update_carrier();
     std::unique_lock lock(mutex_);
+    timeout = role_.is_enabled && (!role_.carrier || has_role_sessions()) ? PostSelector::kPollInterval : 1h;
     const std::set<SessionId> ids = std::exchange(notified_ids_, {});
     lock.unlock();
     const std::lock_guard listener_lock(listener_mutex_);

@@ -12,9 +12,11 @@
 #include <thread>
 
 #include "bulk/channel.hpp"
+#include "bulk/post_selector.hpp"
 #include "bulk/realtime_sync.hpp"
 #include "bulk/settings.hpp"
 #include "files/transport.hpp"
+#include "platform/clock.hpp"
 
 namespace kestrel {
 
@@ -38,16 +40,30 @@ class FileChannel final : public ChannelHandler {
     std::string name;
   };
 
-  // `notify_readable` must arrange a call of Engine::notify_channel_readable, and must not block.
-  explicit FileChannel(std::function<void(PeerId)> notify_readable);
+  struct RoleStatus {
+    std::vector<std::string> posts;
+    std::string carrier;             // The post that gets the role's files, or empty if it is unreachable.
+    std::optional<Key> carrier_key;  // Set once a post has been chosen.
+    bool has_carrier = false;        // That post is configured.
+  };
 
-  void set_peers(const std::vector<BulkPeer>& peers);
+  // `notify_readable` must arrange a call of Engine::notify_channel_readable, and must not block.
+  explicit FileChannel(std::function<void(PeerId)> notify_readable, std::function<TimePoint()> read_time = read_clock);
+
+  // `expects_posts` is as in BulkSettings.
+  void set_peers(const std::vector<BulkPeer>& peers, bool expects_posts = false);
   // Returns another pointer after each change.
   [[nodiscard]] std::shared_ptr<const std::vector<BulkPeer>> get_peers() const;
+  // Returns nothing unless kRoleName addresses the role.
+  [[nodiscard]] std::optional<RoleStatus> get_role_status() const;
+  // Continues with the post of an earlier run, unless this run has chosen one.
+  void restore_carrier(const Key& key);
+  // Replaces a carrier that has failed. The channel's thread calls it.
+  void update_carrier();
 
   // `listener` runs when the state may have changed. The transport's destruction drops its unsent requests, and must
   // precede the channel's. The transports to one peer take turns. A transport fails unless the peer of that name has
-  // `key`, which by default is the first that it finds.
+  // `key`, which by default is the first that it finds. The role's key is zero.
   std::unique_ptr<FileTransport> open_transport(std::string peer, Listener listener, bool is_command = false,
                                                 std::optional<Key> key = std::nullopt);
   // By peer name, the transports in use that were opened with `is_command`.
@@ -77,6 +93,18 @@ class FileChannel final : public ChannelHandler {
     std::deque<Bytes> requests;  // Not yet begun.
     TransportState state;
     bool is_command = false;
+    bool is_for_role = false;
+    bool is_deferred = false;  // For the role: the last reply has deferred a file.
+  };
+
+  struct Role {
+    bool is_enabled = false;
+    std::vector<PeerId> posts;
+    std::optional<Key> carrier_key;
+    std::optional<PeerId> carrier;  // It has all sessions for the role.
+    PostSelector selector;
+    std::uint64_t sent_request_bytes = 0;  // The carrier's, at the last update.
+    bool has_reply = false;                // Since then.
   };
 
   // The part of a peer's state that ends with its channel.
@@ -114,6 +142,9 @@ class FileChannel final : public ChannelHandler {
   Peer* find_peer(PeerId id);
   Stream* find_stream(const Requester& requester);
   void reset_stream(Peer& peer);
+  void update_posts(const std::vector<BulkPeer>& peers, bool expects_posts);
+  void attach_carrier();
+  [[nodiscard]] bool has_role_sessions() const;
   bool begin_output(Peer& peer);
   void begin_input(Stream& stream);
   void finish_input(PeerId id, Peer& peer);
@@ -126,11 +157,13 @@ class FileChannel final : public ChannelHandler {
   void run_listeners(const std::stop_token& stop_token);
 
   std::function<void(PeerId)> notify_readable_;
+  std::function<TimePoint()> read_time_;
 
   mutable PriorityMutex mutex_;
   std::shared_ptr<const std::vector<BulkPeer>> configured_peers_ = std::make_shared<std::vector<BulkPeer>>();
   std::map<PeerId, Peer> peers_;
   std::map<std::string, PeerId> peer_ids_;
+  Role role_;
   std::set<PeerId> requesters_;
   PeerId last_requester_{};
   std::size_t held_bytes_ = 0;

@@ -17,6 +17,11 @@ constexpr Duration kMaxClockStep = 1s;
 constexpr std::size_t kMaxLinkCountEntries = 65536;
 constexpr std::size_t kMaxLoggedErrorCount = 1024;
 
+// The questions about a segment take about 100 bytes a second at most, and get rare as its newest file ages.
+Duration get_read_check_interval(std::size_t file_count, Duration age) {
+  return std::max<Duration>({KeptFiles::kStepInterval, static_cast<int>(file_count) * 500ms, age / 2});
+}
+
 }  // namespace
 
 KeptFiles::KeptFiles(const OutboxContext& context)
@@ -103,9 +108,11 @@ void KeptFiles::update_owner(Segment& segment) {
   const std::vector<BulkPeer>& peers = *context_.peers;
   auto peer = std::ranges::find(peers, segment.header.peer_key, &BulkPeer::public_key);
   if (peer == peers.end()) peer = std::ranges::find(peers, segment.header.peer, &BulkPeer::name);
-  const bool has_owner = !segment.header.peer.empty() && peer != peers.end() &&
-                         (segment.path.starts_with(kKeepDirectoryName) || segment.path.starts_with(peer->name + "/"));
-  segment.owner = has_owner ? peer->name : "";
+  std::string owner = peer == peers.end() ? "" : peer->name;
+  if (owner.empty() && context_.is_role(segment.header.peer)) owner = kRoleName;
+  const bool has_owner = !segment.header.peer.empty() && !owner.empty() &&
+                         (segment.path.starts_with(kKeepDirectoryName) || segment.path.starts_with(owner + "/"));
+  segment.owner = has_owner ? owner : "";
   segment.orphan_time = has_owner ? kNever : std::min(segment.orphan_time, context_.read_time());
 }
 
@@ -130,7 +137,9 @@ void KeptFiles::keep_files(const std::string& peer, std::span<const ReleasedFile
   update_clock_offset();
   Admission admission{peer, are_guarded};
   for (const ReleasedFile& source : files) {
-    if (context_.keep_duration > Duration{} || source.is_lost() || are_guarded) admit_file(source, admission);
+    if (context_.keep_duration > Duration{} || source.is_lost() || are_guarded || context_.is_role(peer)) {
+      admit_file(source, admission);
+    }
   }
   for (const auto& [key, candidates] : admission.candidates) {
     try {
@@ -214,6 +223,8 @@ std::size_t KeptFiles::append_files(Segment& segment, std::span<const Candidate>
   const std::uint64_t next_offset = open_segment.append_files(segment.header, files, offset, sync_batch);
   sync_batch.sync_files();
   segment.append_offset = next_offset;
+  segment.read_check_time =
+      std::min(segment.read_check_time, now + get_read_check_interval(segment.present_files.count(), {}));
   for (std::size_t number = 0; number < files.size(); ++number) {
     const std::size_t index = segment.entry_count++;
     const auto [path, entry_name] = split_last_component(peer + "/" + candidates[number].source.staged_name);
@@ -313,6 +324,47 @@ void KeptFiles::handle_release_count(const std::string& peer, const LedgerPositi
       fmt::format("{} has lost the record of files that it confirmed; offering {} again", peer, lost_count));
 }
 
+bool KeptFiles::needs_read_check(const Segment& segment) const {
+  return context_.is_role(segment.owner) && !segment.is_lost() && !segment.is_deleted &&
+         (segment.present_files & ~segment.read_files).any();
+}
+
+std::vector<KeptFiles::UnreadFile> KeptFiles::start_read_check() {
+  const TimePoint now = context_.read_time();
+  std::vector<UnreadFile> files;
+  const auto entry = std::ranges::find_if(segments_, [&](const auto& candidate) {
+    return needs_read_check(candidate.second) && candidate.second.read_check_time <= now;
+  });
+  if (entry == segments_.end()) return files;
+  Segment& segment = entry->second;
+  TimePoint newest_time = kDistantPast;
+  visit_files(
+      segment, [&](std::size_t index, const KeptFile&) { return !segment.read_files[index]; },
+      [&](const Entry& unread) {
+        files.push_back({segment.path, unread.index, unread.file.version_id, unread.file.name});
+        newest_time = std::max(newest_time, segment.get_keep_time(unread.file));
+        return Outcome::kStays;
+      });
+  segment.read_check_time =
+      now + (files.empty() ? kRetryInterval : get_read_check_interval(files.size(), now - newest_time));
+  return files;
+}
+
+TimePoint KeptFiles::get_read_check_time() const {
+  TimePoint time = kNever;
+  for (const auto& [path, segment] : segments_) {
+    if (needs_read_check(segment)) time = std::min(time, segment.read_check_time);
+  }
+  return time;
+}
+
+void KeptFiles::record_reading(const UnreadFile& file) {
+  if (const auto entry = segments_.find(file.segment_path); entry != segments_.end()) {
+    entry->second.read_files.set(file.index);
+  }
+  step_time_ = kDistantPast;
+}
+
 std::vector<KeptFiles::LostSegment> KeptFiles::list_lost_segments(const std::string& peer) const {
   std::multimap<TimePoint, LostSegment> by_time;
   for (const auto& [path, segment] : segments_) {
@@ -376,7 +428,7 @@ void KeptFiles::finish_offer(const std::string& path, const LedgerPosition& posi
   const TimePoint now = context_.read_time();
   segment.header.position = position;
   segment.header.offer_time = std::max(now.time_since_epoch() + segment.clock_offset, Duration{});
-  segment.confirmation_time = kDistantPast;
+  segment.confirmation_time = segment.read_check_time = kDistantPast;
   if (segment.oldest_time != kNever) segment.oldest_time = now;
   save_header(segment);
 }

@@ -2,6 +2,8 @@
 // its peer has then confirmed that it still has it, or earlier if space is short. A file whose contents have changed
 // returns to the outbox instead. See journal/keep-sent.md.
 //
+// A file for the role is kept until it has left the post's inbox, whatever keep_duration is.
+//
 // A file is guarded if a writer's unfinished `open` of it cannot be ruled out. It then stays for kGuardDuration,
 // whatever keep_duration is, unless guarded files take half of the free space.
 #pragma once
@@ -66,6 +68,17 @@ class KeptFiles {
   void handle_release_count(const std::string& peer, const LedgerPosition& expected, std::uint64_t release_count,
                             TimePoint query_time);
 
+  struct UnreadFile {
+    std::string segment_path;
+    std::size_t index = 0;
+    FileId version_id{};
+    std::string name;
+  };
+  // Returns the files of one segment of the role about which the post should be asked now, if there is one.
+  std::vector<UnreadFile> start_read_check();
+  [[nodiscard]] TimePoint get_read_check_time() const;
+  void record_reading(const UnreadFile& file);
+
   struct LostSegment {
     std::string path;
     std::size_t file_count = 0;
@@ -94,7 +107,9 @@ class KeptFiles {
     Duration clock_offset{};  // Of its wall times from the monotonic clock.
     FileSet present_files;
     FileSet postponed_files;  // Until retry_time, because they are in use or have failed.
-    DiskUsage usage;          // Of the present files without another link.
+    FileSet read_files;       // Of the role: those that have left the post's inbox.
+    TimePoint read_check_time = kDistantPast;
+    DiskUsage usage;  // Of the present files without another link.
     // By index, the bytes in `usage` of each file whose other links have all been deleted, or are kept files.
     std::map<std::size_t, std::uint64_t> last_link_bytes;
     TimePoint oldest_time = kNever;  // Of the present files that are not postponed.
@@ -151,6 +166,7 @@ class KeptFiles {
   Segment& add_segment(const std::string& path, const KeptSegment& open_segment, SegmentHeader header);
   void load_segment(const std::string& path, std::vector<Segment*>& loaded_segments);
   void update_owner(Segment& segment);
+  [[nodiscard]] bool needs_read_check(const Segment& segment) const;
   void update_clock_offset();
   void erase_deleted_segments();
 
@@ -170,7 +186,7 @@ class KeptFiles {
   void restore_file(const Segment& segment, const FileDescriptor& directory, const std::string& entry_name,
                     const std::string& name) const;
   void delete_empty_segment(Segment& segment, const KeptSegment& open_segment) const;
-  void delete_files_until(Segment& segment, TimePoint time, const std::function<bool()>& should_continue);
+  void delete_files_until(Segment& segment, TimePoint time, const std::function<bool(std::size_t index)>& is_selected);
   // Returns false if more files are due.
   bool delete_expired_files(TimePoint now);
   // No event reports the deletion of a file's other link, after which the kept one holds the space.

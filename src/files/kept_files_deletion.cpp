@@ -181,13 +181,14 @@ void KeptFiles::delete_empty_segment(Segment& segment, const KeptSegment& open_s
   if (!segment.is_deleted) segment.retry_time = context_.read_time() + kRetryInterval;
 }
 
-// Stops if the segment becomes guarded, because `time` and `should_continue` then no longer apply.
-void KeptFiles::delete_files_until(Segment& segment, TimePoint time, const std::function<bool()>& should_continue) {
+// Stops if the segment becomes guarded, because `time` and `is_selected` then no longer apply.
+void KeptFiles::delete_files_until(Segment& segment, TimePoint time,
+                                   const std::function<bool(std::size_t index)>& is_selected) {
   visit_files(
       segment,
       [&, was_guarded = segment.is_guarded](std::size_t index, const KeptFile& file) {
         return segment.is_guarded == was_guarded && !segment.postponed_files[index] &&
-               segment.get_keep_time(file) <= time && should_continue();
+               segment.get_keep_time(file) <= time && is_selected(index);
       },
       std::bind_front(&KeptFiles::delete_file, this));
 }
@@ -199,9 +200,13 @@ bool KeptFiles::delete_expired_files(TimePoint now) {
     const bool needs_confirmation =
         context_.keep_duration > Duration{} && now - segment.orphan_time < context_.keep_duration;
     TimePoint time = (needs_confirmation ? segment.confirmation_time : now) - context_.keep_duration;
+    const bool is_for_role = context_.is_role(segment.owner);
+    if (is_for_role) time = (segment.present_files & segment.read_files).any() ? kNever : kDistantPast;
     if (segment.is_guarded) time = std::min(time, now - kGuardDuration);
     if (segment.is_lost() || segment.oldest_time > time) continue;
-    delete_files_until(segment, time, [&] { return count++ < kMaxDeletionCount; });
+    delete_files_until(segment, time, [&, &segment = segment](std::size_t index) {
+      return (!is_for_role || segment.read_files[index]) && count++ < kMaxDeletionCount;
+    });
     if (count >= kMaxDeletionCount) return false;
   }
   return true;
@@ -257,7 +262,7 @@ void KeptFiles::evict_oldest_files(dev_t device, std::uint64_t needed_bytes, boo
     Segment& segment = *queue.top();
     queue.pop();
     usage -= segment.usage;
-    delete_files_until(segment, queue.empty() ? kNever : queue.top()->oldest_time, [&] {
+    delete_files_until(segment, queue.empty() ? kNever : queue.top()->oldest_time, [&](std::size_t) {
       DiskUsage total = usage;
       return !budget->can_keep(total += segment.usage, is_guarded, needed_bytes);
     });

@@ -21,7 +21,10 @@ struct OutboxContext {
   Duration keep_duration = FileSettings::kDefaultKeepDuration;
   WallTime start_time = read_wall_time();
   std::shared_ptr<const std::vector<BulkPeer>> peers = std::make_shared<std::vector<BulkPeer>>();
+  bool has_role = false;                       // kRoleName addresses the role, and no peer.
   mutable ReferenceTracker reference_tracker;  // One for all peers, whose files may be links of each other.
+
+  [[nodiscard]] bool is_role(std::string_view name) const { return has_role && name == kRoleName; }
 };
 
 }  // namespace kestrel

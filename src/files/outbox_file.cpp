@@ -114,11 +114,10 @@ void check_addressee(const FileDescriptor& root, const FileDescriptor& directory
                      const std::vector<BulkPeer>& peers) {
   const auto format_addressee = [&](const BulkPeer& owner) { return format_hexadecimal(owner.public_key) + peer; };
   const auto addressee = std::ranges::find(peers, peer, &BulkPeer::name);
-  if (addressee == peers.end()) return;
   std::string recorded(2 * sizeof(Key) + kMaxNameComponentBytes, '\0');
   recorded.resize(
       std::max<ssize_t>(0, fgetxattr(directory.get_number(), kPeerAttribute, recorded.data(), recorded.size())));
-  const std::string current = format_addressee(*addressee);
+  const std::string current = format_addressee(addressee == peers.end() ? BulkPeer{} : *addressee);
   if (recorded == current) return;
   if (const auto owner = std::ranges::find(peers, recorded, format_addressee);
       owner != peers.end() && !find_regular_file(root, peer).empty()) {

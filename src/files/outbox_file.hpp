@@ -36,7 +36,7 @@ std::string find_regular_file(const FileDescriptor& directory, const std::string
                               std::size_t max_path_bytes = kMaxNameComponentBytes + kMaxFileNameBytes);
 
 // Fails while `directory`, which is `root`/`peer`, has files and was last sent under that name to a key that another of
-// `peers` has now. Otherwise records the present key.
+// `peers` has now. Otherwise records the present key, which is zero for the role.
 void check_addressee(const FileDescriptor& root, const FileDescriptor& directory, const std::string& peer,
                      const std::vector<BulkPeer>& peers);
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/inotify.h>
+#include <sys/xattr.h>
 
 namespace kestrel {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kStatusInterval = 1s;
 // The peers that have files share FileSender::kMaxFileCount, but each has at least this many in progress.
 constexpr std::size_t kMinFileCount = 16;
 constexpr std::size_t kMaxUnknownNameCount = 100;
+// An extended attribute of the role's directory: the key of the post that last got its files.
+constexpr const char* kCarrierAttribute = "user.kestrel.carrier";
 constexpr std::uint32_t kWatchedEvents = IN_CREATE | IN_MOVED_TO | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE_SELF;
 
 Key find_key(const std::vector<BulkPeer>& peers, const std::string& name) {
@@ -34,7 +37,7 @@ void OutboxWorker::update_settings(FileSettings settings) {
   loop_.post_task([this, settings = std::move(settings)] {
     if (settings.outbox_directory != settings_.outbox_directory) close_outbox();
     settings_ = settings;
-    std::erase_if(outboxes_, [&](const auto& entry) { return !settings_.peers.contains(entry.first); });
+    std::erase_if(outboxes_, [&](const auto& entry) { return !is_addressee(entry.first); });
     scan_time_ = kDistantPast;
   });
 }
@@ -64,7 +67,9 @@ std::unique_ptr<FileTransport> OutboxWorker::open_transport(const std::string& p
 // The transfers of a name end with its key.
 void OutboxWorker::update_peers() {
   const auto previous = std::exchange(context_.peers, channel_.get_peers());
-  if (previous == context_.peers) return;
+  const bool had_role = std::exchange(context_.has_role, channel_.get_role_status().has_value());
+  if (had_role != context_.has_role) outboxes_.erase(std::string(kRoleName));
+  if (previous == context_.peers && had_role == context_.has_role) return;
   if (kept_files_) kept_files_->update_owners();
   std::erase_if(outboxes_, [&](const auto& entry) {
     return find_key(*previous, entry.first) != find_key(*context_.peers, entry.first);
@@ -72,11 +77,29 @@ void OutboxWorker::update_peers() {
   scan_time_ = kDistantPast;
 }
 
+bool OutboxWorker::is_addressee(const std::string& name) const {
+  return settings_.peers.contains(name) || context_.is_role(name);
+}
+
+// A run that started with another post would offer it all kept files.
+void OutboxWorker::synchronize_carrier() {
+  const std::optional<FileChannel::RoleStatus> role = channel_.get_role_status();
+  if (!role || !root_.is_open() || (role->carrier_key && role->carrier_key == saved_carrier_key_)) return;
+  const std::string path = fmt::format("/proc/self/fd/{}/{}", root_.get_number(), kRoleName);
+  Key key = role->carrier_key.value_or(Key{});
+  if (role->carrier_key) {
+    if (lsetxattr(path.c_str(), kCarrierAttribute, key.data(), key.size(), 0) == 0) saved_carrier_key_ = key;
+  } else if (lgetxattr(path.c_str(), kCarrierAttribute, key.data(), key.size()) == std::ssize(key)) {
+    channel_.restore_carrier(key);
+  }
+}
+
 TimePoint OutboxWorker::run_step(const std::stop_token& stop_token) {
   context_.stop_token = stop_token;
   context_.keep_duration = settings_.keep_duration;
   update_peers();
   if (read_clock() >= scan_time_ || !status_callbacks_.empty()) scan_peers();
+  synchronize_carrier();
   const TimePoint timeout = run_outboxes();
   if (!status_callbacks_.empty()) {
     if (kept_files_) kept_files_->restore_written_files();
@@ -172,10 +195,10 @@ void OutboxWorker::scan_peers() {
     // A peer with kept files needs no directory.
     kept_files_->load_directory(kKeepDirectoryName);
     for (const std::string& peer : kept_files_->list_peers()) {
-      if (settings_.peers.contains(peer)) request_scan(peer);
+      if (is_addressee(peer)) request_scan(peer);
     }
     visit_entries(root_, [&](const std::string& name) {
-      if (settings_.peers.contains(name)) {
+      if (is_addressee(name)) {
         request_scan(name);
       } else if (!name.starts_with('.') && name != "lost+found") {
         if (unknown_names_.size() < kMaxUnknownNameCount) unknown_names_.push_back(name);

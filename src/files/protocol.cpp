@@ -24,12 +24,12 @@ constexpr std::uint64_t kPossibleRepeatFlag = 2;
 constexpr std::uint64_t kOfferedAgainFlag = 4;
 
 bool has_version_id(RecordType type) { return type == RecordType::kQuery || type == RecordType::kRelease; }
-bool has_name(RecordType type) { return type <= RecordType::kDirectory; }
+bool has_name(RecordType type) { return type <= RecordType::kDirectory || type == RecordType::kReadQuery; }
 
 FileRecord read_record(ByteReader& reader, std::uint8_t version) {
   const bool is_current = version == kFormatVersion;
   FileRecord record{.type = static_cast<RecordType>(
-                        reader.read_varint(to_index(is_current ? RecordType::kRunQuery : RecordType::kDiscard)))};
+                        reader.read_varint(to_index(is_current ? RecordType::kReadQuery : RecordType::kDiscard)))};
   if (record.type != RecordType::kDirectory) read_array(reader, record.id);
   if (is_current && has_version_id(record.type)) read_array(reader, record.version_id);
   if (record.type == RecordType::kQuery || record.type == RecordType::kData) {
@@ -171,6 +171,7 @@ Bytes encode_transport_state(const TransportState& state) {
   append_varint(bytes, state.is_reachable ? 1 : 0);
   append_varint(bytes, state.sent_bytes);
   append_bytes(bytes, state.peer_key);
+  append_bytes(bytes, state.carrier_key);
   for (const Bytes& reply : state.replies) append_text(bytes, to_text(reply));
   return bytes;
 }
@@ -180,6 +181,7 @@ Result<TransportState> decode_transport_state(ByteView bytes) {
   TransportState state{
       {}, reader.read_varint(), reader.read_varint(), reader.read_varint(1) == 1, reader.read_varint()};
   read_array(reader, state.peer_key);
+  read_array(reader, state.carrier_key);
   while (reader.get_remaining_size() > 0) {
     const ByteView reply = reader.read_bytes(reader.read_varint());
     state.replies.emplace_back(reply.begin(), reply.end());

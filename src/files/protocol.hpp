@@ -45,7 +45,7 @@ constexpr InboxId merge_inbox_ids(InboxId first, InboxId second) {
 // A valid name is a relative path with no empty, "." or ".." component.
 Result<> check_file_name(std::string_view name);
 
-enum class RecordType : std::uint8_t { kQuery, kData, kDirectory, kDiscard, kRelease, kRunQuery };
+enum class RecordType : std::uint8_t { kQuery, kData, kDirectory, kDiscard, kRelease, kRunQuery, kReadQuery };
 
 // A point in the history of a receiver's ledger. A run lasts from the opening of the ledger to its close. A ledger that
 // was wiped, or restored from an earlier copy, has a lower count for that run from then on.
@@ -59,10 +59,11 @@ struct LedgerPosition {
 // Views refer to the encoded body.
 struct FileRecord {
   RecordType type{};
-  FileId id{};  // Not kDirectory. kRunQuery: the run's.
+  FileId id{};  // Not kDirectory. kRunQuery: the run's. kReadQuery: the version id.
   // kQuery and kRelease. It depends on the change time, and differs from `id` only for a moved file.
   FileId version_id{};
-  std::string_view name;  // kData and kDirectory. kQuery: its directory part, which may be empty. Not validated.
+  std::string_view
+      name;  // kData, kDirectory and kReadQuery. kQuery: its directory part, which may be empty. Not validated.
   // kQuery and kData.
   std::uint64_t size = 0;          // Of the file.
   std::uint64_t hole_size = 0;     // The part of `size` that the source has not allocated.
@@ -86,7 +87,9 @@ struct FileRequest {
 };
 
 enum class RecordStatus : std::uint8_t {
-  kPartial,       // The receiver has the first `offset` bytes. For kRunQuery, that is the run's release count.
+  // The receiver has the first `offset` bytes. For kRunQuery, that is the run's release count. For kReadQuery, it is 1
+  // if the file has arrived and has since left the inbox.
+  kPartial,
   kComplete,      // This record completed the file, which is in the inbox with `hash`.
   kDuplicate,     // The file was complete before this record, with `hash`.
   kHashMismatch,  // The receiver has discarded its bytes.
@@ -124,7 +127,8 @@ struct TransportState {
   std::uint64_t queued_bytes = 0;   // Of those that the engine has not begun to send.
   bool is_reachable = false;
   std::uint64_t sent_bytes = 0;  // Of all requests to the peer. It changes while a slow link carries one.
-  Key peer_key{};
+  Key peer_key{};                // Zero for the role.
+  Key carrier_key{};             // For the role: that of the post that gets the requests.
 
   bool operator==(const TransportState&) const = default;
 };

@@ -192,6 +192,7 @@ class FileReceiver::Batch {
     if (record.type == RecordType::kRelease) {
       return {queue_release(record) ? RecordStatus::kReleased : RecordStatus::kPartial};
     }
+    if (record.type == RecordType::kReadQuery) return {RecordStatus::kPartial, has_been_read(record) ? 1U : 0U};
     if (record.type == RecordType::kRunQuery) {
       return {RecordStatus::kPartial, inbox_.ledger.find_release_count(record.id)};
     }
@@ -244,6 +245,23 @@ class FileReceiver::Batch {
     }
     released_ids_.emplace_back(record.id, record.version_id);
     return true;
+  }
+
+  // A reader acknowledges a file by moving or deleting it.
+  bool has_been_read(const FileRecord& query) {
+    const std::optional<LedgerEntry> entry = inbox_.ledger.find_entry(storage_name_, query.id);
+    if (!entry || find_entry(partial_directory_, format_hexadecimal(query.id))) return false;
+    const auto [path, name] = split_last_component(NameChange::parse_text(entry->name).apply_to(query.name));
+    // After a rename of the peer, its earlier files are under its first name.
+    return std::ranges::none_of(
+        std::array{&peer_, &storage_name_}, [&, &path = path, &name = name](const std::string* peer) {
+          try {
+            return find_entry(open_directory_beneath(inbox_.root, *peer + "/" + path), name).has_value();
+          } catch (const FileError& error) {
+            if (error.error_number != ENOENT) throw;
+            return false;
+          }
+        });
   }
 
   void apply_releases() { inbox_.ledger.release_entries(storage_name_, std::exchange(released_ids_, {})); }

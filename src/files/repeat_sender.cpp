@@ -11,6 +11,7 @@ RepeatSender::RepeatSender(const OutboxContext& context, KeptFiles& kept_files, 
                             .report_outcome = std::bind_front(&RepeatSender::handle_outcome, this),
                             .report_release = std::bind_front(&RepeatSender::handle_release, this),
                             .report_release_count = std::bind_front(&RepeatSender::handle_release_count, this),
+                            .report_reading = std::bind_front(&RepeatSender::handle_reading, this),
                             .stop_token = context.stop_token}) {}
 
 TimePoint RepeatSender::run_step() {
@@ -23,6 +24,7 @@ TimePoint RepeatSender::run_step() {
   advance_offers(now);
   start_offers(now);
   query_positions(now);
+  if (context_.is_role(peer_)) query_readings(now);
   return step_time_;
 }
 
@@ -39,8 +41,8 @@ void RepeatSender::query_positions(TimePoint now) {
   if (!expected_counts_.empty() || !sender_.get_progress().is_reachable) return;
   const std::vector<LedgerPosition> positions = kept_files_.list_positions(peer_);
   if (positions.empty()) return;
-  const TimePoint next_time =
-      query_time_ + std::clamp(context_.keep_duration, KeptFiles::kStepInterval, kMaxQueryInterval);
+  const Duration keep_duration = context_.is_role(peer_) ? kMaxQueryInterval : context_.keep_duration;
+  const TimePoint next_time = query_time_ + std::clamp(keep_duration, KeptFiles::kStepInterval, kMaxQueryInterval);
   const std::uint64_t generation = transport_->get_channel_generation();
   if (std::exchange(queried_generation_, generation) == generation && now < next_time) {
     step_time_ = std::min(step_time_, next_time);
@@ -56,6 +58,20 @@ void RepeatSender::query_positions(TimePoint now) {
 void RepeatSender::handle_release_count(const FileId& run_id, std::optional<std::uint64_t> release_count) {
   const LedgerPosition expected{run_id, expected_counts_.extract(run_id).mapped()};
   if (release_count) kept_files_.handle_release_count(peer_, expected, *release_count, query_time_);
+}
+
+void RepeatSender::query_readings(TimePoint now) {
+  if (!queried_files_.empty() || !sender_.get_progress().is_reachable) return;
+  for (KeptFiles::UnreadFile& file : kept_files_.start_read_check()) {
+    sender_.query_reading(file.version_id, file.name);
+    queried_files_.emplace(file.version_id, std::move(file));
+  }
+  step_time_ = std::min(step_time_, queried_files_.empty() ? kept_files_.get_read_check_time() : now);
+}
+
+void RepeatSender::handle_reading(const FileId& version_id, bool is_read) {
+  const KeptFiles::UnreadFile file = std::move(queried_files_.extract(version_id).mapped());
+  if (is_read) kept_files_.record_reading(file);
 }
 
 void RepeatSender::start_offers(TimePoint now) {

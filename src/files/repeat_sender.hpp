@@ -1,4 +1,5 @@
 // Asks one peer whether it still has the kept files, and offers it again those that it may have lost.
+// For the role, it also asks which files a reader has taken.
 #pragma once
 
 #include "files/kept_files.hpp"
@@ -31,6 +32,8 @@ class RepeatSender {
   };
 
   void query_positions(TimePoint now);
+  void query_readings(TimePoint now);
+  void handle_reading(const FileId& version_id, bool is_read);
   void start_offers(TimePoint now);
   void advance_offers(TimePoint now);
   void handle_outcome(const FileOutcome& outcome);
@@ -45,7 +48,8 @@ class RepeatSender {
 
   std::map<FileId, std::uint64_t> expected_counts_;  // By run, of the unanswered queries.
   TimePoint query_time_ = kDistantPast;
-  std::uint64_t queried_generation_ = 0;  // Of the channel.
+  std::uint64_t queried_generation_ = 0;                        // Of the channel.
+  std::multimap<FileId, KeptFiles::UnreadFile> queried_files_;  // By version id.
 
   std::map<std::string, Offer> offers_;                  // By segment.
   std::multimap<FileIds, std::string> releasing_paths_;  // Of segments.

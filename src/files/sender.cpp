@@ -106,6 +106,11 @@ Result<TimePoint> FileSender::advance_transfers(TimePoint now) {
 
 BulkResult<> FileSender::receive_replies(TimePoint now) {
   return transport_.take_state().map([&](TransportState&& state) {
+    // Another post may take what the last one has deferred.
+    if (std::exchange(progress_.carrier_key, state.carrier_key) != state.carrier_key) {
+      deferral_end_time_ = now;
+      deferral_interval_ = kMinDeferralInterval;
+    }
     // A reply that cannot be decoded has the same effect as a lost one.
     for (Bytes& payload : state.replies) {
       if (const auto reply = unpack_body(std::move(payload)).and_then(decode_reply)) handle_reply(*reply, now);
@@ -147,6 +152,9 @@ void FileSender::handle_ledger_result(const LedgerRecord& record, const RecordRe
   if (record.type == RecordType::kRunQuery) {
     const bool has_count = result.status == RecordStatus::kPartial;
     return options_.report_release_count(record.ids.id, has_count ? std::optional(result.offset) : std::nullopt);
+  }
+  if (record.type == RecordType::kReadQuery) {
+    return options_.report_reading(record.ids.id, result.status == RecordStatus::kPartial && result.offset == 1);
   }
   if (result.status != RecordStatus::kDeferred) return options_.report_release(record.ids, result.position);
   start_deferral(result, now);
@@ -312,7 +320,7 @@ Bytes FileSender::build_request(SentRequest& request) {
   const auto has_space = [&] { return body.size() < max_size && request.records.size() < kMaxRecordCount; };
   for (; has_space() && !ledger_records_.empty(); ledger_records_.pop_back()) {
     const LedgerRecord& record = request.ledger_records.emplace_back(ledger_records_.back());
-    append_record(body, {record.type, record.ids.id, record.ids.version_id});
+    append_record(body, {record.type, record.ids.id, record.ids.version_id, record.name});
     request.records.push_back({record.type});
   }
   for (; has_space() && !discarded_ids_.empty(); discarded_ids_.pop_back()) {

@@ -39,6 +39,7 @@ struct SendProgress {
   std::uint64_t posted_bytes = 0;       // After compression.
   std::string wait_reason;              // Empty if nothing is known to delay the transfer.
   bool is_reachable = false;
+  Key carrier_key{};  // As in TransportState.
 };
 
 struct FileSenderOptions {
@@ -48,6 +49,8 @@ struct FileSenderOptions {
   std::function<void(const FileIds&, const LedgerPosition&)> report_release;
   // Likewise. The count is missing if the receiver cannot read its ledger.
   std::function<void(const FileId& run_id, std::optional<std::uint64_t> release_count)> report_release_count;
+  // Likewise. It answers query_reading.
+  std::function<void(const FileId& version_id, bool is_read)> report_reading;
   // Likewise. If set, it precedes each record that can complete a file at that inbox.
   std::function<void(InboxId)> prepare_completion;
   std::uint64_t id_salt = 0;  // Files with different salts are different files to the receiver.
@@ -71,6 +74,10 @@ class FileSender {
   void release_file(const FileIds& ids) { ledger_records_.push_back({RecordType::kRelease, ids}); }
   // Asks for the release count of a run of the receiver's ledger.
   void query_run(const FileId& run_id) { ledger_records_.push_back({RecordType::kRunQuery, {run_id}}); }
+  // Asks whether a released file has left the inbox.
+  void query_reading(const FileId& version_id, std::string name) {
+    ledger_records_.push_back({RecordType::kReadQuery, {version_id}, std::move(name)});
+  }
 
   // Handles replies and posts requests. Call it again at the returned time, when the transport's state changes, and
   // after add_file. Fails only if the transport will never accept requests. Throws OperationStopped.
@@ -110,10 +117,11 @@ class FileSender {
     std::uint64_t end_offset = 0;
   };
 
-  // A release, or the query of a run. It belongs to no transfer, and is repeated if it is lost.
+  // A release, or a query of the ledger. It belongs to no transfer, and is repeated if it is lost.
   struct LedgerRecord {
     RecordType type{};
     FileIds ids;
+    std::string name;
   };
 
   struct SentRequest {

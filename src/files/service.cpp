@@ -45,6 +45,25 @@ Json encode_file_status(OutboxStatus outbox, std::map<std::string, std::size_t> 
 
 }  // namespace
 
+void FileService::extend_demand(ConnectionDemand& demand) const {
+  const OutboxStatus outbox = outbox_worker_.get_status();
+  ConnectionDemand files{.kept_peers = outbox.kept_peers};
+  for (const auto& [peer, count] : channel_.count_commands()) files.waiting_peers.insert(peer);
+  for (const PeerOutboxStatus& peer : outbox.peers) {
+    if (peer.file_count > 0) files.waiting_peers.insert(peer.peer);
+  }
+  if (const std::optional<FileChannel::RoleStatus> role = channel_.get_role_status()) {
+    const bool has_waiting_files = files.waiting_peers.erase(std::string(kRoleName)) > 0;
+    const bool has_kept_files = files.kept_peers.erase(std::string(kRoleName)) > 0;
+    // Without a carrier, a command has no session to count.
+    if (has_waiting_files || has_kept_files || !role->has_carrier) {
+      files.add_role(role->posts, role->carrier, has_waiting_files);
+    }
+  }
+  demand.waiting_peers.merge(files.waiting_peers);
+  demand.kept_peers.merge(files.kept_peers);
+}
+
 std::vector<Problem> FileService::list_problems() const {
   const OutboxStatus outbox = outbox_worker_.get_status();
   std::vector<Problem> problems;

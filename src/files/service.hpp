@@ -28,25 +28,14 @@ class FileService {
   // Must be called as the bulk service's inbox listener is.
   void handle_readable_stream(const StreamAddress& address) { migration_.handle_readable_stream(address); }
 
-  // The peers for which the outbox directory or a `kestrel send` has files.
-  [[nodiscard]] std::set<std::string> list_waiting_peers() const {
-    std::set<std::string> peers;
-    for (const auto& [peer, count] : channel_.count_commands()) peers.insert(peer);
-    for (const PeerOutboxStatus& outbox : outbox_worker_.get_status().peers) {
-      if (outbox.file_count > 0) peers.insert(outbox.peer);
-    }
-    return peers;
-  }
+  // Adds the peers for which the outbox directory or a `kestrel send` has files, and those with kept files, whose loss
+  // only a connection shows.
+  void extend_demand(ConnectionDemand& demand) const;
 
   // The entries of the outbox directory that are named after no peer.
   [[nodiscard]] std::set<std::string> list_unknown_outbox_names() const {
     const std::vector<std::string> names = outbox_worker_.get_status().unknown_names;
     return {names.begin(), names.end()};
-  }
-
-  // Only a connection shows that such a peer has lost its files.
-  [[nodiscard]] std::set<std::string> list_peers_with_kept_files() const {
-    return outbox_worker_.get_status().kept_peers;
   }
 
   // For ApiSettings::add_routes. The service must outlive the server, and its routes must precede those of the store.

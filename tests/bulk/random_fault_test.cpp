@@ -1,18 +1,14 @@
-// Two or three nodes under random faults. KESTREL_BULK_SEED_COUNT and KESTREL_BULK_FIRST_SEED select the seeds.
+// Two or three nodes under random faults.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
 
 #include "delivery_checker.hpp"
+#include "seed_range.hpp"
 
 namespace kestrel {
 namespace {
-
-std::uint64_t read_environment_integer(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
-}
 
 class FaultSimulation {
  public:
@@ -224,9 +220,7 @@ class FaultSimulation {
 };
 
 void run_seeds(bool has_rare_faults) {
-  const std::uint64_t first_seed = read_environment_integer("KESTREL_BULK_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_integer("KESTREL_BULK_SEED_COUNT", 100);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (const std::uint64_t seed : list_seeds(100)) {
     EXPECT_THAT(FaultSimulation(seed, has_rare_faults).run_simulation(), testing::IsEmpty()) << "seed " << seed;
   }
 }

@@ -30,7 +30,9 @@ TimePoint TestNetwork::get_time(std::size_t index) const {
 std::vector<BulkPeer> TestNetwork::list_peers(std::size_t index) const {
   std::vector<BulkPeer> peers;
   for (std::uint32_t other = 0; other < nodes_.size(); ++other) {
-    if (other != index) peers.push_back({PeerId{other}, nodes_[other].name, nodes_[other].public_key});
+    if (other != index) {
+      peers.push_back({PeerId{other}, nodes_[other].name, nodes_[other].public_key, nodes_[other].is_post});
+    }
   }
   return peers;
 }

@@ -18,6 +18,7 @@ Bytes make_payload(std::uint64_t seed, std::size_t size);
 struct TestNode {
   std::string name;
   Key public_key{};
+  bool is_post = false;
   BulkSettings settings;
   MemoryVolume volume;
   std::unique_ptr<BulkCore> core;  // Null while the node is down.

@@ -203,7 +203,7 @@ TEST(Destruction, NeverRestartsTheNodeAndCountsItsMessagesAsStranded) {
     event = [{ at_s = 6, action = "destroy", nodes = "n2" }, { at_s = 7, action = "start" }])"));
   testbed.on_message = [&](const Stream& stream, int index, const Bytes& body) {
     testbed.experiment.handle_submit_result(stream, SubmitResult::kConfirmed);
-    if (index < (stream.destinations[0] == 2 ? 60 : 99)) testbed.experiment.handle_bulk_message(stream, body, 0);
+    if (index < (stream.destinations[0] == 2 ? 60 : 99)) testbed.experiment.handle_bulk_message(stream, body, {});
   };
   const Metrics metrics = testbed.run_scenario();
   EXPECT_THAT(testbed.host_calls, ElementsAre("2 running false"));

@@ -347,10 +347,10 @@ TEST(BulkChecker, CountsEachKindOfViolation) {
                                     index == 5 || index == 6 ? SubmitResult::kRefused : SubmitResult::kConfirmed);
     if (index == 10) delayed_body = body;
     // Message 21 reports message 20 as expired long before its lifetime has passed.
-    if (index != 6 && index != 10 && index != 20) experiment.handle_bulk_message(stream, body, index == 21 ? 1 : 0);
-    if (index == 11) experiment.handle_bulk_message(stream, delayed_body, 0);
-    if (index == 30) experiment.handle_bulk_message(stream, body, 0);
-    if (index == 40) experiment.handle_bulk_message(stream, ByteView(body).first(999), 0);
+    if (index != 6 && index != 10 && index != 20) experiment.handle_bulk_message(stream, body, {index == 21 ? 1U : 0U});
+    if (index == 11) experiment.handle_bulk_message(stream, delayed_body, {});
+    if (index == 30) experiment.handle_bulk_message(stream, body, {});
+    if (index == 40) experiment.handle_bulk_message(stream, ByteView(body).first(999), {});
   };
   const Metrics metrics = testbed.run_scenario();
   EXPECT_EQ(metrics.at("bulk.refused_count"), 2);
@@ -377,7 +377,7 @@ TEST(BulkChecker, ExcusesExpiryAndWipes) {
     testbed.experiment.handle_submit_result(stream, SubmitResult::kConfirmed);
     if (index < 20 || index == 50) return;
     testbed.queue.schedule_event(testbed.queue.get_time() + 3s, [&, index, body] {
-      testbed.experiment.handle_bulk_message(stream, body, index == 51 ? 1 : 0);
+      testbed.experiment.handle_bulk_message(stream, body, {index == 51 ? 1U : 0U});
     });
   };
   const Metrics metrics = testbed.run_scenario();

@@ -38,40 +38,58 @@ def compute_tree_hashes(directory):
     return {str(path.relative_to(directory)): compute_hash(path) for path in directory.rglob("*") if path.is_file()}
 
 
-class FileFleet(Fleet):
-    """`files` is a directory for the files to send. `inbox` holds what the receiver has from the sender."""
+class ApiFleet(Fleet):
+    """The fleet of `scenario_text`, with access to each daemon. `files` is a directory for the files to send."""
 
-    def __init__(self, store_bytes=1_000_000_000):
+    def __init__(self, scenario_text):
         super().__init__()
         self.files = Path(self.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
         self.scenario = self.files / "scenario.toml"
-        keys = f"count = 1, bulk_max_bytes = {store_bytes},"
-        self.scenario.write_text(SCENARIO_TEXT.replace("count = 1,", keys))
-        self.peak_rss_mib = {SENDER: 0.0, RECEIVER: 0.0}
+        self.scenario.write_text(scenario_text)
+        self.config_paths = {}
+        self.node_configs = {}
 
-    def __enter__(self):
-        super().__enter__()
-        self.config_paths = {
-            node: Path(self.run_command("exec", node, "printenv", "KESTREL_CONFIG").stdout.strip())
-            for node in (SENDER, RECEIVER)
-        }
-        self.inbox = Path(self.read_node_config(RECEIVER)["state_directory"], "inbox", SENDER)
-        return self
+    def get_config_path(self, node):
+        if node not in self.config_paths:
+            self.config_paths[node] = Path(self.run_command("exec", node, "printenv", "KESTREL_CONFIG").stdout.strip())
+        return self.config_paths[node]
 
     def read_node_config(self, node):
-        return tomllib.loads(self.config_paths[node].read_text())["node"]
+        if node not in self.node_configs:
+            self.node_configs[node] = tomllib.loads(self.get_config_path(node).read_text())["node"]
+        return self.node_configs[node]
 
     def get_daemon_pid(self, node):
         with socket.socket(socket.AF_UNIX) as client:
             client.connect(self.read_node_config(node)["control_socket"])
             return struct.unpack("3i", client.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0]
 
-    def read_file_status(self, node):
+    def send_request(self, node, method, target, body=None):
+        """Returns the response's status, headers and body."""
         with contextlib.closing(http.client.HTTPConnection("localhost")) as connection:
             connection.sock = socket.socket(socket.AF_UNIX)
             connection.sock.connect(self.read_node_config(node)["control_socket"])
-            connection.request("GET", "/v1/files")
-            return json.load(connection.getresponse())
+            connection.request(method, target, body)
+            response = connection.getresponse()
+            return response.status, response.headers, response.read()
+
+    def read_file_status(self, node):
+        return json.loads(self.send_request(node, "GET", "/v1/files")[2])
+
+
+class FileFleet(ApiFleet):
+    """`inbox` holds what the receiver has from the sender."""
+
+    def __init__(self, store_bytes=1_000_000_000):
+        super().__init__(SCENARIO_TEXT.replace("count = 1,", f"count = 1, bulk_max_bytes = {store_bytes},"))
+        self.peak_rss_mib = {SENDER: 0.0, RECEIVER: 0.0}
+
+    def __enter__(self):
+        super().__enter__()
+        for node in (SENDER, RECEIVER):
+            self.get_config_path(node)
+        self.inbox = Path(self.read_node_config(RECEIVER)["state_directory"], "inbox", SENDER)
+        return self
 
     def record_peak_rss(self, node):
         status = Path(f"/proc/{self.get_daemon_pid(node)}/status").read_text()

@@ -109,7 +109,7 @@ std::vector<PeerEntry> Node::list_peer_entries() const {
   entries.reserve(context_.settings.peers.size());
   for (const PeerSettings& peer : context_.settings.peers) {
     entries.push_back({*context_.directory.find_peer(peer.public_key), peer.name, peer.public_key,
-                       registry_.find_certificate(peer.public_key)});
+                       registry_.find_certificate(peer.public_key), peer.role});
   }
   return entries;
 }

@@ -1,0 +1,70 @@
+#include "bulk/role_router.hpp"
+
+#include "base/strings.hpp"
+#include "bulk/checksum.hpp"
+
+namespace kestrel {
+namespace {
+
+std::uint64_t hash_storage_name(PeerEndpoint* peer) {
+  return compute_content_hash(to_bytes(peer->get_epochs(Mailbox::kOutbox).get_peer()));
+}
+
+}  // namespace
+
+void RoleRouter::set_role_endpoint(PeerEndpoint& role) {
+  route_.role = &role;
+  route_.carrier_hash = context_.store.load_carrier_hash();
+}
+
+void RoleRouter::set_posts(std::vector<PeerEndpoint*> posts, bool is_enabled) {
+  posts_ = std::move(posts);
+  route_.is_enabled = is_enabled;
+  const auto carrier = std::ranges::find(posts_, route_.carrier_hash, hash_storage_name);
+  set_carrier(carrier == posts_.end() ? nullptr : *carrier);
+}
+
+void RoleRouter::update_carrier() {
+  // A read-only store could not record which messages are possible repeats.
+  if (context_.is_read_only || !has_unread_messages()) {
+    selector_ = {};
+    return;
+  }
+  std::vector<PostState> states;
+  states.reserve(posts_.size());
+  for (const PeerEndpoint* post : posts_) states.push_back({post->get_id().value(), post->get_channel().is_reachable});
+  Outbox& outbox = route_.role->get_outbox();
+  CarrierState carrier{.may_repeat = route_.carrier_hash != 0 && outbox.has_sent_unconsumed_messages()};
+  if (route_.carrier != nullptr) {
+    carrier.id = route_.carrier->get_id();
+    carrier.is_stalled = !route_.carrier->take_role_progress() && outbox.get_epochs().get_usage().stored.count > 0;
+  }
+  const std::optional<PeerId> id = selector_.select_replacement(states, carrier, context_.now);
+  if (!id) return;
+  PeerEndpoint* post = *std::ranges::find(posts_, id, &PeerEndpoint::get_id);
+  outbox.record_receiver_change();
+  route_.carrier_hash = hash_storage_name(post);
+  context_.store.save_carrier_hash(route_.carrier_hash);
+  set_carrier(post);
+}
+
+TimePoint RoleRouter::get_next_timeout() const {
+  // A read-only store polls too, because it sends only while the carrier is reachable.
+  return has_unread_messages() && !posts_.empty() ? context_.now + PostSelector::kPollInterval : kNever;
+}
+
+bool RoleRouter::has_unread_messages() const {
+  const BulkUsage& usage = route_.role->get_epochs(Mailbox::kOutbox).get_usage();
+  return usage.stored.count + usage.delivered.count > 0;
+}
+
+void RoleRouter::set_carrier(PeerEndpoint* carrier) {
+  PeerEndpoint* previous = std::exchange(route_.carrier, carrier);
+  if (previous == carrier) return;
+  const bool has_sent_messages = route_.role->get_outbox().has_sent_unconsumed_messages();
+  for (PeerEndpoint* peer : {previous, carrier}) {
+    if (peer != nullptr) peer->handle_carrier_change(has_sent_messages);
+  }
+}
+
+}  // namespace kestrel
