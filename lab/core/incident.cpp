@@ -7,7 +7,7 @@
 namespace kestrel::lab {
 namespace {
 
-constexpr std::array<IncidentFamily, 12> kFamilies = {{
+constexpr std::array<IncidentFamily, 13> kFamilies = {{
     {"lone-link", "One link of any delay, with steps, stalls, queues, slots or restarts", draw_lone_link},
     {"link-pair", "Two links of any delay, with steps, stalls, queues, slots or restarts", draw_link_pair},
     {"overload", "Commands beside lower classes that offer more than the links carry", draw_overload},
@@ -20,6 +20,7 @@ constexpr std::array<IncidentFamily, 12> kFamilies = {{
     {"all-peers", "A fleet of mutual peers with group voice and positions", draw_all_peers},
     {"campaign", "Divisions of moving nodes on multi-hop meshes, with two posts", draw_campaign, true},
     {"spare-capacity", "Uploads on partly idle links after a restart or a change of the link", draw_spare_capacity},
+    {"thin-mesh", "Commands and voice that need 30 to 300% of a narrowband mesh", draw_thin_mesh},
 }};
 
 }  // namespace

@@ -93,4 +93,7 @@ void draw_all_peers(IncidentBuilder& builder);
 // In spare_capacity_incidents.cpp.
 void draw_spare_capacity(IncidentBuilder& builder);
 
+// In thin_mesh_incidents.cpp.
+void draw_thin_mesh(IncidentBuilder& builder);
+
 }  // namespace kestrel::lab

@@ -13,6 +13,8 @@ constexpr Duration kMinStep = 20ms;
 constexpr int kMinJumpRatio = 4;
 // With these, a load that is 3% above the link's rate leaves the range of a plateau that has no jitter.
 constexpr Duration kMinPlateauDuration = 150ms;
+// Outlasts the first reductions of all nodes, under which their queue cannot stay level.
+constexpr Duration kMinContendedPlateauDuration = 600ms;
 constexpr int kPlateauDurationPerJitter = 6;
 constexpr std::uint64_t kMinPlateauClearCount = 3;
 constexpr Duration kFloorInterval = 500ms;
@@ -85,6 +87,7 @@ void VerifiedDelay::track_peaks(Duration raw_delay, bool is_clear, TimePoint now
 }
 
 void VerifiedDelay::raise_base(Duration raw_delay, TimePoint now) {
+  if (raw_delay > base_.get_value(now) + 2 * kMinExcess) rise_time_ = now;
   if (raw_delay > base_.get_value(now)) base_.reset_value(raw_delay, now);
 }
 
@@ -120,7 +123,8 @@ void VerifiedDelay::track_plateau(const Frame& frame, Duration jitter, TimePoint
   const bool may_overflow =
       frame.packet_number >= plateau_counts_.first_packet_number + plateau_counts_.frame_count * 3 / 2;
   if (++plateau_counts_.clear_count >= kMinPlateauClearCount && !may_overflow &&
-      now - plateau_.start >= kMinPlateauDuration + kPlateauDurationPerJitter * jitter) {
+      now - plateau_.start >= (frame.is_contended ? kMinContendedPlateauDuration : kMinPlateauDuration) +
+                                  kPlateauDurationPerJitter * jitter) {
     raise_base(plateau_.min, now);
   }
 }

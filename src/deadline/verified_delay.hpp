@@ -27,6 +27,7 @@ class VerifiedDelay {
     std::size_t size = 0;
     bool is_backlogged = false;
     bool is_relayed = false;
+    bool is_contended = false;  // Several nodes share the link, and their budgets are limiting them.
     std::optional<std::uint8_t> probe_id;
   };
 
@@ -37,6 +38,8 @@ class VerifiedDelay {
 
   // Requires a frame.
   [[nodiscard]] Duration get_base(TimePoint now) const { return base_.get_value(now); }
+  // Returns when a longer base delay was last verified.
+  [[nodiscard]] TimePoint get_rise_time() const { return rise_time_; }
   // Returns the raw delay plus jitter up to which `reference` is verified.
   [[nodiscard]] Duration get_value(const ReferenceDelay& reference, TimePoint now) const;
   // Returns the raw delay that bursts have kept reaching for 1 s. The reference falls with each dip between them.
@@ -92,6 +95,7 @@ class VerifiedDelay {
   void raise_base(Duration raw_delay, TimePoint now);
 
   DriftingMinimum base_{kTypicalClockDrift};
+  TimePoint rise_time_ = kDistantPast;
   Frame previous_frame_;
   TimePoint previous_time_ = kNever;
   std::array<Duration, 2> floors_{Duration::max(), Duration::max()};  // Of the current interval and the last.

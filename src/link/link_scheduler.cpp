@@ -35,6 +35,7 @@ void LinkScheduler::update_settings(const LinkDeviceSettings& settings) {
 TimePoint LinkScheduler::get_device_ready_time(TrafficClass traffic_class) const {
   TimePoint paced_time = settings_.rate ? pacer_.get_ready_time() : kDistantPast;
   if (traffic_class != TrafficClass::kCommand) paced_time = std::max(paced_time, reservation_end_);
+  paced_time = std::max(paced_time, budget_.get_ready_time({FrameKind::kOriginal, traffic_class}, now_));
   if (!is_real_time(traffic_class)) {
     paced_time = std::max(paced_time, std::min(lease_pacer_.get_ready_time(), lease_end_));
   }
@@ -44,7 +45,8 @@ TimePoint LinkScheduler::get_device_ready_time(TrafficClass traffic_class) const
 
 TimePoint LinkScheduler::get_ready_time(TrafficClass traffic_class) const {
   const TimePoint ready_time = get_device_ready_time(traffic_class);
-  if (waiter_count_ == 0) return ready_time;
+  // The budget keeps a share for positions, whatever voice waits for it.
+  if (waiter_count_ == 0 || (traffic_class == TrafficClass::kPosition && !settings_.rate)) return ready_time;
   const bool is_granted = granted_class_ && traffic_class <= *granted_class_;
   const bool has_waiter = std::any_of(waiters_.begin(), waiters_.begin() + to_index(traffic_class) + 1,
                                       [](const auto& queue) { return !queue.empty(); });
@@ -80,6 +82,7 @@ void LinkScheduler::serve_waiters() {
 }
 
 void LinkScheduler::handle_lease(PeerId allocator_peer, const std::optional<Lease>& lease) {
+  if (lease) budget_.get_load().handle_capacity(lease->capacity, now_);
   const double rate = lease ? std::max(kMinLeaseRate, lease->elastic_rate) : HUGE_VAL;
   if (allocator_peer != lease_peer_ && now_ < lease_end_ && rate >= lease_pacer_.get_rate()) return;
   lease_peer_ = allocator_peer;
@@ -98,7 +101,8 @@ void LinkScheduler::charge_elastic_frame(std::size_t wire_size) {
   if (has_lease()) lease_pacer_.add_bytes(static_cast<double>(wire_size), now_);
 }
 
-void LinkScheduler::charge_frame(FrameLabel /*label*/, std::size_t wire_size) {
+void LinkScheduler::charge_frame(FrameLabel label, std::size_t wire_size) {
+  budget_.add_sent_frame(label, wire_size, now_);
   if (settings_.rate) pacer_.add_bytes(static_cast<double>(wire_size), now_);
   if (settings_.is_serial) radio_rate_.add_frame(wire_size, now_);
 }

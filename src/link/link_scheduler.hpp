@@ -11,7 +11,7 @@
 
 #include "base/timer_queue.hpp"
 #include "congestion/capacity_allocator.hpp"
-#include "link/frame_label.hpp"
+#include "link/airtime_budget.hpp"
 #include "link/frame_output.hpp"
 #include "link/radio_rate_controller.hpp"
 
@@ -52,6 +52,10 @@ class LinkScheduler {
   // Only commands may leave before `end_time`.
   void reserve_for_commands(TimePoint end_time) { reservation_end_ = std::max(reservation_end_, end_time); }
 
+  // A sender of anything but first transmissions asks the budget for its own ready time.
+  [[nodiscard]] AirtimeBudget& get_budget() { return budget_; }
+  [[nodiscard]] const AirtimeBudget& get_budget() const { return budget_; }
+
   void send_frame(const OutgoingFrame& frame);
   // For a relayed route, which has no device: counts a frame that another link's scheduler will send.
   void charge_frame(FrameLabel label, std::size_t wire_size);
@@ -84,6 +88,7 @@ class LinkScheduler {
   std::function<void(PeerId)> run_peer_;
   Timer timer_;
   Pacer pacer_;
+  AirtimeBudget budget_;
   RadioRateController radio_rate_;
   TimePoint reservation_end_ = kDistantPast;
   Pacer lease_pacer_{1, 4ms};

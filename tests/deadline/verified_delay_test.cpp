@@ -15,9 +15,9 @@ class VerifiedDelayTest : public testing::TestWithParam<int> {
   void send_frame(bool is_probe) {
     const Duration raw_delay = delay_ + scale_duration(GetParam() * 1ms, random_.draw_uniform());
     now_ = std::max(now_, send_time_ + raw_delay);
-    verified_.add_frame(
-        {++packet_number_, now_ - send_time_, 60, false, false, is_probe ? std::optional(probe_id_) : std::nullopt},
-        reference_, now_);
+    verified_.add_frame({++packet_number_, now_ - send_time_, 60, false, false, false,
+                         is_probe ? std::optional(probe_id_) : std::nullopt},
+                        reference_, now_);
     reference_.add_sample(now_ - send_time_, false, now_, 60);
     verified_.review_rise(reference_, now_);
   }

@@ -149,6 +149,21 @@ RC_GTEST_PROP(RecordsTest, AckKeepsItsLeaseAndLowestClass, (bool has_lease)) {
   RC_ASSERT(is_rounded_rate(parsed.lease.value_or(lease).elastic_rate, lease.elastic_rate));
 }
 
+RC_GTEST_PROP(RecordsTest, AckKeepsItsQueueReports,
+              (bool is_deferring, bool has_queue, bool is_near_capacity, bool has_delay_risen)) {
+  const Bytes bitmap(*rc::gen::element<std::size_t>(1, kMaxAckBitmapSize), 0xff);
+  const AckRecord record{.largest = 8 * kMaxAckBitmapSize,
+                         .bitmap = bitmap,
+                         .link = {is_deferring, has_queue, is_near_capacity},
+                         .queue = {Duration{*rc::gen::inRange(0, 500'000)}, has_delay_risen}};
+  Bytes storage;
+  const AckRecord parsed = transmit_record(record, storage);
+  RC_ASSERT(parsed.link == record.link);
+  RC_ASSERT(parsed.queue.has_delay_risen == has_delay_risen);
+  RC_ASSERT(parsed.queue.delay >= std::min<Duration>(record.queue.delay, 250ms));
+  RC_ASSERT(parsed.queue.delay < record.queue.delay + 4ms);
+}
+
 RC_GTEST_PROP(RecordsTest, DemandRoundTrips,
               (std::uint16_t lead_ticks, std::uint16_t group_ticks, bool is_running, bool is_starved)) {
   const DemandRecord record{.flow = draw_flow(),

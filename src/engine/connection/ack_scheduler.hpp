@@ -14,6 +14,8 @@ namespace kestrel {
 struct AckRequest {
   std::optional<Tier> tier;  // The tier of its data that wants the earliest report.
   std::optional<PingRecord> ping;
+  bool has_command = false;
+  bool has_group_probe = false;  // An empty packet, with which a sender to a group measures the queue of its class.
 };
 
 class AckScheduler {
@@ -37,6 +39,8 @@ class AckScheduler {
   [[nodiscard]] std::array<PeerPath*, 2> find_best_paths() const;
   [[nodiscard]] Duration get_serial_ack_delay(const InboundPath& inbound, Tier tier) const;
   void append_radio_delay(PeerPath& path, InboundPath& inbound, std::uint8_t path_id);
+  // Postpones a deferrable report for as long as the airtime budget has no room for it.
+  void defer_report();
   void finish_report();
   void request_serial_report();
 
@@ -54,6 +58,10 @@ class AckScheduler {
   std::bitset<kPathIdCount> slow_paths_;   // Each must carry a report at slow_due_time_.
   TimePoint slow_due_time_ = kNever;
   TimePoint serial_report_time_ = kDistantPast;
+  TimePoint command_time_ = kDistantPast;     // Of the last frame with one.
+  bool is_deferrable_ = true;                 // Of every frame since the last report.
+  bool has_announced_deferral_ = false;       // In the last acknowledgement.
+  TimePoint deferrable_time_ = kDistantPast;  // When a deferrable report was last due.
 };
 
 }  // namespace kestrel

@@ -55,6 +55,9 @@ class Connection final : private FrameWriter::Piggyback {
   // A handshake or a broadcast of the peer has arrived on `link`.
   void handle_contact(const Link& link);
 
+  // An authentic group frame of the peer has arrived. `send_time` is on the peer's clock.
+  void handle_group_frame(const ReceivedFrame& frame, TimePoint send_time, bool has_voice);
+
   // Runs the timers and sends what is due. Returns when to call again.
   TimePoint run_pass();
 

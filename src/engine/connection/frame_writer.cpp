@@ -110,7 +110,7 @@ void FrameWriter::charge_record(PeerPath& path, std::size_t size, std::size_t pa
                                                             1000 + 2 * path.model.get_send_rate(state_.get_now()))),
                                1s)
           : 0us;
-  keep_minimum(frame.ack_allowance, kMaxAckDelays[to_index(tier)] + burst_interval);
+  keep_minimum(frame.ack_allowance, get_max_ack_delay(state_, path, tier) + burst_interval);
   path.link.statistics.sent_bytes[to_index(use)] += payload_size;
   path.link.statistics.sent_bytes[to_index(ByteUse::kHeader)] += size - payload_size;
 }
@@ -146,6 +146,9 @@ void FrameWriter::append_data(PeerPath& path, const PacketRecord& record, const 
     write_record(frame.writer, record,
                  previous && previous->flow == record.flow && previous->sequence + 1 == record.sequence);
     frame.previous_packet = record;
+  }
+  if (get_flow_class(record.flow) == TrafficClass::kVoice && record.payload_size > 0) {
+    path.voice_frame_time = state_.get_now();
   }
   path.model.log.add_item(item);
   charge_record(path, free_space - get_free_space(path), record.bytes.size(), use,
@@ -190,9 +193,10 @@ void FrameWriter::append_data(PeerPath& path, const ParityRecord& record, const 
 void FrameWriter::append_data(PeerPath& path, const RelayRecord& record) {
   append_control(path, record, ByteUse::kRelayed);
   frames_[path.id]->kind = std::min(frames_[path.id]->kind, FrameKind::kRelayed);
+  if (record.traffic_class == TrafficClass::kVoice) path.voice_frame_time = state_.get_now();
   std::optional<TrafficClass>& relayed_class = frames_[path.id]->relayed_class;
   relayed_class = std::min(relayed_class.value_or(record.traffic_class), record.traffic_class);
-  keep_minimum(frames_[path.id]->ack_allowance, kMaxAckDelays[to_index(get_tier(record.traffic_class))]);
+  keep_minimum(frames_[path.id]->ack_allowance, get_max_ack_delay(state_, path, get_tier(record.traffic_class)));
 }
 
 void FrameWriter::append_ping(PeerPath& path, PingRecord record) {

@@ -7,6 +7,15 @@ namespace kestrel {
 
 // The longest that the peer delays an acknowledgement of each tier, and of any frame on a serial link.
 inline constexpr std::array<Duration, kTierCount> kMaxAckDelays = {20ms, 8ms, 40ms};
+// A peer that defers its acknowledgements of urgent frames sends them at an interval between these two.
+inline constexpr Duration kMinAckDeferral = 100ms;
+inline constexpr Duration kMaxAckDeferral = 250ms;
+
+// Returns the longest that the peer delays the acknowledgement of a frame of `tier` on `path`.
+inline Duration get_max_ack_delay(const ConnectionState& state, const PeerPath& path, Tier tier) {
+  return path.has_deferred_acks && tier == Tier::kUrgent && !state.has_recent_command() ? kMaxAckDeferral
+                                                                                        : kMaxAckDelays[to_index(tier)];
+}
 
 // True if the class's frames are kept small where commands would wait for them.
 constexpr bool has_limited_frames(TrafficClass traffic_class) {
@@ -59,6 +68,10 @@ class FrameWriter {
     path.link.statistics.sent_bytes[to_index(use)] += frame.writer.get_size() - start;
   }
 
+  // Requires an open frame. Says that the acknowledgements for which it leaves could have waited.
+  void mark_deferrable(const PeerPath& path) {
+    if (frames_[path.id]->kind == FrameKind::kFeedback) frames_[path.id]->kind = FrameKind::kDeferrableFeedback;
+  }
   void append_ping(PeerPath& path, PingRecord record);
   // Sends a frame of `wire_size` bytes that the peer acknowledges. It is charged to `tier` if that is set.
   void send_padding(PeerPath& path, std::size_t wire_size, std::optional<Tier> tier);

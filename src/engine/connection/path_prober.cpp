@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "congestion/tuning.hpp"
+#include "engine/connection/queue_feedback.hpp"
 #include "engine/connection/route_load.hpp"
 #include "engine/multicast/group_message.hpp"
 
@@ -27,6 +28,14 @@ constexpr Duration kShortRoundTrip = 90ms;
 constexpr Duration kCandidateInterval = 200ms;
 constexpr Duration kFailoverInterval = 50ms;
 constexpr Duration kDetectionInterval = 12ms;
+// On a link with a queue.
+constexpr Duration kQueuedPingInterval = 250ms;
+// On a link whose airtime budget is limited.
+constexpr Duration kMaxLimitedActiveInterval = 1s;
+constexpr Duration kLimitedIdleInterval = 20s;
+constexpr Duration kBudgetCheckInterval = 500ms;
+// The count rarely changes, and an active peer pings many times a second.
+constexpr Duration kPeerCountInterval = 1s;
 constexpr std::size_t kTrainFrameSize = 1200;
 constexpr int kMaxTrainFrameCount = 24;
 // A train must outlast the jitter to measure anything. That may exceed the queue limit, if commands have another path.
@@ -75,6 +84,7 @@ void PathProber::check_paths() {
     path->model.mtu.set_link_mtu(path->link.get_mtu());
     if (!path->can_send() && path->model.liveness.is_alive()) path->model.mark_failed(now);
     state_.schedule_wakeup(path->model.check_liveness(now - state_.node.backlog_age) + state_.node.backlog_age);
+    check_link_silence(*path, state_.node.backlog_age, now);
     log_state_change(*path);
     report_queue_delay(*path);
     path->link.silence.add_answer(path->model.liveness.get_progress_time());
@@ -124,9 +134,11 @@ void PathProber::extend_frame(PeerPath& path) {
   if (!std::exchange(schedules_[path.id].is_peer_count_due, false)) return;
   const PeerCountRecord record{
       static_cast<std::uint16_t>(std::min<std::size_t>(path.link.get_overhead_budget().get_peer_count(), UINT16_MAX))};
-  if (kHubPingInterval * record.count > kIdleInterval && !path.link.get_traits().is_reserved_for_commands &&
-      kMaxControlRecordSize <= writer_.get_free_space(path)) {
+  TimePoint& send_time = schedules_[path.id].peer_count_time;
+  if (record.count > 2 && state_.get_now() - send_time >= kPeerCountInterval &&
+      !path.link.get_traits().is_reserved_for_commands && kMaxControlRecordSize <= writer_.get_free_space(path)) {
     writer_.append_control(path, record);
+    send_time = state_.get_now();
   }
 }
 
@@ -267,6 +279,26 @@ TimePoint PathProber::get_ping_time(const PeerPath& path, const Needs& needs) co
   return std::min(overdue_ping_time, get_time(interval));
 }
 
+// Returns when to ask again whether the airtime budget has room for a ping on `path`, or a past time if it has.
+TimePoint PathProber::get_budget_time(const PeerPath& path, const Needs& needs) const {
+  const TimePoint now = state_.get_now();
+  const AirtimeBudget& budget = path.get_budget();
+  if (!budget.is_economizing(now)) return kDistantPast;
+  const Schedule& schedule = schedules_[path.id];
+  const Liveness& liveness = path.model.liveness;
+  TimePoint time = budget.get_ready_time({FrameKind::kProbe, TrafficClass::kCommand}, now);
+  if (needs.is_active) time = std::min(time, schedule.ping_time + kMaxLimitedActiveInterval);
+  // Talkers that start together miss their first answers before any of them has measured the queue.
+  const bool has_only_voice = now - command_time_ > kActivityLifetime && now - path.voice_frame_time < 1s;
+  if (budget.has_queue(now) || has_only_voice) {
+    time = std::max(time, std::max(schedule.ping_time, liveness.get_send_time()) + kQueuedPingInterval);
+  }
+  if (budget.is_limited(now) && !needs.is_active && path.is_alive() && liveness.get_overdue_time() > now) {
+    time = std::max(time, schedule.ping_time + scale_duration(kLimitedIdleInterval, 1 - schedule.phase / 2));
+  }
+  return std::min(time, now + kBudgetCheckInterval);
+}
+
 // Returns true if a ping that is due may leave now.
 bool PathProber::acquire_turn(PeerPath& path, const Needs& needs) {
   const TimePoint now = state_.get_now();
@@ -316,9 +348,11 @@ void PathProber::send_ping(PeerPath& path, const Needs& needs) {
   const TimePoint now = state_.get_now();
   Schedule& schedule = schedules_[path.id];
   const bool is_probing = path.delay_probe.get_end_time() > now;
-  const TimePoint due_time = schedule.is_ping_requested || is_probing
-                                 ? now
-                                 : std::min(get_ping_time(path, needs), get_silence_probe_time(path));
+  TimePoint due_time = now;
+  if (!schedule.is_ping_requested && !is_probing) {
+    due_time = std::min(get_ping_time(path, needs), get_silence_probe_time(path));
+    if (due_time <= now) due_time = get_budget_time(path, needs);
+  }
   const TimePoint ping_time = std::max(due_time, path.get_control_ready_time(now));
   if (ping_time > now) return state_.schedule_wakeup(ping_time);
   if (path.link.get_traits().has_fixed_rate && !selector_.acquire_path(path, TrafficClass::kCommand)) return;

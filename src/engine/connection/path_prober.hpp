@@ -39,6 +39,7 @@ class PathProber {
     TimePoint ping_time = kDistantPast;
     TimePoint delay_report_time = kDistantPast;
     TimePoint inbound_ping_time = kDistantPast;
+    TimePoint peer_count_time = kDistantPast;
     std::int64_t ping_balance = 0;  // The pings received less those sent.
     double phase = 0;               // In [0, 1), to keep peers from probing at the same time.
     bool is_ping_requested = false;
@@ -51,6 +52,7 @@ class PathProber {
   [[nodiscard]] Duration get_evidence_interval(const PeerPath& path) const;
   [[nodiscard]] TimePoint get_ping_time(const PeerPath& path, const Needs& needs) const;
   [[nodiscard]] TimePoint get_silence_probe_time(const PeerPath& path) const;
+  [[nodiscard]] TimePoint get_budget_time(const PeerPath& path, const Needs& needs) const;
   [[nodiscard]] bool is_active() const;
   void track_activity();
   void report_queue_delay(PeerPath& path);

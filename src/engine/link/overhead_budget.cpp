@@ -60,10 +60,11 @@ OverheadPurpose get_overhead_purpose(TrafficClass waiting_class) {
 }
 
 OverheadBudget::OverheadBudget(NodeContext& node, const LinkSettings& settings, const LinkStatus& statistics,
-                               const std::function<void(PeerId)>& run_peer)
+                               const AirtimeBudget& airtime, const std::function<void(PeerId)>& run_peer)
     : node_(node),
       settings_(settings),
       statistics_(statistics),
+      airtime_(airtime),
       run_peer_(run_peer),
       timer_(node.timers, [this] { serve_queues(); }),
       queue_delay_(kNominalQueueDelay),
@@ -109,6 +110,10 @@ bool OverheadBudget::is_turn_due(OverheadPurpose purpose) {
     const double turn_count = purpose == OverheadPurpose::kFirstContact ? get_connection_cost() : 1;
     queue.ready_time = node_.now + scale_duration(get_turn_interval(purpose), turn_count * node_.jitter.draw_uniform());
   }
+  if (purpose > OverheadPurpose::kMedia) {
+    queue.ready_time =
+        std::max(queue.ready_time, airtime_.get_ready_time({FrameKind::kHandshake, TrafficClass::kVideo}, node_.now));
+  }
   if (queue.ready_time > node_.now) return false;
   if (!settings_.is_multipoint || purpose <= OverheadPurpose::kFirstContact) return true;
   const double rate = kMultipointBudgetShare * 125 * settings_.rate_kbit;
@@ -124,7 +129,9 @@ bool OverheadBudget::is_turn_due(OverheadPurpose purpose) {
 
 bool OverheadBudget::is_congested() const {
   if (const OverheadBudget* first_hop = find_first_hop_ ? find_first_hop_() : nullptr) return first_hop->is_congested();
-  return !settings_.is_multipoint && get_peer_count() > 1 && (queue_delay_ > kCongestedQueueDelay || is_overloaded());
+  return !settings_.is_multipoint && get_peer_count() > 1 &&
+         (queue_delay_ > kCongestedQueueDelay ||
+          (airtime_.is_limited(node_.now) && airtime_.get_load().has_several_talkers(node_.now)) || is_overloaded());
 }
 
 bool OverheadBudget::try_acquire_turn(OverheadPurpose purpose) {

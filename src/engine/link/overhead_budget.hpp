@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "engine/node/node_context.hpp"
+#include "link/airtime_budget.hpp"
 
 namespace kestrel {
 
@@ -34,7 +35,7 @@ class OverheadBudget {
  public:
   // The references belong to the link. `run_peer` is called when a waiting peer has its turn.
   OverheadBudget(NodeContext& node, const LinkSettings& settings, const LinkStatus& statistics,
-                 const std::function<void(PeerId)>& run_peer);
+                 const AirtimeBudget& airtime, const std::function<void(PeerId)>& run_peer);
 
   void add_peer(PeerId peer) { waiting_purposes_.try_emplace(peer); }
   void remove_peer(PeerId peer) { waiting_purposes_.erase(peer); }
@@ -46,6 +47,7 @@ class OverheadBudget {
 
   // A peer on this link has `count` peers on its end, so the medium may have that many nodes.
   void add_remote_peer_count(std::size_t count) { remote_peer_count_ = std::max(remote_peer_count_, count); }
+  [[nodiscard]] std::size_t get_node_count() const { return 1 + std::max(get_peer_count(), remote_peer_count_); }
 
   // True while a link with several peers has a queue. Then the probes and relay searches of streams need turns too.
   [[nodiscard]] bool is_congested() const;
@@ -95,6 +97,7 @@ class OverheadBudget {
   NodeContext& node_;
   const LinkSettings& settings_;
   const LinkStatus& statistics_;
+  const AirtimeBudget& airtime_;
   const std::function<void(PeerId)>& run_peer_;
   std::function<OverheadBudget*()> find_first_hop_;
   Timer timer_;

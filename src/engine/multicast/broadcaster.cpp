@@ -24,6 +24,8 @@ constexpr int kMaxCopyCount = 6;
 constexpr Duration kMaxSpread = 250ms;
 // Copies that are closer than this are likely to share a fade.
 constexpr Duration kMinCopySpacing = 10ms;
+// Of the deadline, for the last copy of a packet that waited to share a frame.
+constexpr Duration kBatchMargin = 20ms;
 constexpr Duration kMaxProbeDeferral = 30ms;
 constexpr Duration kMaxLinkBacklog = 20ms;
 constexpr Duration kTalkHangover = 1s;
@@ -84,9 +86,13 @@ void Broadcaster::check_path_mtu(std::span<const PeerId> members) {
 }
 
 int Broadcaster::plan_copy_count() const {
-  const double loss = std::clamp(std::max(loss_.value_or(0), lost_per_received_ / (1 + lost_per_received_)),
-                                 is_directed_ ? kMinDirectedLoss : kMinBroadcastLoss, 0.9);
-  return std::min(static_cast<int>(std::ceil(std::log(kMissTarget) / std::log(loss))), kMaxCopyCount);
+  const double measured_loss = std::max(loss_.value_or(0), lost_per_received_ / (1 + lost_per_received_));
+  const double loss = std::clamp(measured_loss, is_directed_ ? kMinDirectedLoss : kMinBroadcastLoss, 0.9);
+  int count = std::min(static_cast<int>(std::ceil(std::log(kMissTarget) / std::log(loss))), kMaxCopyCount);
+  if (pacer_.is_link_busy()) count /= 2;
+  const AirtimeBudget& budget = link_.get_airtime_budget();
+  if (budget.is_limited(node_.now)) count = std::min(count, budget.count_transmissions(measured_loss, node_.now));
+  return std::max(2, count);
 }
 
 // The limit keeps one outage from dominating the average.
@@ -148,9 +154,11 @@ void Broadcaster::offer_packet(const GroupPacket& packet, const IpAddress& group
                                bool includes_all_members, TimePoint ingress_time) {
   if (!make_room(packet)) return count_drops(packet, DropReason::kPoliced);
   const auto find_path = [&](PeerId member) { return peers_[to_index(member)]->find_path(link_); };
+  Duration round_trip{};
   if (const PeerPath* path = find_path(members[node_.jitter.draw_integer() % members.size()])) {
     if (!loss_) loss_ = path->model.loss.get_loss();
     update_average(*loss_, path->model.loss.get_loss(), 1.0 / 32);
+    round_trip = path->model.get_feedback_delay();
   }
   prober_.set_members(members, packet.traffic_class);
   send_due_probe(packet.traffic_class);
@@ -160,29 +168,36 @@ void Broadcaster::offer_packet(const GroupPacket& packet, const IpAddress& group
   for (const PeerId member : members) frame_capacity = std::min(frame_capacity, get_frame_capacity(member));
   offered_bytes_.add_value(static_cast<double>(get_entry_size(packet)), node_.now);
   packet_time_ = node_.now;
-  if (packet.traffic_class == TrafficClass::kVoice) voice_time_ = node_.now;
+  if (packet.traffic_class == TrafficClass::kVoice) {
+    if (!is_sending_voice()) link_.get_airtime_budget().handle_stream_start(node_.jitter.draw_uniform(), node_.now);
+    voice_time_ = node_.now;
+  }
   std::vector<Endpoint> endpoints(is_directed_ ? members.size() : 1, *link_.get_settings().broadcast_endpoint);
   if (is_directed_) {
     std::ranges::transform(members, endpoints.begin(), [&](PeerId member) { return *find_path(member)->endpoint; });
   }
   // A repeated packet has spent part of its deadline on the first hop.
-  const Duration spread =
+  Duration spread =
       std::min(kMaxSpread, node_.get_class(packet.traffic_class).deadline * 7 / 10) / (packet.origin ? 3 : 1);
-  const int copy_count = pacer_.is_link_busy() ? std::max(2, plan_copy_count() / 2) : plan_copy_count();
+  // A member counts the whole round trip against the deadline.
+  const Duration window = node_.get_class(packet.traffic_class).deadline - round_trip - kBatchMargin;
+  const bool is_batched = is_directed_ || (link_.get_airtime_budget().is_limited(node_.now) && window > spread / 2);
+  if (is_batched && !is_directed_) spread = std::min(spread, window);
+  const int copy_count = plan_copy_count();
   for (Entry& entry : entries_) {
     entry.is_superseded |= packet.supersession_key != 0 && entry.packet.supersession_key == packet.supersession_key &&
                            entry.packet.stream_id == packet.stream_id;
   }
-  entries_.push_back(
-      {.packet = packet,
-       .bytes = {packet.bytes.begin(), packet.bytes.end()},
-       .group = group,
-       .endpoints = std::move(endpoints),
-       .includes_all_members = includes_all_members,
-       .frame_capacity = frame_capacity,
-       .ingress_time = ingress_time,
-       .repeat_interval = std::max(kMinCopySpacing, spread / (is_directed_ ? copy_count : copy_count - 1)),
-       .copy_count = copy_count});
+  entries_.push_back({.packet = packet,
+                      .bytes = {packet.bytes.begin(), packet.bytes.end()},
+                      .group = group,
+                      .endpoints = std::move(endpoints),
+                      .includes_all_members = includes_all_members,
+                      .frame_capacity = frame_capacity,
+                      .ingress_time = ingress_time,
+                      .repeat_interval = std::max(kMinCopySpacing, spread / (is_batched ? copy_count : copy_count - 1)),
+                      .is_batched = is_batched,
+                      .copy_count = copy_count});
   entries_.back().packet.bytes = entries_.back().bytes;
   std::size_t unsent_bytes = 0;
   for (const Entry& entry : entries_) unsent_bytes += entry.sent_count == 0 ? get_entry_size(entry.packet) : 0;
@@ -236,7 +251,7 @@ void Broadcaster::send_frame(std::span<Entry* const> entries) {
   }
   frame.counter = ++keys_.counter;
   frame.beacon_sequence = beacon_sequence_;
-  frame.is_limited = node_.now - limit_time_ < kLimitHangover;
+  frame.is_limited = node_.now - limit_time_ < kLimitHangover || link_.get_airtime_budget().has_shared_queue(node_.now);
   frame.is_directed = is_directed_;
   GroupKey& key = keys_.find_key(entries.empty() ? std::nullopt : std::optional(entries.front()->group));
   const Bytes bytes = seal_group_frame(frame, node_.now, key);
@@ -252,16 +267,22 @@ void Broadcaster::send_frame(std::span<Entry* const> entries) {
   if (node_.now - packet_time_ > kMaxProbeDeferral) send_due_probe(traffic_class);
 }
 
+TimePoint Broadcaster::get_budget_time(const Entry& entry) const {
+  const FrameKind kind = entry.sent_count == 0 ? FrameKind::kOriginal : FrameKind::kCopy;
+  return link_.get_airtime_budget().get_ready_time({kind, entry.packet.traffic_class}, node_.now);
+}
+
 // A directed frame takes a turn for each member, so a new packet waits for the next repeat of the others.
 TimePoint Broadcaster::get_due_time(const Entry& entry) const {
-  const bool is_batched = is_directed_ && entry.send_time == kDistantPast && frame_time_ <= entry.ingress_time;
-  return (is_batched ? frame_time_ : entry.send_time) + entry.repeat_interval;
+  const bool is_batched = entry.is_batched && entry.send_time == kDistantPast && frame_time_ <= entry.ingress_time;
+  return std::max((is_batched ? frame_time_ : entry.send_time) + entry.repeat_interval, get_budget_time(entry));
 }
 
 // Over the rate, frames become rarer and fuller. That costs repeats first, and packets last.
 std::vector<Broadcaster::Entry*> Broadcaster::select_entries() {
   std::vector<Entry*> entries;
   for (Entry& entry : entries_) {
+    if (entry.sent_count > 0 && get_budget_time(entry) > node_.now) continue;
     if (node_.now - entry.send_time >= kMinCopySpacing) entries.push_back(&entry);
   }
   // Voice would otherwise take every frame of a limited rate.

@@ -47,6 +47,7 @@ class Broadcaster {
     TimePoint ingress_time;
     TimePoint send_time = kDistantPast;
     Duration repeat_interval{};
+    bool is_batched = false;  // Its first transmission waits for the next repeat of the other entries.
     int copy_count = 0;
     int sent_count = 0;
     bool is_superseded = false;  // It is dropped if the rate has delayed a frame since it arrived.
@@ -55,6 +56,7 @@ class Broadcaster {
   [[nodiscard]] std::size_t get_frame_capacity(std::optional<PeerId> member = std::nullopt) const;
   void check_path_mtu(std::span<const PeerId> members);
   [[nodiscard]] int plan_copy_count() const;
+  [[nodiscard]] TimePoint get_budget_time(const Entry& entry) const;
   [[nodiscard]] Duration get_beacon_interval() const;
   [[nodiscard]] TimePoint get_due_time(const Entry& entry) const;
   // Returns false if the class of `packet` has no room for it.

@@ -73,6 +73,7 @@ constexpr double kNegligibleRate = 5000;
 constexpr double kNegligibleShare = 1.0 / 16;
 // Of that earlier rate, once the queue counts as other traffic's.
 constexpr double kRestoredShare = 0.25;
+constexpr Duration kMemberSampleLifetime = 400ms;
 constexpr Duration kMaxSampleGap = 2s;
 constexpr Duration kMaxPromptForeignDelay = 120ms;
 // Voice could meet its deadline at a shorter delay, so it waits for only this many senders to yield.
@@ -343,7 +344,13 @@ void GroupPacer::add_sample(Duration delay, TimePoint send_time) {
   const Duration interval = std::min(kMaxSampleInterval, node_.now - std::exchange(sample_time_, node_.now));
   update_average(mean_delay_, to_seconds(delay), kErrorWeight);
   // One sample may have met a burst.
-  const Duration lasting_delay = std::min(delay, std::exchange(latest_delay_, delay));
+  Duration lasting_delay = std::min(delay, std::exchange(latest_delay_, delay));
+  // Successive samples of one member may show only its own delay.
+  if (sampled_probe_.member != member_samples_[0].member) member_samples_[1] = member_samples_[0];
+  member_samples_[0] = {sampled_probe_.member, delay, node_.now};
+  if (!episode_ && node_.now - member_samples_[1].time < kMemberSampleLifetime) {
+    lasting_delay = std::min(lasting_delay, member_samples_[1].delay);
+  }
   if (accept_foreign_queue(delay, send_time)) return;
   if (episode_ && delay <= kDrainedDelay && send_time > episode_->start_time) {
     finish_episode();

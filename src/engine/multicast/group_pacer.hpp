@@ -57,6 +57,12 @@ class GroupPacer {
     TimePoint queue_time = kDistantPast;  // When a queue last lowered the rate.
     TimePoint busy_time = kDistantPast;   // When the mean delay was last near the target.
   };
+  struct MemberSample {
+    PeerId member{};
+    Duration delay{};
+    TimePoint time = kDistantPast;
+  };
+
   // The time from a decrease until a sample finds the queue drained.
   struct Episode {
     RateState previous_state;
@@ -129,8 +135,9 @@ class GroupPacer {
   Duration foreign_delay_{};
   TimePoint foreign_time_ = kDistantPast;  // When it was measured, or last needed.
   Duration latest_delay_{};
-  double mean_delay_ = 0;  // In seconds.
-  double mean_error_ = 0;  // Of the delay: 1 without a queue, and 0 at the target.
+  std::array<MemberSample, 2> member_samples_;  // The newest ones of the last two members.
+  double mean_delay_ = 0;                       // In seconds.
+  double mean_error_ = 0;                       // Of the delay: 1 without a queue, and 0 at the target.
   std::array<Duration, 2> inbound_delays_{};
   TimePoint inbound_time_ = kDistantPast;
   TimePoint sample_time_ = kDistantPast;

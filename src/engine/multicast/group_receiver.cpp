@@ -27,6 +27,11 @@ Duration measure_queue_delay(const Peer& source, const ReceivedFrame& frame, Tim
   return frame.receive_time - send_time - delay.get_reverse_base(frame.receive_time) - delay.get_jitter();
 }
 
+bool has_voice(const GroupFrame& frame) {
+  return std::ranges::any_of(
+      frame.entries, [](const GroupFrame::Entry& entry) { return entry.packet.traffic_class == TrafficClass::kVoice; });
+}
+
 }  // namespace
 
 GroupReceiver::Source::Source(GroupReceiver& receiver, Peer& source_peer)
@@ -112,7 +117,17 @@ void GroupReceiver::request_unicast(Source& source) {
   source.retry.uses_all_paths = node_.now - source.voice_time < kMaxMediumSilence;
 }
 
+// Unicast copies for every member would multiply the load of the link whose queue delays the broadcasts.
+bool GroupReceiver::is_behind_queue(const Source& source) const {
+  return std::ranges::any_of(source.peer.get_connection()->get_state().paths, [&](const auto& path) {
+    return path->link.get_id() == source.local_link && path->get_budget().has_shared_queue(node_.now);
+  });
+}
+
 void GroupReceiver::review_source(Source& source) {
+  if (source.link && source.silence_timeout <= node_.now && is_behind_queue(source)) {
+    source.silence_timeout = node_.now + kMaxSenderReaction;
+  }
   if (source.link && source.silence_timeout <= node_.now) return request_unicast(source);
   if (source.link) source.timer.schedule(source.silence_timeout);
   if (source.acknowledged_version == source.version) return;
@@ -322,6 +337,8 @@ void GroupReceiver::handle_broadcast_frame(const ReceivedFrame& received) {
     // The sender learns of a queue only after the gaps that it causes.
     if (queue_delay <= kCongestedQueueDelay) source.prompt_time = node_.now;
     frame->is_limited |= queue_delay > kCongestedQueueDelay && node_.now - source.prompt_time < kMaxSenderReaction;
+    source.local_link = received.link.get_id();
+    source.peer.get_connection()->handle_group_frame(received, frame->send_time, has_voice(*frame));
     if (!frame->is_directed) {
       track_link(source, *frame, received.link.get_id());
       record_broadcast(received.link, source.peer.get_connection()->get_state(), frame->send_time);
@@ -361,17 +378,17 @@ void GroupReceiver::track_link(Source& source, const GroupFrame& frame, LinkId l
   if (Broadcaster* broadcaster = members_.find_broadcaster(local_link); broadcaster != nullptr && step > 0) {
     broadcaster->add_loss_sample(step - 1);
   }
-  const bool has_voice = std::ranges::any_of(
-      frame.entries, [](const GroupFrame::Entry& entry) { return entry.packet.traffic_class == TrafficClass::kVoice; });
-  if (has_voice) source.voice_time = node_.now;
-  const int missed_limit = has_voice && !frame.is_limited ? kMissedSpeechBeaconLimit : kMissedBeaconLimit;
+  if (has_voice(frame)) source.voice_time = node_.now;
+  const int missed_limit = has_voice(frame) && !frame.is_limited ? kMissedSpeechBeaconLimit : kMissedBeaconLimit;
   source.silence_timeout = node_.now + missed_limit * frame.beacon_interval;
   source.timer.schedule(source.silence_timeout);
 }
 
 void GroupReceiver::handle_loss(PeerId origin) {
   const auto entry = sources_.find(origin);
-  if (entry == sources_.end() || !entry->second.link || entry->second.is_limited) return;
+  if (entry == sources_.end() || !entry->second.link || entry->second.is_limited || is_behind_queue(entry->second)) {
+    return;
+  }
   Source& source = entry->second;
   source.losses.add_value(1, node_.now);
   if (source.losses.get_sum(node_.now) < kMaxRecentLossCount) return;

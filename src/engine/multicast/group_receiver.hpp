@@ -60,6 +60,7 @@ class GroupReceiver {
 
     std::optional<LinkId> link;  // The peer's link whose broadcasts arrive.
     std::uint8_t beacon_sequence = 0;
+    LinkId local_link{};  // On which the last one did.
     bool is_limited = false;
     TimePoint voice_time = kDistantPast;   // Of the last broadcast frame with voice.
     TimePoint prompt_time = kDistantPast;  // Of the last group frame that met no queue.
@@ -83,6 +84,7 @@ class GroupReceiver {
   void change_subscription(Source& source);
   void request_unicast(Source& source);
   [[nodiscard]] Subscription make_subscription(const Source& source) const;
+  [[nodiscard]] bool is_behind_queue(const Source& source) const;
   void review_source(Source& source);
   void review_medium();
   void record_inbound_load(PeerId sender, LinkId link, std::size_t size, bool is_copy);

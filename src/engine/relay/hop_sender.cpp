@@ -10,6 +10,7 @@ constexpr int kUnpacedQueueId = -1;
 constexpr int kProbeQueueId = -2;
 constexpr std::size_t kMaxQueueBytes = std::size_t{1} << 20;
 constexpr Duration kMaxWait = 250ms;
+constexpr Duration kMaxBudgetDebt = 100ms;
 // A longer wait would make a route look slow, and so stretch the deadlines of its commands.
 constexpr Duration kMaxCommandWait = 25ms;
 // A frame cannot be preempted, so this node's own commands need more of a radio than they fill.
@@ -44,6 +45,13 @@ void HopSender::offer_message(const PeerPath& path, Bytes message, FrameUrgency 
   // The queue that a route's delay probe looks for may be on this hop, and hold this node's other frames too.
   if (urgency.is_probe && !path.link.is_serial()) path.hold_link(now);
   if (!is_probe && !path.link.is_serial() && path.model.estimate_queue_delay(now) > max_queue_delay) {
+    return state_.node.count_relay_drop(RelayDrop::kLinkQueue);
+  }
+  // A wait would count as the route's delay, so a frame beyond the budget is dropped. The budgets of the routes' ends
+  // remove a short queue.
+  const AirtimeBudget& budget = path.get_budget();
+  if (!is_probe && budget.has_long_queue(now) &&
+      budget.get_ready_time({FrameKind::kRelayed, urgency.traffic_class}, now) > now + kMaxBudgetDebt) {
     return state_.node.count_relay_drop(RelayDrop::kLinkQueue);
   }
   if (exceeds_radio_share(path)) return state_.node.count_relay_drop(RelayDrop::kRadioShare);

@@ -91,10 +91,13 @@ bool RouteSet::is_delayed_by_congestion(Link& link) const {
   if (peer_.get_connection() == nullptr) return false;
   if (link.policer.get_excess_loss() > 0) return true;
   return std::ranges::any_of(peer_.get_connection()->get_state().inbound_paths, [&](const auto& inbound) {
-    if (!inbound || inbound->reverse == nullptr || &inbound->reverse->link != &link ||
-        node_.now - inbound->receive_time >=
-            (needs_standby() ? std::min<Duration>(kMaxStreamSilence + 2 * inbound->excess_delay, kRoutineSearchDelay)
-                             : kRoutineSearchDelay)) {
+    if (!inbound || inbound->reverse == nullptr || &inbound->reverse->link != &link) return false;
+    if (link.get_airtime_budget().has_queue(node_.now) && node_.now - inbound->receive_time < kRoutineSearchDelay) {
+      return true;
+    }
+    if (node_.now - inbound->receive_time >=
+        (needs_standby() ? std::min<Duration>(kMaxStreamSilence + 2 * inbound->excess_delay, kRoutineSearchDelay)
+                         : kRoutineSearchDelay)) {
       return false;
     }
     const Path& model = inbound->reverse->model;

@@ -26,6 +26,9 @@ constexpr Duration kMaxAckGapDuration = 100ms;
 constexpr double kMinAckGapLoss = 0.05;
 constexpr Duration kMaxAckGapQueueDelay = 5ms;
 constexpr Duration kFreshAge = 10ms;
+constexpr Duration kMinStaleAge = 16ms;
+// A longer pause of a voice flow ends its stream.
+constexpr Duration kMaxStreamPause = 1s;
 constexpr Duration kMaxDoubtfulQueue = 70ms;
 // The bytes that a packet takes on a serial link, over its own.
 constexpr double kFramingFactor = 1.3;
@@ -51,6 +54,11 @@ void increment_count(std::uint8_t& count) { count += count < UINT8_MAX ? 1 : 0; 
 }  // namespace
 
 void BundleSender::offer_packet(const OfferedPacket& offered) {
+  if (get_class() == TrafficClass::kVoice && get_description().kind != FlowKind::kService &&
+      get_now() - expected_offer_time_ > kMaxStreamPause) {
+    const double phase = state_.node.jitter.draw_uniform();
+    for (const auto& path : state_.paths) path->get_budget().handle_stream_start(phase, get_now());
+  }
   expected_offer_time_ = get_now() + std::min<Duration>(get_now() - get_offer_time(), 1s);
   append_packet(offered);
 }
@@ -112,6 +120,11 @@ bool BundleSender::is_backlog(const Packet& packet, const RedundancyPlan::Entry&
   return entry.is_fast_radio && !packet.is_deferrable && get_now() - packet.ingress_time > plan_.max_spread;
 }
 
+// Packets that wait for the airtime budget until their last moment would all arrive too late.
+bool BundleSender::is_stale(const Packet& packet, const RedundancyPlan::Entry& entry) const {
+  return entry.is_economizing && get_now() - packet.ingress_time > std::max(kMinStaleAge, entry.window * 4 / 5);
+}
+
 bool BundleSender::needs_repeat(const Packet& packet, const RedundancyPlan::Entry& entry) const {
   return (entry.price == 0us || packet.send_counts[entry.option.path->id] < entry.send_count) &&
          get_now() <= packet.timeout && !is_backlog(packet, entry) && is_worthwhile(packet, entry.option);
@@ -163,7 +176,7 @@ bool BundleSender::send_on_path(const RedundancyPlan::Entry& entry) {
     const Duration airtime =
         from_seconds(kFramingFactor * static_cast<double>(packet.symbol.size()) / path.link.get_rate());
     const std::size_t backlog_size = (packets_.get_end() - progress.next_new) * packet.symbol.size();
-    if (packet.send_counts[path.id] == 0 &&
+    if (packet.send_counts[path.id] == 0 && !is_stale(packet, entry) &&
         (path.link.get_traits().has_fixed_rate || !is_overdue(packet, backlog_size)) &&
         is_timely(packet, entry.option.base_delay + (has_successor ? airtime : 0us)) && !is_backlog(packet, entry)) {
       break;
@@ -181,7 +194,9 @@ bool BundleSender::send_on_path(const RedundancyPlan::Entry& entry) {
       return false;
     }
     const TimePoint due_time = std::max({progress.send_time, release_time, get_now() - lead_time});
-    if (!path.link.get_traits().repeats_with_parity && get_now() - progress.bundle_time >= kMinBundleSpacing) {
+    // The copies of commands are small, and cost little in a frame that leaves anyway.
+    if (!path.link.get_traits().repeats_with_parity && get_now() - progress.bundle_time >= kMinBundleSpacing &&
+        (get_class() == TrafficClass::kCommand || get_copy_time(path) <= get_now())) {
       send_bundle(entry, get_scan_start(), progress.next_new);
     }
     send_packet(entry, progress.next_new++);
@@ -203,6 +218,7 @@ bool BundleSender::send_on_path(const RedundancyPlan::Entry& entry) {
       expected_offer_time_ < repeat_time + *entry.repeat_interval / 2) {
     repeat_time = expected_offer_time_ + kMinBundleSpacing;
   }
+  repeat_time = std::max(repeat_time, get_copy_time(path));
   if (lead_time > 0us && repeat_time + entry.option.base_delay > get_deadline(packets_.back())) return false;
   const TimePoint next_pass_time = lead_time > 0us ? state_.node.next_pass_time : get_now();
   if (repeat_time > next_pass_time) {
@@ -261,7 +277,8 @@ std::uint64_t BundleSender::send_bundle(const RedundancyPlan::Entry& entry, std:
     const Packet& packet = packets_[sequence];
     const bool is_oldest = size == 0 && packet.send_counts[path.id] < entry.send_count;
     // Transmissions beyond the plan are cheap, because they need no frame of their own, and may outlast a fade.
-    const bool is_covered = packet.send_counts[path.id] > entry.send_count && !path.model.loss.has_fades();
+    const bool is_covered = packet.send_counts[path.id] >= entry.send_count + (entry.is_economizing ? 0 : 1) &&
+                            !path.model.loss.has_fades();
     if (is_covered || !is_worthwhile(packet, entry.option) || (get_now() > packet.timeout && !is_oldest)) {
       continue;
     }
@@ -357,11 +374,13 @@ bool BundleSender::send_on_failed_path(PeerPath& path) {
 // The first frame on a path that returns brings the unacknowledged packets, oldest first.
 void BundleSender::probe_failed_path(PeerPath& path) {
   PathProgress& progress = progress_[path.id];
+  const bool is_command = get_class() == TrafficClass::kCommand;
+  // A growing queue also fails a path, and then still delivers what was sent.
+  const bool is_sent_once = is_congested_route(path) || (is_command ? path.get_budget().has_queue(get_now())
+                                                                    : path.get_budget().is_economizing(get_now()));
   const bool is_recent = !path.link.get_traits().has_paced_acks() && path.get_state(get_now()) == PathState::kSuspect &&
-                         (plan_.entries.empty() || get_paths().is_extended) && !is_congested_route(path);
+                         (plan_.entries.empty() || get_paths().is_extended) && !is_sent_once;
   const Duration interval = is_recent ? kFailedPathInterval / 6 : kFailedPathInterval;
-  // A growing queue also fails a route, and then still delivers what was sent.
-  const bool is_sent_once = is_congested_route(path);
   const auto is_waiting = [&](std::uint64_t sequence) {
     return is_timely(packets_[sequence], 10ms) && (!is_sent_once || sequence >= progress.next_new);
   };
@@ -369,6 +388,7 @@ void BundleSender::probe_failed_path(PeerPath& path) {
   const auto get_probe_time = [&] {
     // A backlog would keep the receiver from confirming a longer delay, which looks like a failure at first.
     return std::max({path.model.get_queue_end_time(), path.get_hold_end(get_now()),
+                     is_command && is_sent_once ? kDistantPast : get_copy_time(path),
                      progress.send_time +
                          std::max(interval, from_seconds(static_cast<double>(progress.probe_size) / kMaxProbeRate))});
   };

@@ -46,7 +46,11 @@ class BundleSender final : public FlowSender {
   [[nodiscard]] bool is_worthwhile(const Packet& packet, const PathOption& option) const;
   [[nodiscard]] bool needs_repeat(const Packet& packet, const RedundancyPlan::Entry& entry) const;
   [[nodiscard]] bool is_backlog(const Packet& packet, const RedundancyPlan::Entry& entry) const;
+  [[nodiscard]] bool is_stale(const Packet& packet, const RedundancyPlan::Entry& entry) const;
   [[nodiscard]] std::uint64_t get_scan_start() const;
+  [[nodiscard]] TimePoint get_copy_time(const PeerPath& path) const {
+    return path.get_budget().get_ready_time({FrameKind::kCopy, get_class()}, get_now());
+  }
 
   RedundancyPlan plan_;
   std::vector<RedundancyPlan::Entry> retained_entries_;  // Of the last plan that had a path. It may no longer exist.

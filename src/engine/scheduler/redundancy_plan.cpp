@@ -32,6 +32,8 @@ constexpr double kMaxCongestedLoss = 0.1;
 // The loss estimate of a path that has delivered its first 40 frames.
 constexpr double kMaxRemainingPrior = 0.03;
 constexpr Duration kMinRepeatInterval = 2ms;
+// Three packets of speech share a frame.
+constexpr Duration kMaxBatchDelay = 45ms;
 constexpr Duration kBurstyQueueDelay = 1ms;
 constexpr Duration kAssumedFadeDuration = 20ms;
 constexpr double kSerialFrameOverhead = 18;
@@ -179,6 +181,25 @@ void remove_precautionary_copies(RedundancyPlan& plan, TimePoint now) {
   }
 }
 
+// On a link that may be full, copies against a loss that has not occurred would displace first transmissions.
+void economize_airtime(Entry& entry, const ConnectionState& state, TrafficClass traffic_class) {
+  const TimePoint now = state.get_now();
+  const PeerPath& path = *entry.option.path;
+  if (entry.send_count == 0 || !path.get_budget().is_economizing(now)) return;
+  entry.is_economizing = true;
+  if (!path.model.loss.has_fades()) {
+    entry.send_count =
+        std::min(entry.send_count, path.get_budget().count_transmissions(path.model.loss.get_observed_loss(), now));
+    entry.price = std::max(entry.price, kMinCostlyPrice);
+  }
+  // Frequent frames show sooner that a path with commands has failed.
+  if (state.has_recent_command() && !path.get_budget().is_limited(now)) return;
+  // Packets share a frame, and each copy needs a later frame within the window. A slow path has no time to spare.
+  if (traffic_class == TrafficClass::kVoice && path.get_one_way_delay() < kSlowPathDelay) {
+    entry.hold_time = std::max(entry.hold_time, std::min(kMaxBatchDelay, entry.window / (entry.send_count + 1)));
+  }
+}
+
 Duration get_repeat_interval(const Entry& entry, bool is_command, TimePoint now) {
   const Path& model = entry.option.path->model;
   // Another node's burst can lengthen the queue before that is measured, so repeats on a contended path come early.
@@ -222,6 +243,7 @@ RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& p
   }
   if (is_real_time(traffic_class)) remove_precautionary_copies(plan, state.get_now());
   for (Entry& entry : plan.entries) {
+    if (is_real_time(traffic_class) && !is_command) economize_airtime(entry, state, traffic_class);
     if (entry.send_count > 1) entry.repeat_interval = get_repeat_interval(entry, is_command, state.get_now());
   }
   return plan;

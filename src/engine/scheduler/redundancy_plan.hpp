@@ -20,6 +20,7 @@ struct RedundancyPlan {
     // A radio that is fast for the class. It takes only the packets that can still meet the short deadline: it is too
     // slow for the backlog that a slow path carries.
     bool is_fast_radio = false;
+    bool is_economizing = false;  // No frame carries copies beyond `send_count`.
 
     [[nodiscard]] double get_total_score() const { return window < 0us ? 0 : score * send_count; }
   };

@@ -262,7 +262,7 @@ void RetransmitSender::finish_attempt(Packet& packet, const PathOption& option) 
     return;
   }
   packet.attempt_count = std::min(packet.attempt_count + 1, UINT8_MAX);
-  Duration wait = path.model.get_feedback_delay() + kMaxAckDelays[to_index(get_tier(get_class()))] + 10ms;
+  Duration wait = path.model.get_feedback_delay() + get_max_ack_delay(state_, path, get_tier(get_class())) + 10ms;
   // On a radio with turns, a report waits for a frame with data, and the next one follows a cycle later.
   wait += path.link.get_traits().ack_interval + 4 * path.link.get_turn_wait();
   // On a congested shared link, early attempts of many flows would sustain the queue. On an untested long
@@ -270,6 +270,8 @@ void RetransmitSender::finish_attempt(Packet& packet, const PathOption& option) 
   const bool is_deferred =
       get_description().policy == Policy::kBest && get_class() != TrafficClass::kCommand &&
       (path.link.get_overhead_budget().is_congested() ||
+       (path.get_budget().is_limited(get_now()) &&
+        !path.get_budget().get_load().has_own_controller(get_class(), get_now())) ||
        (get_class() == TrafficClass::kPosition && path.model.exceeds_tested_rate(context_.offered_rate, get_now())));
   if (get_tier(get_class()) == Tier::kUrgent && !path.link.get_traits().has_paced_acks() &&
       !packet.get_payload().empty() && !is_deferred) {
