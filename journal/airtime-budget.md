@@ -1,10 +1,6 @@
 # One scheduler and one airtime budget for each link
 
-**The scheduler is in the daemon, and the budget is not yet.** The budget, its scenario and the family `thin-mesh` are the commit "Limit each link by one airtime budget",
-which the next commit removes. With it, seed 2 of `fleet-no-lte` decodes 41.4% of its frames against a floor of 41.5%. That loss is probably real, so the floor was kept. The budget has
-not run on real daemons or under the sanitizers.
-
-All figures are simulated. "Commands" is the share on time.
+Figures are simulated unless they say otherwise. "Commands" is the share on time.
 
 ## The problem
 
@@ -101,6 +97,22 @@ The peer count's few bytes resample every scenario with a hub. With the count in
 although 20 and 16 seeds were no worse. They pass with the count once a second, which is chance and no gain: `allocator-faults` fails 6 of 32 seeds without the budget and 7 with it.
 Its bulk averages 2,080 and 1,923 kbit/s there, and three seeds fall from over 2,600 to about 500 or less, for a reason that is not known.
 
+With real daemons, one run of the scenario without its group flows delivered all 4,800 commands within 43 ms and 99.94% of the voice, and nothing late. The emulator lagged by up to 18 ms.
+
+## A loss of video that was chance
+
+The budget was first set aside, because seed 2 of `fleet-no-lte` decoded 41.4% of its frames against a floor of 41.5%, and seeds 1 to 8 fell from 44.1% to 43.1% (±0.9).
+Those seeds were compared because one of them had failed, which biases the result.
+
+| Check | Result |
+| --- | --- |
+| 16 fresh seeds | 43.4% without the budget, and 43.2% with it. The difference is −0.2 ±0.8. |
+| The worst of them without the budget | 39.5%, well below the floor |
+| Seeds 1 to 8 with the budget's wire format, but no limit and no economy | 43.8% |
+| A trace of the frames sent under a limit or the economy | On the mesh, they are in the first second of the traffic and at its end. The others are pings on the dead LTE link. |
+
+The low tail is that of the video's allocation, so the floor was kept and the allocation improved. The guess that the peer count's bytes cost video was wrong.
+
 ## Wrong guesses
 
 | Guess | What happened |
@@ -120,6 +132,5 @@ Its bulk averages 2,080 and 1,923 kbit/s there, and three seeds fall from over 2
 
 - The steady state of heavy overloads misses 99.9% of commands, and many talkers that start together cost a gap of up to 2 s.
 - Group voice passes `GroupPacer` and the budget in series, and recovers slowly. The budget should replace that pacer and the queue estimate of `OverheadBudget`, but sets no limit beside video yet, where they are still needed.
-- Decodable video in `fleet-no-lte` falls from 44.1% to 43.1% over 8 seeds. The mesh overflows more often in the two seeds that were compared. The cause is not known.
 - Nothing limits first transmissions of commands, so commands that alone exceed a link are still mostly lost.
 - The budget makes late packets rarer, but does not change the evidence on which a deadline is extended.
