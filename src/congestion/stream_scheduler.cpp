@@ -16,6 +16,8 @@ constexpr double kServiceTimeConstant = 60;
 constexpr Duration kDecisionLead = 200ms;
 // A preempted stream is told to stop this long before its successor's keyframe.
 constexpr Duration kStopLead = 60ms;
+// After this wait a stream needs less of a lead to preempt another, and after twice this wait none.
+constexpr Duration kTolerableWait = 1200ms;
 // Streams stay until they exceed the budget by this share. One that left at each dip would overlap with its successor.
 constexpr double kBudgetHysteresis = 0.05;
 
@@ -29,7 +31,10 @@ void StreamScheduler::handle_demand(PeerId peer, const DemandRecord& demand, Tim
   if (is_new && list_grants(peer).size() >= kMaxStreamsPerPeer) return;
   Stream& stream = streams_[{peer, demand.flow}];
   // A new flow identifier must not reset a sender's service.
-  if (is_new) stream.service_seconds = mean_service_seconds_;
+  if (is_new) {
+    stream.service_seconds = mean_service_seconds_;
+    stream.running_time = now;
+  }
   stream.demand = demand;
   stream.demand_time = now;
   stream.group_time = now + demand.time_to_group;
@@ -124,12 +129,15 @@ bool StreamScheduler::try_preempt(const Stream& successor, const Ranking& rankin
     return stream->service_seconds - successor.service_seconds -
            tuning.truncation_cost * std::clamp(to_seconds(remainder), 0.0, 1.0);
   };
+  // Long turns truncate fewer groups, and short ones end a long freeze sooner.
+  const double wait_share = to_seconds(now - successor.running_time) / to_seconds(kTolerableWait);
+  const double turn_seconds = tuning.turn_seconds * std::clamp(2 - wait_share, 0.0, 1.0);
   Ranking candidates;
   double load = 0;
   for (Stream* stream : ranking) {
     if (!stream->is_selected || stream->demand.rate == 0) continue;
     const int priority_gap = successor.demand.priority - stream->demand.priority;
-    if (priority_gap > 0 || (priority_gap == 0 && get_excess_service(stream) > tuning.turn_seconds)) {
+    if (priority_gap > 0 || (priority_gap == 0 && get_excess_service(stream) > turn_seconds)) {
       candidates.push_back(stream);
     } else {
       load += stream->demand.rate;
@@ -153,6 +161,7 @@ void StreamScheduler::issue_grants(const Ranking& ranking, double budget, TimePo
   for (Stream* stream : ranking) {
     const DemandRecord& demand = stream->demand;
     stream->grant.is_admitted = stream->is_selected;
+    if (stream->is_selected && demand.is_running) stream->running_time = now;
     stream->grant.must_stop = now >= stream->stop_time;
     if (stream->is_selected) totals_.load += demand.rate;
     if (!stream->is_selected && demand.is_running && stream->stop_time == kNever) leaving.push_back(stream);

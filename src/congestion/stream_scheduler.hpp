@@ -37,6 +37,7 @@ class StreamScheduler {
     GrantRecord grant;
     TimePoint demand_time;
     TimePoint group_time;          // When its next group starts.
+    TimePoint running_time;        // When it last ran with a grant.
     TimePoint stop_time = kNever;  // When a stream that preempted it needs its rate.
     double service_seconds = 0;    // What it recently used or was granted, in seconds of a mean stream of its weight.
     bool is_selected = false;
