@@ -10,7 +10,7 @@ from audit.check_stream import StreamChecker, find_capacity_intervals
 from audit.findings import Findings
 from audit.intervals import unite_sets
 from audit.plan import POST_ROLE, Plan, Stream
-from audit.record import SECOND, Event, read_events, read_faults
+from audit.record import SECOND, Event, Fault, read_events, read_faults
 
 
 class RoleChecker(StreamChecker):
@@ -18,6 +18,14 @@ class RoleChecker(StreamChecker):
 
     def check_gap_report(self, previous: Event, delivery: Event) -> None:
         """Another post may have the messages between the two."""
+
+    def check_reader(self, post: str, faults: list[Fault]) -> None:
+        """The loss of another post's disk excuses no repeat at this one."""
+        all_losses = self.disk_losses
+        own_losses = [dataclasses.replace(fault, node=POST_ROLE) for fault in faults if fault.is_disk_loss]
+        self.disk_losses = [loss for loss in all_losses if loss.node != POST_ROLE] + own_losses
+        self.check_deliveries([event for event in self.received if event["node"] == post])
+        self.disk_losses = all_losses
 
     def check_copies(self) -> None:
         """One post may hold the unmarked original while another gets a marked copy, so either can be read first."""
@@ -41,7 +49,7 @@ def check_role_stream(plan: Plan, directory: Path, stream: Stream) -> Findings:
     checker = RoleChecker(stream, lifetime, sent, received, pair)
     checker.check_responses()
     for post in posts:
-        checker.check_deliveries([event for event in checker.received if event["node"] == post])
+        checker.check_reader(post, read_faults(directory, post))
     checker.check_confirmations()
     checker.check_copies()
     # A sender stays for 30 s with a post that answers and stores nothing, and with one that has only a slow link.

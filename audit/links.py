@@ -14,6 +14,7 @@ from audit.plan import POST, is_post
 from audit.record import Event
 
 RATE_FALL_RATIO = 0.8
+WIRE = {"rate_kbit": math.inf, "delay_ms": 0}  # Between two posts.
 
 
 class LinkState(NamedTuple):
@@ -73,7 +74,7 @@ def replay_events(medium: dict[str, Any], events: list[Event], sender: str, rece
 
     def build_state(start: int, end: int) -> LinkState:
         if medium["type"] == "access":
-            hops = [side for (node, _), side in sides.items() if not is_post(node)]
+            hops = [side for (node, _), side in sides.items() if not is_post(node)] or [WIRE]
         else:
             hops = [min(sides.values(), key=lambda side: float(side.get("rate_scale", 1)))]
         return LinkState(start, end, *compute_state(medium, hops, bool(cuts)))

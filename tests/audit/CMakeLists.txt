@@ -5,7 +5,7 @@ add_test(NAME audit.checker COMMAND /usr/bin/python3 -B -m unittest tests.audit.
 set_tests_properties(audit.checker PROPERTIES TIMEOUT 300)
 add_test(
   NAME audit.small_fleet
-  COMMAND /usr/bin/python3 -B -m audit.run --drones 2 --vehicles 4 --scouts 0 --guests 0 --outboxes 0
+  COMMAND /usr/bin/python3 -B -m audit.run --drones 2 --vehicles 4 --posts 1 --scouts 0 --guests 0 --outboxes 0
           --deadline-ms 1000 --duration 30 --fault-interval 0.5 --safety-only
           --bin-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
   WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

@@ -150,7 +150,7 @@ class RoleTest(OutboxRecordTest):
 
     def setUp(self):
         super().setUp()
-        self.plan.nodes[SECOND_POST] = Node("10.99.0.3")
+        self.plan.nodes[SECOND_POST] = Node("10.99.0.3", [RECEIVER])
         self.plan.streams[0].receiver = POST_ROLE
 
     def test_loss_of_post_excuses_no_message(self):
@@ -170,6 +170,7 @@ class RoleTest(OutboxRecordTest):
         self.deliveries[5] += build_repeat(5, 8, node=SECOND_POST) + build_repeat(4, 9, node=SECOND_POST)
         self.assert_violations("P3.reordered")
         self.deliveries[5][4:] = build_repeat(5, 9)
+        self.add_fault("wipe", SECOND_POST, 5.2, 5.3)
         self.assert_violations("P3.duplicate")
 
     def test_message_waits_for_stopped_post(self):
