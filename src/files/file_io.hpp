@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <cerrno>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -19,6 +20,11 @@ namespace kestrel {
 class FileError : public std::runtime_error {
  public:
   explicit FileError(const std::string& message, int number = 0) : std::runtime_error(message), error_number(number) {}
+
+  // Whether it says nothing about the file, so that the same call may succeed later.
+  [[nodiscard]] bool is_transient() const {
+    return error_number == EIO || error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM;
+  }
 
   int error_number;  // errno, or 0.
 };

@@ -133,7 +133,8 @@ void KeptFiles::erase_deleted_segments() {
   });
 }
 
-void KeptFiles::keep_files(const std::string& peer, std::span<const ReleasedFile> files, bool are_guarded) {
+std::map<std::string, FileError> KeptFiles::keep_files(const std::string& peer, std::span<const ReleasedFile> files,
+                                                       bool are_guarded) {
   update_clock_offset();
   Admission admission{peer, are_guarded};
   for (const ReleasedFile& source : files) {
@@ -148,9 +149,10 @@ void KeptFiles::keep_files(const std::string& peer, std::span<const ReleasedFile
         rest = rest.subspan(append_files(segment, rest, admission));
       }
     } catch (const FileError& error) {
-      log_keep_error(peer, error);
+      for (const Candidate& candidate : candidates) record_keep_error(candidate.source, error, admission);
     }
   }
+  return std::move(admission.transient_errors);
 }
 
 // Omits a file that has changed, or that the eviction of all others would not make fit.
@@ -184,7 +186,7 @@ void KeptFiles::admit_file(const ReleasedFile& source, Admission& admission) try
   }
   admission.candidates[{admission.keep_paths.at(path), source.position.run_id}].push_back({source, std::move(file)});
 } catch (const FileError& error) {
-  log_keep_error(admission.peer, error);
+  record_keep_error(source, error, admission);
 }
 
 KeptFiles::Segment& KeptFiles::select_segment(const std::string& keep_path, const std::string& peer,
@@ -232,7 +234,7 @@ std::size_t KeptFiles::append_files(Segment& segment, std::span<const Candidate>
       rename_private_entry(open_directory_beneath(context_.root, path), entry_name, open_segment.get_directory(),
                            std::to_string(index));
     } catch (const FileError& error) {
-      log_keep_error(peer, error);
+      record_keep_error(candidates[number].source, error, admission);
       continue;
     }
     struct stat status{};
@@ -447,9 +449,11 @@ void KeptFiles::record_error(Segment& segment, const FileError& error) {
   context_.log_event(fmt::format("a sent file stays in {:?}: {:?}", segment.path, error.what()));
 }
 
-void KeptFiles::log_keep_error(const std::string& peer, const FileError& error) {
-  if (error.error_number == ENOENT) return;
-  log_error(fmt::format("a file that {} has received is deleted without being kept: {:?}", peer, error.what()));
+void KeptFiles::record_keep_error(const ReleasedFile& file, const FileError& error, Admission& admission) {
+  if (error.is_transient()) admission.transient_errors.emplace(file.staged_name, error);
+  if (error.is_transient() || error.error_number == ENOENT) return;
+  log_error(
+      fmt::format("a file that {} has received is deleted without being kept: {:?}", admission.peer, error.what()));
 }
 
 // Logs each message once.

@@ -45,8 +45,10 @@ class KeptFiles {
   void update_owners();
   // Moves each file out of the outbox, unless it has changed or there is no space for it. One that the peer has lost
   // is moved whatever the space and the keep duration, because only its segment records that it is a possible repeat.
-  // With `are_guarded`, the files could not be deleted safely.
-  void keep_files(const std::string& peer, std::span<const ReleasedFile> files, bool are_guarded = false);
+  // With `are_guarded`, the files could not be deleted safely. Returns the transient errors by staged name. Those files
+  // must not be deleted.
+  std::map<std::string, FileError> keep_files(const std::string& peer, std::span<const ReleasedFile> files,
+                                              bool are_guarded = false);
   // Returns when to call it again.
   TimePoint run_step();
   // Returns to the outbox the files that a writer has changed and closed.
@@ -156,6 +158,7 @@ class KeptFiles {
     SyncBatch sync_batch;
     std::map<dev_t, KeepBudget> budgets;
     LinkCounts link_counts;
+    std::map<std::string, FileError> transient_errors;
     std::map<std::string, std::string> keep_paths;                                // By the files' directory.
     std::map<std::pair<std::string, FileId>, std::vector<Candidate>> candidates;  // By keep directory and run.
   };
@@ -197,7 +200,7 @@ class KeptFiles {
   [[nodiscard]] DiskUsage get_evictable_usage(dev_t device) const;
   void save_header(Segment& segment);
   void record_error(Segment& segment, const FileError& error);
-  void log_keep_error(const std::string& peer, const FileError& error);
+  void record_keep_error(const ReleasedFile& file, const FileError& error, Admission& admission);
   void log_error(std::string message);
 
   const OutboxContext& context_;

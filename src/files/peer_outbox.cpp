@@ -347,7 +347,8 @@ void PeerOutbox::remove_released_files() {
     files.push_back({removal.staged_name, removal.sent, ids.version_id, removal.position});
   }
   if (files.empty()) return;
-  kept_files_.keep_files(peer_, files);
+  const std::size_t file_count = files.size();
+  keep_files(files, false);
   repeat_sender_.request_step();
   // Only a file that was not kept still has its staged name.
   std::vector<ReleasedFile> guarded_files;
@@ -358,14 +359,21 @@ void PeerOutbox::remove_released_files() {
       guarded_files.push_back(file);
     }
   }
-  kept_files_.keep_files(peer_, guarded_files, true);
+  keep_files(guarded_files, true);
   for (ReleasedFile& file : guarded_files) {
     if (!try_finish_removal(file.staged_name, file.sent, false)) retain_file(file.staged_name, file.sent);
   }
-  for (std::size_t count = files.size(); count > 0; --count) {
+  for (std::size_t count = file_count; count > 0; --count) {
     end_removal(released_ids_.front());
     released_ids_.pop_front();
   }
+}
+
+// Takes each file with a transient error out of `files`. It keeps its staged name, and a later scan recovers it.
+void PeerOutbox::keep_files(std::vector<ReleasedFile>& files, bool are_guarded) {
+  const std::map<std::string, FileError> errors = kept_files_.keep_files(peer_, files, are_guarded);
+  for (const auto& [staged_name, error] : errors) skip_until_retry(staged_name, error);
+  std::erase_if(files, [&](const ReleasedFile& file) { return errors.contains(file.staged_name); });
 }
 
 // The peer has lost the file between its confirmation and its release.

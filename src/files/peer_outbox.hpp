@@ -70,6 +70,7 @@ class PeerOutbox {
   void release_staged_files();
   void handle_release(const FileIds& ids, const LedgerPosition& position);
   void remove_released_files();
+  void keep_files(std::vector<ReleasedFile>& files, bool are_guarded);
   void restore_lost_file(const ReleasedFile& file);
   void retain_file(std::string staged_name, SentFile sent);
   void unlink_retained_files();

@@ -21,6 +21,7 @@ TimePoint RepeatSender::run_step() {
   if (!sender_.is_idle() || !kept_files_.list_positions(peer_).empty()) {
     step_time_ = sender_.advance_transfers(now).value_or(now + kMaxQueryInterval);
   }
+  retry_unreadable_files(now);
   advance_offers(now);
   start_offers(now);
   query_positions(now);
@@ -32,7 +33,8 @@ void RepeatSender::extend_status(PeerOutboxStatus& status) const {
   if (lost_count_ == 0) return;
   status.file_count += lost_count_;
   if (status.wait_reason.empty()) status.wait_reason = sender_.get_progress().wait_reason;
-  status.problem_count += sender_.get_deferred_count();
+  status.problem_count += sender_.get_deferred_count() + unreadable_files_.size();
+  for (const FileOutcome& outcome : unreadable_files_) status.add_problem(outcome.file.path, outcome.error);
   sender_.visit_deferred_files(
       [&](const OutgoingFile& file, const std::string& reason) { return status.add_problem(file.name, reason); });
 }
@@ -74,6 +76,15 @@ void RepeatSender::handle_reading(const FileId& version_id, bool is_read) {
   if (is_read) kept_files_.record_reading(file);
 }
 
+void RepeatSender::retry_unreadable_files(TimePoint now) {
+  if (now >= read_retry_time_) {
+    read_retry_time_ = kNever;
+    step_time_ = now;
+    for (FileOutcome& outcome : std::exchange(unreadable_files_, {})) sender_.add_file(std::move(outcome.file));
+  }
+  step_time_ = std::min(step_time_, read_retry_time_);
+}
+
 void RepeatSender::start_offers(TimePoint now) {
   std::erase_if(retry_times_, [&](const auto& entry) { return now >= entry.second; });
   lost_count_ = 0;
@@ -92,6 +103,11 @@ void RepeatSender::start_offers(TimePoint now) {
 }
 
 void RepeatSender::handle_outcome(const FileOutcome& outcome) {
+  if (outcome.is_error_transient) {
+    unreadable_files_.push_back(outcome);
+    read_retry_time_ = std::min(read_retry_time_, context_.read_time() + KeptFiles::kRetryInterval);
+    return;
+  }
   Offer& offer = offers_.at(split_last_component(outcome.file.path).first);
   --offer.pending_count;
   if (outcome.is_delivered()) {

@@ -34,6 +34,7 @@ class RepeatSender {
   void query_positions(TimePoint now);
   void query_readings(TimePoint now);
   void handle_reading(const FileId& version_id, bool is_read);
+  void retry_unreadable_files(TimePoint now);
   void start_offers(TimePoint now);
   void advance_offers(TimePoint now);
   void handle_outcome(const FileOutcome& outcome);
@@ -54,6 +55,9 @@ class RepeatSender {
   std::map<std::string, Offer> offers_;                  // By segment.
   std::multimap<FileIds, std::string> releasing_paths_;  // Of segments.
   std::map<std::string, TimePoint> retry_times_;         // Of the segments whose offer has failed.
+  // The offers' files that could not be read. They stay in their segments, because the peer may already have them.
+  std::vector<FileOutcome> unreadable_files_;
+  TimePoint read_retry_time_ = kNever;
   std::uint64_t lost_count_ = 0;
   TimePoint step_time_ = kDistantPast;
 };

@@ -435,7 +435,9 @@ void FileSender::fail_transfer(TransferKey key, const FileError& error) {
   const bool is_changed = dynamic_cast<const FileChangedError*>(&error) != nullptr || error.error_number == ENOENT;
   const Transfer& transfer = transfers_.at(key);
   if (is_changed && transfer.next_offset > 0) discarded_ids_.push_back(transfer.ids.id);
-  finish_transfer(key, {.state = is_changed ? FileState::kChanged : FileState::kFailed, .error = error.what()});
+  finish_transfer(key, {.state = is_changed ? FileState::kChanged : FileState::kFailed,
+                        .error = error.what(),
+                        .is_error_transient = error.is_transient()});
 }
 
 }  // namespace kestrel

@@ -28,6 +28,7 @@ struct FileOutcome {
   FileContentState content;   // If delivered: the source's after the confirmation, which is the receiver's.
   std::string received_name;  // The text of a NameChange.
   std::string error;
+  bool is_error_transient = false;
   bool may_have_arrived = false;  // If it has failed.
 
   [[nodiscard]] bool is_delivered() const { return state <= FileState::kAlreadyDelivered; }

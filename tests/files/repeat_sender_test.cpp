@@ -5,6 +5,7 @@
 #include "disk_space_interceptor.hpp"
 #include "files/publication.hpp"
 #include "outbox_fixture.hpp"
+#include "read_interceptor.hpp"
 
 namespace kestrel {
 namespace {
@@ -16,6 +17,7 @@ using testing::HasSubstr;
 class RepeatSenderTest : public testing::Test, public OutboxFixture {
  protected:
   RepeatSenderTest() { step_duration = 500ms; }
+  ~RepeatSenderTest() override { should_fail_read = {}; }
 
   void SetUp() override {
     if (setxattr(directory.get_path().c_str(), "user.test", "", 0, 0) < 0) GTEST_SKIP() << "no extended attributes";
@@ -218,6 +220,28 @@ TEST_F(RepeatSenderTest, LostRequestMarksNothingAfterRestarts) {
     EXPECT_FALSE(is_marked("a")) << is_restarted;
     EXPECT_EQ(consume_files(), (FileContents{{"a", "first"}}));
   }
+}
+
+TEST_F(RepeatSenderTest, ReadErrorAfterTheArrivalOfAnOfferAddsNoCopy) {
+  send_file("a", "first");
+  wipe_receiver();
+  should_fail_read = [&](const std::string& path) { return path.ends_with("/0") && fs::exists(received / "a"); };
+  ASSERT_TRUE(run_until([&] { return outbox->get_status().problem_count == 1; }));
+  should_fail_read = {};
+  ASSERT_TRUE(run_until([&] { return refresh_status().file_count == 0; }));
+  EXPECT_EQ(read_tree(received), (FileContents{{"a", "first"}}));
+  EXPECT_THAT(read_kept_files(), ElementsAre("first"));
+}
+
+TEST_F(RepeatSenderTest, ReadErrorOfAStagedFileDoesNotCostItsCopy) {
+  write_test_file(source / "a", "first");
+  ASSERT_TRUE(run_until([&] { return !fs::exists(source / "a"); }));
+  restart_sender();
+  int failure_count = 0;
+  should_fail_read = [&](const std::string& path) { return path.starts_with(source.native()) && failure_count++ == 0; };
+  ASSERT_TRUE(drain_outbox(2 * PeerOutbox::kRetryInterval));
+  EXPECT_GT(failure_count, 0);
+  EXPECT_THAT(read_kept_files(), ElementsAre("first"));
 }
 
 TEST_F(RepeatSenderTest, OffersALinkOnlyWithTheContentsThatWereSent) {
