@@ -144,7 +144,8 @@ class MembershipTest(unittest.TestCase):
         self.wait_for_event(CREW, "was applied")
         for name in (PILOT, GUEST):
             self.wait_for_event(POST, f"{name} is revoked")
-            self.assertFalse(self.has_peer(POST, name) or self.has_peer(CREW, name) or self.answers_ping(name, POST))
+            wait_until(lambda name=name: not self.has_peer(POST, name), f"the post kept {name}")
+            self.assertFalse(self.has_peer(CREW, name) or self.answers_ping(name, POST))
         wait_until(
             lambda: self.fleet.get_status(POST)["membership"]["peers_without_newest_policy"] == [DRONE],
             "the post did not list the drone alone",

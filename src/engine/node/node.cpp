@@ -268,7 +268,7 @@ void Node::set_link_state(Link& link, bool is_up, std::size_t mtu) {
   // Peers with a learned path on the link notice at their next timer.
   for (const PeerId id : peers_by_link_[to_index(link.get_id())]) find_peer(id)->schedule_pass();
   for (const auto& peer : peers_) {
-    if (peer && (peer->has_inherited_paths() || peer->get_settings().is_certified)) peer->schedule_pass();
+    if (peer && (peer->has_inherited_paths() || peer->accepts_path_hint(link))) peer->schedule_pass();
   }
   if (discovery_) discovery_->handle_link_state(link);
 }
