@@ -30,7 +30,7 @@ the release went unnoticed.
 
 A timer alone fails in the main case: the post's disk dies, its replacement takes two hours, and the files have expired by then. A vehicle that boots the
 next morning would also delete them before its first contact. So a file is deleted only when the peer has answered after its expiry. The cost is that the files of an
-absent peer stay until space is short. This also makes a wrong wall clock harmless to the protection, since it can only move the time of that last question.
+absent peer stay until space is short. The time is [the daemon's running time](bugs/clock-step-deletes-kept-files.md).
 
 ## Where the files are
 

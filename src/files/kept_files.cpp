@@ -11,8 +11,8 @@
 namespace kestrel {
 namespace {
 
-// A larger step of the wall clock starts a new segment.
-constexpr Duration kMaxClockStep = 1s;
+// A restart prolongs a file's stay by at most this fraction.
+constexpr int kClockSavesPerKeepDuration = 60;
 // Bounds the memory. A link that is not counted is taken for a user's.
 constexpr std::size_t kMaxLinkCountEntries = 65536;
 constexpr std::size_t kMaxLoggedErrorCount = 1024;
@@ -35,14 +35,13 @@ void KeptFiles::load_directory(const std::string& path) try {
        ++entry) {
     if (!listed_paths.contains(entry->first)) entry->second.is_deleted = true;
   }
-  update_clock_offset();
   std::vector<Segment*> loaded_segments;
   for (const std::string& segment_path : paths) {
     if (!segments_.contains(segment_path)) load_segment(segment_path, loaded_segments);
   }
   // No writer was watched until now.
   for (Segment* segment : loaded_segments) {
-    segment->clock_offset = clock_offset_;
+    segment->clock_offset = get_clock_offset(segment->path);
     visit_files(*segment, {}, std::bind_front(&KeptFiles::check_file, this));
   }
   erase_deleted_segments();
@@ -77,13 +76,14 @@ void KeptFiles::load_segment(const std::string& path, std::vector<Segment*>& loa
   Segment& segment = add_segment(path, open_segment, manifest.header);
   segment.entry_count = manifest.files.size();
   segment.is_guarded = segment.has_earlier_references = open_segment.is_marked_referenced();
-  const TimePoint now = context_.read_time();
+  Duration latest_time = std::max(manifest.header.offer_time, manifest.header.save_time.value_or(Duration{}));
   for (std::size_t index = 0; const KeptFile& file : manifest.files) {
     if (const auto& status = statuses[index]) add_file(segment, index, file, *status);
-    clock_offset_ =
-        std::max(clock_offset_, std::max(file.keep_time, manifest.header.offer_time) - now.time_since_epoch());
+    latest_time = std::max(latest_time, file.keep_time);
     ++index;
   }
+  Duration& clock_offset = get_clock_offset(path);
+  clock_offset = std::max(clock_offset, latest_time - context_.read_time().time_since_epoch());
   loaded_segments.push_back(&segment);
 } catch (const FileError& error) {
   log_error(fmt::format("cannot read the sent files in {:?}: {:?}", path, error.what()));
@@ -93,8 +93,8 @@ KeptFiles::Segment& KeptFiles::add_segment(const std::string& path, const KeptSe
                                            SegmentHeader header) {
   const FileDescriptor& directory = open_segment.get_directory();
   const dev_t device = read_file_status(directory).st_dev;
-  Segment& segment =
-      segments_[path] = {.path = path, .header = std::move(header), .device = device, .clock_offset = clock_offset_};
+  Segment& segment = segments_[path] = {
+      .path = path, .header = std::move(header), .device = device, .clock_offset = get_clock_offset(path)};
   // Without the watch, a change is found only before the deletion.
   const std::string descriptor_path = fmt::format("/proc/self/fd/{}", directory.get_number());
   segment.watch = inotify_add_watch(inotify_.get_number(), descriptor_path.c_str(), IN_CLOSE_WRITE);
@@ -120,9 +120,30 @@ void KeptFiles::update_owners() {
   for (auto& [path, segment] : segments_) update_owner(segment);
 }
 
-void KeptFiles::update_clock_offset() {
-  const auto wall_time = std::chrono::duration_cast<Duration>(context_.read_wall_time().time_since_epoch());
-  clock_offset_ = std::max(clock_offset_, wall_time - context_.read_time().time_since_epoch());
+Duration& KeptFiles::get_clock_offset(const std::string& segment_path) {
+  const Duration initial_offset = -context_.read_time().time_since_epoch();
+  return clock_offsets_.try_emplace(split_last_component(segment_path).first, initial_offset).first->second;
+}
+
+// One segment of each keep directory holds its time. If that fails, the files only stay longer after a restart.
+void KeptFiles::save_clocks() {
+  const TimePoint now = context_.read_time();
+  const Duration duration = context_.keep_duration > Duration{} ? context_.keep_duration : kGuardDuration;
+  if (now - clock_save_time_ < duration / kClockSavesPerKeepDuration) return;
+  clock_save_time_ = now;
+  std::set<std::string> saved_paths;
+  for (auto& [path, segment] : segments_) {
+    if (!segment.header.save_time || segment.header.peer.empty() || segment.present_files.none() ||
+        !saved_paths.insert(split_last_component(path).first).second) {
+      continue;
+    }
+    segment.header.save_time = now.time_since_epoch() + segment.clock_offset;
+    try {
+      KeptSegment(context_.root, path).save_header(segment.header);
+    } catch (const FileError&) {
+      continue;
+    }
+  }
 }
 
 void KeptFiles::erase_deleted_segments() {
@@ -135,7 +156,6 @@ void KeptFiles::erase_deleted_segments() {
 
 std::map<std::string, FileError> KeptFiles::keep_files(const std::string& peer, std::span<const ReleasedFile> files,
                                                        bool are_guarded) {
-  update_clock_offset();
   Admission admission{peer, are_guarded};
   for (const ReleasedFile& source : files) {
     if (context_.keep_duration > Duration{} || source.is_lost() || are_guarded || context_.is_role(peer)) {
@@ -197,7 +217,7 @@ KeptFiles::Segment& KeptFiles::select_segment(const std::string& keep_path, cons
     if (segment.append_offset && !segment.is_deleted && segment.header.position.run_id == run_id &&
         segment.header.peer == peer && segment.header.peer_key == key &&
         split_last_component(path).first == keep_path && segment.entry_count < KeptSegment::kMaxFileCount &&
-        clock_offset_ - segment.clock_offset <= kMaxClockStep) {
+        segment.clock_offset == get_clock_offset(path)) {
       return segment;
     }
   }

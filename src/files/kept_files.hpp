@@ -106,7 +106,7 @@ class KeptFiles {
     SegmentHeader header;
     std::string owner;  // The present name of its peer, or empty.
     dev_t device = 0;
-    Duration clock_offset{};  // Of its wall times from the monotonic clock.
+    Duration clock_offset{};  // Of its times from the monotonic clock.
     FileSet present_files;
     FileSet postponed_files;  // Until retry_time, because they are in use or have failed.
     FileSet read_files;       // Of the role: those that have left the post's inbox.
@@ -170,7 +170,9 @@ class KeptFiles {
   void load_segment(const std::string& path, std::vector<Segment*>& loaded_segments);
   void update_owner(Segment& segment);
   [[nodiscard]] bool needs_read_check(const Segment& segment) const;
-  void update_clock_offset();
+  // Returns that of the segment's keep directory.
+  Duration& get_clock_offset(const std::string& segment_path);
+  void save_clocks();
   void erase_deleted_segments();
 
   void admit_file(const ReleasedFile& source, Admission& admission);
@@ -206,8 +208,9 @@ class KeptFiles {
   const OutboxContext& context_;
   std::map<std::string, Segment> segments_;  // By path from the outbox's root.
   LinkCounts link_counts_;                   // Of the kept files with another link.
-  // It never decreases, so that a clock that is set back or lost does not reorder the files.
-  Duration clock_offset_ = kDistantPast.time_since_epoch();
+  // By keep directory. Each clock continues from its latest saved time, so no wall clock can shorten a file's stay.
+  std::map<std::string, Duration> clock_offsets_;
+  TimePoint clock_save_time_ = context_.read_time();
   FileDescriptor inotify_;
   TimePoint step_time_ = kDistantPast;
   TimePoint link_check_time_ = kDistantPast;

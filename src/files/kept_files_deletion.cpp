@@ -29,6 +29,7 @@ TimePoint KeptFiles::run_step() {
   for (const dev_t device : devices) evict_files(device, 0);
   step_time_ = delete_expired_files(now) ? now + kStepInterval : now;
   erase_deleted_segments();
+  save_clocks();
   return segments_.empty() ? kNever : step_time_;
 }
 

@@ -9,7 +9,7 @@
 namespace kestrel {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::uint8_t kFormatVersion = 2;
 // FAT needs one directory slot for a name of this length.
 constexpr std::size_t kSegmentNameSize = 8;
 // An empty directory in a segment.
@@ -27,13 +27,14 @@ std::string join_path(const std::string& path, std::string_view name) {
   return path.empty() ? std::string(name) : fmt::format("{}/{}", path, name);
 }
 
-// The size depends only on the peer's name.
+// The size depends only on the peer's name and the format.
 Bytes encode_header(const SegmentHeader& header) {
-  Bytes bytes(1 + 2 * sizeof(std::uint64_t));
+  Bytes bytes(1 + (header.save_time ? 3 : 2) * sizeof(std::uint64_t));
   ByteWriter writer(bytes);
-  writer.write_byte(kFormatVersion);
+  writer.write_byte(header.save_time ? kFormatVersion : 1);
   writer.write_integer(header.offer_time.count(), sizeof(std::uint64_t));
   writer.write_integer(header.position.release_count, sizeof(std::uint64_t));
+  if (header.save_time) writer.write_integer(header.save_time->count(), sizeof(std::uint64_t));
   append_bytes(bytes, header.position.run_id);
   append_bytes(bytes, header.peer_key);
   append_text(bytes, header.peer);
@@ -41,9 +42,12 @@ Bytes encode_header(const SegmentHeader& header) {
 }
 
 std::optional<SegmentHeader> read_header(ByteReader& reader) {
-  if (reader.read_byte() != kFormatVersion) return std::nullopt;
+  const std::uint8_t version = reader.read_byte();
+  if (version != 1 && version != kFormatVersion) return std::nullopt;
   SegmentHeader header{.offer_time = Duration(std::min(reader.read_integer(sizeof(std::uint64_t)), kMaxTime))};
   header.position.release_count = reader.read_integer(sizeof(std::uint64_t));
+  header.save_time.reset();
+  if (version > 1) header.save_time = Duration(std::min(reader.read_integer(sizeof(std::uint64_t)), kMaxTime));
   read_array(reader, header.position.run_id);
   read_array(reader, header.peer_key);
   header.peer = read_text(reader, kMaxNameComponentBytes);

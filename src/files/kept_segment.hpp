@@ -10,12 +10,13 @@ namespace kestrel {
 
 inline constexpr const char* kKeepDirectoryName = ".kestrel-kept";
 
-// The times are since the epoch of the wall clock.
+// The times are on the clock of the keep directory, which runs only while the daemon does.
 struct SegmentHeader {
   LedgerPosition position;  // A ledger that has reached it has every file. Its count is 0 if the peer has lost them.
   Duration offer_time{};    // Of the last time that the peer has confirmed them again.
   Key peer_key{};
-  std::string peer;  // Empty if the header is missing or damaged.
+  std::string peer;                                // Empty if the header is missing or damaged.
+  std::optional<Duration> save_time = Duration{};  // Of the header. Format 1 has none.
 };
 
 struct KeptFile {

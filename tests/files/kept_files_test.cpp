@@ -96,15 +96,15 @@ TEST_F(KeptFilesTest, DeletesTheFilesBelowTheDirectoryOfARemovedPeerAfterARestar
   EXPECT_TRUE(fs::is_empty(source / "card"));
 }
 
-TEST_F(KeptFilesTest, AgeLastsThroughARestartAndNoClockThatIsSetBackExtendsIt) {
+TEST_F(KeptFilesTest, AgeLastsThroughARestartWhateverTheWallClockDoes) {
   context.keep_duration = 200s;
-  for (const Duration clock_step : {Duration{}, Duration(-1000h)}) {
+  for (const Duration clock_step : {Duration{}, Duration(-1000h), Duration(2000h)}) {
     send_file("a", "first");
     run_for(150s);
     initial_wall_time += clock_step;
     restart_sender();
     EXPECT_FALSE(wait_for_deletion(45s));
-    EXPECT_TRUE(wait_for_deletion(clock_step == Duration{} ? 70s : 220s));
+    EXPECT_TRUE(wait_for_deletion(70s));
   }
 }
 
@@ -114,6 +114,20 @@ TEST_F(KeptFilesTest, ClockThatIsSetForwardExpiresNoFile) {
   send_file("b", "second");
   run_for(2 * RepeatSender::kMaxQueryInterval);
   EXPECT_THAT(read_kept_files(), ElementsAre("first", "second"));
+}
+
+TEST_F(KeptFilesTest, OffersAndDeletesTheFilesOfAManifestOfFormat1) {
+  context.keep_duration = 30s;
+  send_file("a", "first");
+  const fs::path path = find_kept_path("0").replace_filename(KeptSegment::kManifestName);
+  write_test_file(path, "\1" + read_test_file(path).erase(17, 8).substr(1));
+  restart_sender();
+  wipe_receiver();
+  ASSERT_TRUE(run_until([&] { return fs::exists(received / "a"); }));
+  run_for(5s);
+  restart_sender();
+  EXPECT_TRUE(wait_for_deletion(2min));
+  EXPECT_EQ(consume_files(), (FileContents{{"a", "first"}}));
 }
 
 // No watch and no timestamp shows this change.
