@@ -42,6 +42,14 @@ It costs three messages of 13 to 22 bytes for each connection, and nothing after
 A node fetches from one peer, and from up to two more after 400 ms each, so the stolen vehicle cannot hold a revocation back by offering it and then stalling.
 A peer gets one fetch in 2 s. Otherwise each new offer would cost a signature check, and would restart those 400 ms. A reading of the code showed the second effect, and three attempts to provoke it in a test failed.
 
+| Case, with one revocation | Until the last node has it |
+| --- | --- |
+| Five mesh hops at 30% loss, in virtual time, 100 seeds | Median 0.7 s, worst 1.4 s |
+| A satellite link at 30% loss, in virtual time, 200 seeds | Median 1.4 s, worst 3.0 s |
+| Real daemons, over a 64 kbit/s radio at 30% loss that carries 50 Hz commands, three runs | The stolen pilot's last command passes after 1.1 to 1.4 s, and every command of the post is on time |
+
+[admission.md](admission.md) has the figures for a whole fleet.
+
 ### A wrong guess: the position class crosses a radio
 
 It does on an idle one. The repeats of a 50 Hz control stream fill a 64 kbit/s radio, and 2 of 20 position packets arrived beside it. That is the drone that most needs a revocation.
@@ -82,4 +90,5 @@ A guest confirms nothing, since another agency can make any number of them.
 `Classifier::is_command` judges one datagram by its content, which a hostile sender controls: it can split a MAVLink frame over two datagrams, or set the DSCP of an earlier rule. So the guard refuses by port. An autopilot behind
 a router often listens on an ephemeral port, which the guard learns from its telemetry. Refusing the first fragment is enough, because the rest never form a datagram.
 
-Groups are the exception. Other drones' telemetry shares the port there, so the content decides, and a split frame passes.
+Groups were at first an exception in which the content decided, because other drones' telemetry shares the port there. But Linux gives an autopilot's wildcard socket the datagrams of every group that the host has
+joined, so a guest could have sent half a command at a time to the TAK group. The port now decides there too, and drones lose each other's multicast telemetry.

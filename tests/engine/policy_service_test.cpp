@@ -217,6 +217,28 @@ TEST_F(MembershipTest, OnlyPostsAndPilotsReachADronesCommandFlows) {
   EXPECT_FALSE(get_host(0).get_peer_status(3).command_refusal);
 }
 
+TEST_F(MembershipTest, GroupIsNoWayAroundTheRoles) {
+  create_network({Role::kDrone, Role::kPost, Role::kGuest});
+  network->enable_multicast(0);
+  get_host(1).settings.groups.clear();
+  network->start_engines();
+  UdpTemplate header = TestFlow{2, 0}.make_template();
+  header.key.destination = get_group_address();
+  const auto count_deliveries = [&](std::uint16_t port) {
+    header.key.destination_port = port;
+    int count = 0;
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      count += deliver_packet(2, header, network->make_payload(10)) ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_GT(count_deliveries(get_class_port(TrafficClass::kPosition)), 0);
+  EXPECT_EQ(count_deliveries(14550), 0);  // Each datagram could be a part of a command.
+  EXPECT_GT(get_host(0).get_drop_count(TrafficClass::kDefault, DropReason::kUnauthorized) +
+                get_host(0).get_drop_count(TrafficClass::kPosition, DropReason::kUnauthorized),
+            0);
+}
+
 TEST_F(MembershipTest, AutopilotsTelemetryProtectsItsLocalPort) {
   create_network({Role::kDrone, Role::kPost, Role::kCrew});
   network->start_engines();

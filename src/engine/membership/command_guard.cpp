@@ -25,9 +25,7 @@ void CommandGuard::share_autopilot_port(std::uint16_t port) {
   }});
 }
 
-// Telemetry shares a group's port with commands, so only there does the content decide.
 bool CommandGuard::reaches_command_flow(const PacketInfo& info) const {
-  if (info.key.destination.is_multicast()) return node_.classifier.is_command(info);
   if (node_.classifier.may_reach_command_flow(info)) return true;
   const auto entry = autopilot_port_times_.find(info.key.destination_port);
   return info.key.protocol == kProtocolUdp && entry != autopilot_port_times_.end() &&
@@ -46,13 +44,14 @@ std::optional<CommandRefusal> CommandGuard::judge_source(const PeerSettings& sou
                                                             : std::nullopt;
 }
 
-bool CommandGuard::admit_command(const Peer* peer) {
+bool CommandGuard::admit_command(const Peer* peer, const PacketInfo& info) {
   if (peer == nullptr) return false;
   const std::optional<CommandRefusal> reason = judge_source(peer->get_settings());
-  if (reason) {
-    refusals_[peer->get_id()] = {*reason, node_.now};
-  } else {
+  if (!reason) {
     refusals_.erase(peer->get_id());
+  } else if (!info.key.destination.is_multicast() || node_.classifier.is_command(info)) {
+    // The telemetry of other vehicles shares a group's port with commands, and is no cause for an alert.
+    refusals_[peer->get_id()] = {*reason, node_.now};
   }
   return !reason;
 }

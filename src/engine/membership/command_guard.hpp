@@ -17,7 +17,7 @@ class CommandGuard {
   }
   // `peer` is null if another shard owns it.
   [[nodiscard]] bool admit_packet(const Peer* peer, const PacketInfo& info) {
-    return !is_restricted_ || !reaches_command_flow(info) || admit_command(peer);
+    return !is_restricted_ || !reaches_command_flow(info) || admit_command(peer, info);
   }
   // Returns why the peer's commands were refused in the last few seconds.
   [[nodiscard]] std::optional<CommandRefusal> find_refusal(PeerId peer) const;
@@ -31,7 +31,7 @@ class CommandGuard {
   void share_autopilot_port(std::uint16_t port);
   [[nodiscard]] bool reaches_command_flow(const PacketInfo& info) const;
   [[nodiscard]] std::optional<CommandRefusal> judge_source(const PeerSettings& source) const;
-  bool admit_command(const Peer* peer);
+  bool admit_command(const Peer* peer, const PacketInfo& info);
 
   NodeContext& node_;
   const PolicyService& policies_;
