@@ -89,7 +89,7 @@ void SimulatedHost::publish_peers() {
   std::vector<BulkPeer> peers;
   saved_peers_ = {};
   for (const PeerEntry& peer : engine_->list_peer_entries()) {
-    peers.push_back({peer.id, peer.name});
+    peers.push_back({.id = peer.id, .name = peer.name, .is_post = peer.role == Role::kPost});
     if (peer.certificate) saved_peers_.additions.push_back(peer.certificate);
   }
   const NodeSpec& spec = topology_.scenario.nodes[node_];
