@@ -17,6 +17,8 @@ constexpr Duration kMinPlateauDuration = 150ms;
 constexpr Duration kMinContendedPlateauDuration = 600ms;
 constexpr int kPlateauDurationPerJitter = 6;
 constexpr std::uint64_t kMinPlateauClearCount = 3;
+// On a path that its sender has just overloaded, a higher plateau may be a queue whose load matches the link's rate.
+constexpr Duration kMaxLowPlateau = 60ms;
 constexpr Duration kFloorInterval = 500ms;
 // The reference measures a smaller variation as jitter.
 constexpr Duration kMinBurstDelay = 80ms;
@@ -31,6 +33,8 @@ constexpr Duration kMinStallDuration = 200ms;
 constexpr std::size_t kPeakSizeFrameCount = 16;
 // Several cycles of another program's TCP, which empties its queue now and then and builds it again.
 constexpr Duration kForeignQueueMemory = 10s;
+// Other traffic's bursts recur this soon. Signs that are further apart may be unrelated stalls of the link.
+constexpr Duration kMaxSignInterval = 3s;
 
 }  // namespace
 
@@ -48,6 +52,7 @@ void VerifiedDelay::add_frame(const Frame& frame, const ReferenceDelay& referenc
   track_rise(frame, reference, now);
   track_plateau(frame, reference.get_verified_jitter(), now);
   track_stalls(frame, now);
+  review_probe_result(now);
   track_probe(frame, reference.get_jitter(), now);
   previous_frame_ = frame;
   previous_time_ = now;
@@ -55,7 +60,7 @@ void VerifiedDelay::add_frame(const Frame& frame, const ReferenceDelay& referenc
 
 Duration VerifiedDelay::get_value(const ReferenceDelay& reference, TimePoint now) const {
   Duration base = base_.get_value(now);
-  if (now - probe_time_ < kForeignQueueMemory) base = std::max(base, probed_delay_);
+  if (now < probed_delay_end_) base = std::max(base, probed_delay_);
   const Duration value = base + reference.get_verified_jitter();
   // The reference counts a queue that varies quickly as jitter.
   return has_foreign_queue(now) ? std::max({value, reference.get_value(now), get_recurring_peak(now).value_or(value)})
@@ -119,7 +124,8 @@ void VerifiedDelay::track_plateau(const Frame& frame, Duration jitter, TimePoint
   ++plateau_counts_.frame_count;
   // Heavy load can keep a buffer full, which is level too.
   if (frame.is_backlogged || frame.size > kMaxClearFrameSize) return;
-  // It also drops frames.
+  if (plateau_.min - base_.get_value(now) > kMaxLowPlateau && now - drain_time_ < kForeignQueueMemory) return;
+  // A full buffer also drops frames.
   const bool may_overflow =
       frame.packet_number >= plateau_counts_.first_packet_number + plateau_counts_.frame_count * 3 / 2;
   if (++plateau_counts_.clear_count >= kMinPlateauClearCount && !may_overflow &&
@@ -131,7 +137,9 @@ void VerifiedDelay::track_plateau(const Frame& frame, Duration jitter, TimePoint
 
 // One sign may be a fade or a step, after which the delay stays as it is.
 void VerifiedDelay::add_foreign_sign(TimePoint now) {
-  if (now - std::exchange(foreign_sign_time_, now) < kForeignQueueMemory) foreign_queue_time_ = now;
+  if (now - std::exchange(foreign_sign_time_, now) < kMaxSignInterval || has_foreign_queue(now)) {
+    foreign_queue_time_ = now;
+  }
 }
 
 void VerifiedDelay::track_stalls(const Frame& frame, TimePoint now) {
@@ -150,11 +158,12 @@ void VerifiedDelay::track_stalls(const Frame& frame, TimePoint now) {
 void VerifiedDelay::track_probe(const Frame& frame, Duration jitter, TimePoint now) {
   const Duration delay = frame.raw_delay;
   const TimePoint send_time = now - delay;
-  if (!frame.probe_id || (probe_ && send_time <= probe_->send_time)) return;
+  if (!frame.probe_id || frame.is_backlogged || (probe_ && send_time <= probe_->send_time)) return;
   if (!probe_ || probe_->id != frame.probe_id) probe_ = {*frame.probe_id, send_time, delay, delay};
   const Duration max_queued_delay = probe_->raw_delay - scale_duration(send_time - probe_->send_time, kMinDrainSlope);
   if (delay < max_queued_delay) probe_ = {probe_->id, send_time, delay, probe_->first_delay};
   const Duration margin = jitter + kProbeMargin;
+  if (delay < probe_->first_delay - margin) drain_time_ = now;
   if (delay <= max_queued_delay + margin) return;
   const Duration verified_delay = std::clamp(probe_->raw_delay, delay - jitter, delay);
   // What remains after a queue has drained may be a longer delay, which gives no reason to expect a further rise.
@@ -163,11 +172,19 @@ void VerifiedDelay::track_probe(const Frame& frame, Duration jitter, TimePoint n
       !has_drained && verified_delay > std::min(base_.get_value(now), probe_->first_delay) + jitter + kMinStep;
   if (has_risen) add_foreign_sign(now);
   raise_base(verified_delay, now);
-  if (!has_drained && (verified_delay > probed_delay_ || now - probe_time_ >= kForeignQueueMemory)) {
+  if (!has_drained && (verified_delay > probed_delay_ || now >= probed_delay_end_)) {
     probed_delay_ = verified_delay;
-    probe_time_ = now;
+    probed_delay_end_ = now + kMaxPeakAge;
+    probe_review_time_ = now + get_min_probe_span(0us);
   }
   probe_ = {probe_->id, send_time, delay, has_risen ? delay : probe_->first_delay};
+}
+
+// A stall passes a probe too. The frames that it has held arrive together, and the last of them lowers the base again.
+void VerifiedDelay::review_probe_result(TimePoint now) {
+  if (now < probe_review_time_) return;
+  probe_review_time_ = kNever;
+  if (base_.get_value(now) > probed_delay_ - 2 * kMinStep) probed_delay_end_ = now + kForeignQueueMemory;
 }
 
 void VerifiedDelay::review_rise(const ReferenceDelay& reference, TimePoint now) {
@@ -175,7 +192,7 @@ void VerifiedDelay::review_rise(const ReferenceDelay& reference, TimePoint now) 
   const Duration base = reference.get_base(now);
   if (has_foreign_queue(now)) raise_base(base, now);
   // A probe's result then lasts for as long as the delay stays up.
-  if (now - probe_time_ < kForeignQueueMemory) raise_base(std::min(base, probed_delay_), now);
+  if (now < probed_delay_end_) raise_base(std::min(base, probed_delay_), now);
   if (!rise_) return;
   if (reference.get_step_time() < rise_->range.start) {
     const bool needs_probe = reference.has_clear_run() && !rise_->is_step(rise_->range.min, reference);

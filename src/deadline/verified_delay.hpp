@@ -1,7 +1,9 @@
 // The highest base delay of an inbound path that is shown to include no queue of the sender's.
 //
 // ReferenceDelay relies on the sender's marks, which rest on a guess of the link's rate. This evidence needs no guess:
-// - A queue grows frame by frame, and then varies with the load. So a step or a plateau of the delay is none.
+// - A queue grows frame by frame, and then varies with the load. So a step of the delay is none, and neither is a
+// plateau
+//   that is low, or on a path where no probe has recently drained a queue.
 // - A queue of the sender's shrinks during a delay probe, in which the sender holds back its data.
 // - Such a queue keeps the link busy, so frames keep arriving. Behind other traffic, they can stall.
 // See journal/bugs/own-queue-taken-for-delay.md.
@@ -90,6 +92,7 @@ class VerifiedDelay {
   void track_plateau(const Frame& frame, Duration jitter, TimePoint now);
   void track_stalls(const Frame& frame, TimePoint now);
   void track_probe(const Frame& frame, Duration jitter, TimePoint now);
+  void review_probe_result(TimePoint now);
   // Call for each observation that other traffic would explain.
   void add_foreign_sign(TimePoint now);
   void raise_base(Duration raw_delay, TimePoint now);
@@ -105,11 +108,13 @@ class VerifiedDelay {
   std::optional<Rise> rise_;
   DelayRange plateau_;
   FrameCounts plateau_counts_;
+  TimePoint drain_time_ = kDistantPast;  // When a probe last drained a queue.
   std::optional<Probe> probe_;
   std::size_t peak_frame_size_ = 0;  // A lost frame is taken to be as large.
   // The highest recent result of a probe. Under jitter the base falls again at once, and would need the next probe.
   Duration probed_delay_{};
-  TimePoint probe_time_ = kDistantPast;
+  TimePoint probed_delay_end_ = kDistantPast;
+  TimePoint probe_review_time_ = kNever;  // When that result has outlasted a stall.
   TimePoint foreign_sign_time_ = kDistantPast;
   TimePoint foreign_queue_time_ = kDistantPast;  // Of the last evidence that other traffic delays the path.
 };

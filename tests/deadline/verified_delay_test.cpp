@@ -87,6 +87,37 @@ TEST_P(VerifiedDelayTest, FollowsAPlateauAfterAGradualRise) {
   EXPECT_GT(get_verified_ms(), 200);
 }
 
+TEST_P(VerifiedDelayTest, FollowsAHighPlateauAfterADrainedQueueOnlyInAProbe) {
+  send_frames(200ms, 1);
+  send_frames(250ms, -0.8, true);
+  send_frames(200ms, 1);
+  send_frames(1s, 0);
+  EXPECT_LT(get_verified_ms(), 30);
+  ++probe_id_;
+  send_frames(200ms, 0, true);
+  EXPECT_GT(get_verified_ms(), 200);
+}
+
+TEST_P(VerifiedDelayTest, SoonForgetsAProbeThatAStallHasPassed) {
+  send_frames(200ms, 1);
+  send_frames(36ms, 0, true);
+  delay_ += 180ms;
+  send_frames(360ms, -1, true);
+  send_frames(1500ms, 0);
+  EXPECT_LT(verified_.get_value(reference_, now_), 60ms);
+}
+
+TEST_P(VerifiedDelayTest, DoesNotFollowTheReferenceAfterStallsThatAreSecondsApart) {
+  for (int stall_index = 0; stall_index < 2; ++stall_index) {
+    send_frames(4s, 0);
+    delay_ += 400ms;
+    send_frames(500ms, -0.8);
+  }
+  send_frames(1s, 0.3);
+  EXPECT_GT(get_reference_ms(), 200);
+  EXPECT_LT(get_verified_ms(), 30);
+}
+
 TEST_P(VerifiedDelayTest, DoesNotFollowAQueueThatShrinksDuringAProbe) {
   send_frames(1s, 1);
   send_frames(1s, -0.5, true);
