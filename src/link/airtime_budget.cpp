@@ -10,7 +10,7 @@ namespace {
 constexpr double kMaxRate = 1e9;
 constexpr double kMinRate = 700;
 constexpr double kIdleRate = 2 * kStreamRate;  // Lets a node that was not the cause start a stream.
-constexpr double kMinCommandCopyRate = kStreamRate / 2;
+constexpr double kMinCommandRate = kStreamRate / 2;
 // All nodes together keep this much while they hear nothing, because a silence may be a fade.
 constexpr double kSilentMediumRate = 30'000;
 constexpr double kPositionShare = 0.25;
@@ -23,6 +23,11 @@ constexpr Duration kMaxDebt = 500ms;
 constexpr Duration kLongQueueDelay = 30ms;
 // Without commands on the link, voice yields only to a queue that threatens its own deadline.
 constexpr Duration kMaxVoiceQueueDelay = 60ms;
+// First transmissions of commands are reduced only behind a queue that they miss their deadline in, and only if they
+// are this share of the load.
+constexpr Duration kMaxCommandQueueDelay = 50ms;
+constexpr double kMinCommandLoadShare = 0.2;
+constexpr double kCommandReduction = 0.3;
 constexpr double kReductionAtTarget = 0.2;
 constexpr double kMaxReduction = 0.5;
 constexpr int kPausePerQueueDelay = 4;
@@ -54,7 +59,7 @@ struct Growth {
 
 constexpr Growth kGrowthNearCapacity{0.045, 0.7, 2s, 2000};
 constexpr Growth kGrowthBelowCapacity{0.3, 1.2, 700ms, 2000};
-constexpr Growth kCommandCopyGrowth{0.15, 2.4, 700ms, 13'000};
+constexpr Growth kCommandGrowth{0.15, 2.4, 700ms, 13'000};
 constexpr Duration kMaxGrowthInterval = 1500ms;
 
 // The precautionary copies of more talkers than this can fill a narrowband medium before any of them learns of it.
@@ -77,7 +82,11 @@ AirtimeBudget::Priority AirtimeBudget::get_priority(FrameLabel label, TimePoint 
   if (!label.has_data()) return Priority::kControl;
   if (load_.has_own_controller(label.traffic_class, now)) return Priority::kExempt;
   const bool is_copy = label.kind == FrameKind::kCopy;
-  if (label.traffic_class == TrafficClass::kCommand) return is_copy ? Priority::kCommandCopy : Priority::kExempt;
+  if (label.traffic_class == TrafficClass::kCommand) {
+    // The origin of a route limits its commands.
+    if (label.kind == FrameKind::kRelayed) return Priority::kExempt;
+    return is_copy ? Priority::kCommandCopy : Priority::kCommand;
+  }
   if (is_copy) return Priority::kCopy;
   return label.traffic_class == TrafficClass::kVoice ? Priority::kVoice : Priority::kPosition;
 }
@@ -88,6 +97,8 @@ TimePoint AirtimeBudget::get_ready_time(FrameLabel label, TimePoint now) const {
   switch (get_priority(label, now)) {
     case Priority::kExempt:
       return kDistantPast;
+    case Priority::kCommand:
+      return command_pacer_.get_ready_time();
     case Priority::kCommandCopy:
       return command_copy_pacer_.get_ready_time();
     case Priority::kVoice:
@@ -110,12 +121,15 @@ void AirtimeBudget::add_sent_frame(FrameLabel label, std::size_t wire_size, Time
   // A probe and a handshake message each cause an answer.
   const double cost = (static_cast<double>(wire_size) + kFrameCost) *
                       (label.kind == FrameKind::kProbe || label.kind == FrameKind::kHandshake ? 2 : 1);
-  (priority == Priority::kCommandCopy ? command_copy_cost_ : sent_cost_).add_value(cost, now);
+  const bool is_command = priority == Priority::kCommand;
+  DecayingSum& command_cost = is_command ? command_cost_ : command_copy_cost_;
+  (priority <= Priority::kCommandCopy ? command_cost : sent_cost_).add_value(cost, now);
   if (!is_limited(now)) return;
   bool is_exhausted = pacer_.get_ready_time() + kOriginalReserve > now;
-  if (priority == Priority::kCommandCopy) {
-    charge_pacer(command_copy_pacer_, cost, now);
-    is_exhausted = command_copy_pacer_.get_ready_time() > now;
+  if (priority <= Priority::kCommandCopy) {
+    Pacer& pacer = is_command ? command_pacer_ : command_copy_pacer_;
+    charge_pacer(pacer, cost, now);
+    is_exhausted = pacer.get_ready_time() > now;
   } else {
     charge_pacer(is_exhausted && priority == Priority::kControl ? control_pacer_ : pacer_, cost, now);
     if (priority == Priority::kPosition) charge_pacer(position_pacer_, cost, now);
@@ -129,6 +143,11 @@ bool AirtimeBudget::is_deferring(TimePoint now) const {
 }
 
 bool AirtimeBudget::has_queue(TimePoint now) const { return is_limited(now) && now - queue_time_ < kQueueMemory; }
+
+bool AirtimeBudget::is_contended(TimePoint now) const {
+  return has_queue(now) && load_.has_several_senders(now) &&
+         attribution_.may_be_overloaded(load_.get_cost_rate(now), now);
+}
 
 bool AirtimeBudget::has_long_queue(TimePoint now) const {
   return has_queue(now) && get_queue_delay(now) > kLongQueueDelay;
@@ -156,7 +175,10 @@ double AirtimeBudget::get_own_rate(TimePoint now) const {
 }
 
 void AirtimeBudget::add_queue_sample(const QueueSample& sample, TimePoint now) {
-  if (sample.queue.has_delay_risen) delay_rise_time_ = now;
+  if (sample.queue.has_delay_risen) {
+    delay_rise_time_ = now;
+    if (!is_contended(now)) command_pacer_.set_rate(kMaxRate, now);
+  }
   if (sample.is_from_hub && sample.peer_link) {
     hub_report_time_ = now;
     hub_report_ = *sample.peer_link;
@@ -166,6 +188,7 @@ void AirtimeBudget::add_queue_sample(const QueueSample& sample, TimePoint now) {
       (sample.peer_link && sample.peer_link->has_queue) || now - silence_time_ < kReductionInterval;
   if (!filter.add_sample(sample.queue.delay, is_corroborated, now)) return;
   const Duration queue_delay = get_queue_delay(now);
+  long_queue_start_ = queue_delay > kLongQueueDelay ? std::min(long_queue_start_, now) : kNever;
   const bool is_hub_loaded = hub_report_.is_near_capacity && now - hub_report_time_ < kHubReportLifetime;
   attribution_.add_sample({queue_delay, load_.get_cost_rate(now), get_own_rate(now), is_hub_loaded}, now);
   if (has_yielding_load(now) || (attribution_.is_tolerated() && !is_hub_loaded)) {
@@ -215,16 +238,17 @@ void AirtimeBudget::handle_silence(TimePoint now) {
 // Starts the limit, or prolongs it.
 void AirtimeBudget::start_limit(TimePoint now) {
   if (!is_limited(now)) {
-    checkpoint_ = {now, kMaxRate, kMaxRate, limit_end_, limit_duration_};
+    checkpoint_ = {now, kMaxRate, kMaxRate, kMaxRate, limit_end_, limit_duration_};
     // The end of the limit raises the load in one step, so the limit lasts longer each time that a queue soon follows.
     limit_duration_ =
         now - limit_end_ < 4 * limit_duration_ ? std::min(kMaxLimitDuration, 3 * limit_duration_) : kMinLimitDuration;
     reduction_time_ = kDistantPast;
     pacer_ = Pacer(1, kMaxCredit);
-    command_copy_pacer_ = Pacer(kMaxRate, kMaxCredit / 2);
+    command_pacer_ = command_copy_pacer_ = Pacer(kMaxRate, kMaxCredit / 2);
     set_rate(std::max(kIdleRate, sent_cost_.get_rate(now)), now);
   } else if (!checkpoint_ || now - std::max(queue_time_, silence_time_) > kMaxEpisodeGap) {
-    checkpoint_ = {now, get_rate(), command_copy_pacer_.get_rate(), limit_end_, limit_duration_};
+    checkpoint_ = {now,        get_rate(),     command_pacer_.get_rate(), command_copy_pacer_.get_rate(),
+                   limit_end_, limit_duration_};
   }
   growth_time_ = now;
   limit_end_ = now + limit_duration_;
@@ -237,12 +261,7 @@ void AirtimeBudget::reduce_rates(Duration queue_delay, TimePoint now) {
       (age < kMaxDrainWait && queue_delay < scale_duration(reduction_delay_, kDrainedShare))) {
     return;
   }
-  if (queue_delay > kLongQueueDelay && now - command_copy_reduction_time_ > kReductionInterval * 3 / 2) {
-    command_copy_reduction_time_ = now;
-    const double rate =
-        std::min(command_copy_pacer_.get_rate(), std::max(kStreamRate, command_copy_cost_.get_rate(now)));
-    command_copy_pacer_.set_rate(std::max(kMinCommandCopyRate, (1 - kMaxReduction) * rate), now);
-  }
+  reduce_command_rates(queue_delay, now);
   const double send_rate = sent_cost_.get_rate(now);
   if (send_rate < kStreamRate / 4 && get_rate() >= kIdleRate) return set_rate(kIdleRate, now);
   const double rate = get_own_rate(now);
@@ -253,6 +272,24 @@ void AirtimeBudget::reduce_rates(Duration queue_delay, TimePoint now) {
   const bool is_hub_deferring = hub_report_.is_deferring && now - hub_report_time_ < kHubReportLifetime;
   if (!load_.has_several_talkers(now) && !(load_.has_many_nodes() && is_hub_deferring)) return;
   charge_pacer(pacer_, get_rate() * to_seconds(std::min(kPausePerQueueDelay * queue_delay, kMaxCredit)), now);
+}
+
+void AirtimeBudget::reduce_command_rates(Duration queue_delay, TimePoint now) {
+  if (queue_delay > kLongQueueDelay && now - command_copy_reduction_time_ > kReductionInterval * 3 / 2) {
+    command_copy_reduction_time_ = now;
+    const double rate =
+        std::min(command_copy_pacer_.get_rate(), std::max(kStreamRate, command_copy_cost_.get_rate(now)));
+    command_copy_pacer_.set_rate(std::max(kMinCommandRate, (1 - kMaxReduction) * rate), now);
+  }
+  // Without contention, a delay probe drains the queue. With it, the other rates have had kMaxEpisodeGap to do so.
+  const double send_rate = command_cost_.get_rate(now);
+  if (is_contended(now) && queue_delay > kMaxCommandQueueDelay && long_queue_start_ < now - kMaxEpisodeGap &&
+      now - command_reduction_time_ > kReductionInterval + queue_delay &&
+      send_rate > kMinCommandLoadShare * load_.get_cost_rate(now)) {
+    command_reduction_time_ = now;
+    const double rate = std::min(command_pacer_.get_rate(), send_rate);
+    command_pacer_.set_rate(std::max(kMinCommandRate, (1 - kCommandReduction) * rate), now);
+  }
 }
 
 void AirtimeBudget::apply_reduction(double rate, Duration queue_delay, TimePoint now) {
@@ -274,6 +311,7 @@ bool AirtimeBudget::undo_reductions(const QueueSample& sample, TimePoint now) {
   const bool is_brief = !is_confirmed && checkpoint->first_sample_time > now - kMinAnswerDuration;
   if (!is_brief && delay_rise_time_ <= checkpoint->time) return false;
   set_rate(checkpoint->rate, now);
+  command_pacer_.set_rate(checkpoint->command_rate, now);
   command_copy_pacer_.set_rate(checkpoint->command_copy_rate, now);
   limit_end_ = checkpoint->limit_end;
   limit_duration_ = checkpoint->limit_duration;
@@ -287,8 +325,10 @@ void AirtimeBudget::raise_rates(TimePoint now) {
                                     : attribution_.is_near_capacity(load_.get_cost_rate(now), now);
   const Growth& growth = is_near_capacity ? kGrowthNearCapacity : kGrowthBelowCapacity;
   set_rate(growth.apply(get_rate(), interval, now - std::max(queue_time_, silence_time_)), now);
+  command_pacer_.set_rate(kCommandGrowth.apply(command_pacer_.get_rate(), interval, now - command_reduction_time_),
+                          now);
   command_copy_pacer_.set_rate(
-      kCommandCopyGrowth.apply(command_copy_pacer_.get_rate(), interval, now - command_copy_reduction_time_), now);
+      kCommandGrowth.apply(command_copy_pacer_.get_rate(), interval, now - command_copy_reduction_time_), now);
 }
 
 void AirtimeBudget::set_rate(double rate, TimePoint now) {

@@ -1,8 +1,8 @@
 // Limits what a node sends on a UDP link while the link has a queue. See journal/airtime-budget.md.
 //
-// First transmissions of commands and the feedback for them are exempt, and so are the classes that have a congestion
-// controller. Voice, positions, their copies and the control frames share one rate, in that order. The frames that
-// only repeat commands have a second rate, which falls only under a long queue.
+// The feedback for commands is exempt, and so are the classes that have a congestion controller. Voice, positions,
+// their copies and the control frames share one rate, in that order. The frames that only repeat commands have a second
+// rate, which falls only under a long queue. First transmissions of commands have a third, which falls last.
 //
 // A queue in either direction counts. Where each sender has its own queue, the node that sends most has the queue, and
 // the nodes that cause it see it only in the frames that they receive.
@@ -52,6 +52,8 @@ class AirtimeBudget {
   [[nodiscard]] bool has_queue(TimePoint now) const;
   // The same on a link with many nodes, where a further frame for each of them would overload it.
   [[nodiscard]] bool has_shared_queue(TimePoint now) const { return load_.has_many_nodes() && has_queue(now); }
+  // True while the frames of several nodes may explain the link's delay. No frame can then verify a longer delay.
+  [[nodiscard]] bool is_contended(TimePoint now) const;
   // True while the queue is so long that commands are about to miss their deadline.
   [[nodiscard]] bool has_long_queue(TimePoint now) const;
   // True if a queue is for the congestion controllers of lower classes to remove.
@@ -66,12 +68,13 @@ class AirtimeBudget {
   [[nodiscard]] double get_rate() const { return pacer_.get_rate(); }
 
  private:
-  enum class Priority : std::uint8_t { kExempt, kCommandCopy, kVoice, kPosition, kCopy, kControl };
+  enum class Priority : std::uint8_t { kExempt, kCommand, kCommandCopy, kVoice, kPosition, kCopy, kControl };
 
   // The state before the current queue, which returns if the queue proves to be none of Kestrel's.
   struct Checkpoint {
     TimePoint time;
     double rate = 0;
+    double command_rate = 0;
     double command_copy_rate = 0;
     TimePoint limit_end;
     Duration limit_duration{};
@@ -83,6 +86,7 @@ class AirtimeBudget {
   void track_economy(const QueueSample& sample, TimePoint now);
   void start_limit(TimePoint now);
   void reduce_rates(Duration queue_delay, TimePoint now);
+  void reduce_command_rates(Duration queue_delay, TimePoint now);
   void apply_reduction(double rate, Duration queue_delay, TimePoint now);
   bool undo_reductions(const QueueSample& sample, TimePoint now);
   void raise_rates(TimePoint now);
@@ -92,8 +96,10 @@ class AirtimeBudget {
   std::array<QueueDelayFilter, 2> filters_;  // Outbound and inbound.
   QueueAttribution attribution_;
   DecayingSum sent_cost_{200ms};  // Of the frames that share the first rate.
+  DecayingSum command_cost_{200ms};
   DecayingSum command_copy_cost_{200ms};
   Pacer pacer_{1, 0ms};
+  Pacer command_pacer_{1, 0ms};
   Pacer command_copy_pacer_{1, 0ms};
   // Positions and control frames have a share of the rate even while voice would take all of it.
   Pacer position_pacer_{1, 0ms};
@@ -105,12 +111,14 @@ class AirtimeBudget {
   TimePoint crowded_end_ = kDistantPast;
   double stream_phase_ = 0;
   TimePoint queue_time_ = kDistantPast;  // Of the last sample with a queue.
+  TimePoint long_queue_start_ = kNever;
   TimePoint silence_time_ = kDistantPast;
   TimePoint delay_rise_time_ = kDistantPast;  // Of a verified delay.
   TimePoint hub_report_time_ = kDistantPast;
   LinkReport hub_report_;
   TimePoint reduction_time_ = kDistantPast;
   Duration reduction_delay_{};  // The queue delay at that time.
+  TimePoint command_reduction_time_ = kDistantPast;
   TimePoint command_copy_reduction_time_ = kDistantPast;
   TimePoint growth_time_ = kDistantPast;
 };

@@ -31,6 +31,11 @@ class LinkLoad {
     voice_time_ = now;  // The frame may also carry a lower class.
     talk_seconds_.add_value(to_seconds(std::min(interval, kMaxVoiceInterval)), now);
   }
+  // The same for a frame with commands or voice.
+  void add_urgent_frame(Duration interval, TimePoint now) {
+    send_seconds_.add_value(to_seconds(std::min(interval, kMaxVoiceInterval)), now);
+    if (send_seconds_.get_rate(now) > 1.5) several_senders_time_ = now;
+  }
   // An allocator has measured the medium's `capacity`.
   void handle_capacity(double capacity, TimePoint now) {
     if (capacity > kMinWideCapacity) wide_end_ = now + kCapacityLifetime;
@@ -55,6 +60,8 @@ class LinkLoad {
   [[nodiscard]] double get_controlled_rate(TimePoint now) const { return controlled_bytes_.get_rate(now); }
   [[nodiscard]] double get_talker_count(TimePoint now) const { return talk_seconds_.get_rate(now); }
   [[nodiscard]] bool has_several_talkers(TimePoint now) const { return get_talker_count(now) > 1.5; }
+  // True if commands or voice have recently arrived from several paths at once. An overload can silence them.
+  [[nodiscard]] bool has_several_senders(TimePoint now) const { return now - several_senders_time_ < kSenderMemory; }
   // True if a queue may delay a higher class than the one that makes it: commands, or voice behind positions.
   [[nodiscard]] bool may_delay_higher_class(TimePoint now) const {
     return has_many_nodes() || now - command_time_ < kCommandMemory ||
@@ -76,6 +83,7 @@ class LinkLoad {
   static constexpr double kMinWideCapacity = 1'000'000;
   static constexpr Duration kCapacityLifetime = 3s;
   static constexpr Duration kCommandMemory = 10s;
+  static constexpr Duration kSenderMemory = 3s;
   static constexpr Duration kVoiceMemory = 1s;
   static constexpr Duration kLowerClassMemory = 10s;
   static constexpr double kMinSubstantialRate = kStreamRate / 4;
@@ -85,10 +93,12 @@ class LinkLoad {
   DecayingSum cost_{150ms};
   DecayingSum controlled_bytes_{1s};
   DecayingSum talk_seconds_{300ms};
+  DecayingSum send_seconds_{300ms};
   DecayingSum position_bytes_{1s};
   TimePoint voice_time_ = kDistantPast;
   TimePoint lower_class_time_ = kDistantPast;  // Of the last frame of a class below positions.
   TimePoint command_time_ = kDistantPast;
+  TimePoint several_senders_time_ = kDistantPast;
   TimePoint wide_end_ = kDistantPast;
   std::size_t node_count_ = 2;
 };

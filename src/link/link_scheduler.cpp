@@ -34,8 +34,11 @@ void LinkScheduler::update_settings(const LinkDeviceSettings& settings) {
 
 TimePoint LinkScheduler::get_device_ready_time(TrafficClass traffic_class) const {
   TimePoint paced_time = settings_.rate ? pacer_.get_ready_time() : kDistantPast;
-  if (traffic_class != TrafficClass::kCommand) paced_time = std::max(paced_time, reservation_end_);
-  paced_time = std::max(paced_time, budget_.get_ready_time({FrameKind::kOriginal, traffic_class}, now_));
+  // Reports and relayed frames wait as commands too, and the budget's limit on commands does not apply to them.
+  if (traffic_class != TrafficClass::kCommand) {
+    paced_time =
+        std::max({paced_time, reservation_end_, budget_.get_ready_time({FrameKind::kOriginal, traffic_class}, now_)});
+  }
   if (!is_real_time(traffic_class)) {
     paced_time = std::max(paced_time, std::min(lease_pacer_.get_ready_time(), lease_end_));
   }

@@ -36,7 +36,9 @@ void QueueAttribution::add_sample(const Sample& sample, TimePoint now) {
     peak_ = {};
     unanswered_duration_ = 0us;
     is_tolerated_ = false;
+    has_grown_gradually_ = false;
   }
+  if (is_near_capacity(sample.load, now)) near_capacity_time_ = now;
   const Duration interval = std::min(now - std::exchange(sample_time_, now), kMaxSampleInterval);
   sample_ = sample;
   if (sample.queue_delay <= kTargetQueueDelay) {
@@ -69,7 +71,7 @@ bool QueueAttribution::track_growth(Duration interval, TimePoint now) {
   }
   const bool has_grown = peak_.load == 0 || sample_.queue_delay > peak_.queue_delay + kMinGrowth;
   if (has_grown && now - growth_time_ > kMinGrowthInterval) {
-    ++growth_count_;
+    has_grown_gradually_ |= ++growth_count_ > 1;
     growth_time_ = now;
   }
   return has_grown || (sample_.queue_delay > kMinFullBufferDelay && growth_count_ >= kMinFullBufferGrowthCount);
@@ -79,6 +81,10 @@ bool QueueAttribution::needs_reduction() const {
   return sample_.is_hub_loaded ||
          (!is_tolerated_ && sample_.load > std::max(kMinLoad, kReducedLoadShare * peak_.load) &&
           sample_.own_rate > kReducedLoadShare * peak_.own_rate);
+}
+
+bool QueueAttribution::may_be_overloaded(double load, TimePoint now) const {
+  return has_grown_gradually_ && (is_near_capacity(load, now) || now - near_capacity_time_ < kMinUnansweredDuration);
 }
 
 bool QueueAttribution::is_near_capacity(double load, TimePoint now) const {

@@ -27,6 +27,9 @@ class QueueAttribution {
   [[nodiscard]] bool needs_reduction() const;
   // True if `load` is not far below that at which the link recently had a queue.
   [[nodiscard]] bool is_near_capacity(double load, TimePoint now) const;
+  // True if a recent queue grew gradually, unlike a step of the link's own delay, and the load is not yet, or has only
+  // just come, far below that at which it did.
+  [[nodiscard]] bool may_be_overloaded(double load, TimePoint now) const;
   [[nodiscard]] bool is_tolerated() const { return is_tolerated_; }
 
  private:
@@ -40,9 +43,11 @@ class QueueAttribution {
   TimePoint sample_time_ = kDistantPast;
   TimePoint queue_time_ = kDistantPast;
   TimePoint growth_time_ = kDistantPast;
+  TimePoint near_capacity_time_ = kDistantPast;
   Duration unanswered_duration_{};  // For how long the queue has outlasted the reduced load.
   Duration unanswered_delay_{};     // The longest queue of that time.
   bool is_tolerated_ = false;
+  bool has_grown_gradually_ = false;
 };
 
 }  // namespace kestrel

@@ -31,8 +31,9 @@ class AirtimeBudgetTest : public testing::Test {
     int step = 0;
     for (const TimePoint end = now_ + duration; now_ < end; now_ += 5ms, ++step) {
       queue_bytes_ = std::max(0.0, queue_bytes_ - capacity_ * 0.005);
-      if (budget_.get_ready_time(kVoice, now_) <= now_) {
-        budget_.add_sent_frame(kVoice, kFrameSize, now_);
+      budget_.get_load().add_urgent_frame(sender_count_ * 5ms, now_);
+      if (budget_.get_ready_time(label_, now_) <= now_) {
+        budget_.add_sent_frame(label_, kFrameSize, now_);
         queue_bytes_ += kFrameSize + kFrameCost;
         ++sent_count;
       }
@@ -52,6 +53,8 @@ class AirtimeBudgetTest : public testing::Test {
 
   TimePoint now_{1h};
   AirtimeBudget budget_;
+  FrameLabel label_ = kVoice;
+  int sender_count_ = 0;  // Of the peers whose commands or voice arrive.
   double capacity_ = 10 * kOfferedRate;
   double queue_bytes_ = 0;
   Duration max_queue_delay_{};
@@ -69,7 +72,7 @@ TEST_F(AirtimeBudgetTest, KeepsTheQueueShortUnderOverloadAndEndsAfterIt) {
 
 TEST_F(AirtimeBudgetTest, CopiesWaitForOriginalsAndCommandsWaitForNothing) {
   run_with_capacity(5s, kOfferedRate / 2);
-  EXPECT_EQ(budget_.get_ready_time(kCommand, now_), kDistantPast);
+  EXPECT_LE(budget_.get_ready_time(kCommand, now_), now_);
   EXPECT_EQ(budget_.get_ready_time({FrameKind::kFeedback, TrafficClass::kVideo}, now_), kDistantPast);
   EXPECT_LE(budget_.get_ready_time(kCommandCopy, now_), now_);
   EXPECT_GT(budget_.get_ready_time(kVoiceCopy, now_), std::max(now_, budget_.get_ready_time(kVoice, now_)));
@@ -82,6 +85,31 @@ TEST_F(AirtimeBudgetTest, PositionsAndPingsKeepASmallShareBesideExcessVoice) {
     budget_.add_sent_frame(label, 1000, now_);
     EXPECT_GT(budget_.get_ready_time(label, now_), now_);
   }
+}
+
+TEST_F(AirtimeBudgetTest, LimitsCommandsThatAloneExceedALinkOfSeveralSenders) {
+  label_ = kCommand;
+  sender_count_ = 3;
+  run_with_capacity(3s, kOfferedRate * 0.8);
+  EXPECT_GT(run_with_capacity(20s, kOfferedRate * 0.8), 0.5);
+  EXPECT_LT(max_queue_delay_, 200ms);
+}
+
+TEST_F(AirtimeBudgetTest, GrowingQueueIsContendedOnlyAmongSeveralSenders) {
+  for (const int sender_count : {1, 3}) {
+    sender_count_ = sender_count;
+    run_with_capacity(20s, 10 * kOfferedRate);
+    run_with_capacity(300ms, kOfferedRate / 4);
+    EXPECT_EQ(budget_.is_contended(now_), sender_count > 1);
+  }
+}
+
+TEST_F(AirtimeBudgetTest, StepOfTheDelayIsNotContendedAndLimitsNoCommand) {
+  label_ = kCommand;
+  sender_count_ = 3;
+  run_for(1s, [] { return 0ms; });
+  EXPECT_EQ(run_for(2s, [] { return 90ms; }), 1);
+  EXPECT_FALSE(budget_.is_contended(now_));
 }
 
 TEST_F(AirtimeBudgetTest, ToleratesADelayThatDoesNotAnswerItsReductions) {

@@ -21,8 +21,7 @@ bool is_silenced_by_queue(const PeerPath& path, PeerId peer, TimePoint now) {
 }  // namespace
 
 void DeadlineReporter::extend_frame(PeerPath& path) {
-  if ((path.model.is_backlogged(state_.get_now()) ||
-       path.link.shared_queue.is_filled_by_others(state_.peer, state_.get_now())) &&
+  if ((path.model.is_backlogged(state_.get_now()) || path.is_behind_other_peers(state_.peer, state_.get_now())) &&
       !writer_.implies_backlog(path) && writer_.get_free_space(path) > 0) {
     writer_.append_control(path, BacklogRecord{});
   }

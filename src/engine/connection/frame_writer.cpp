@@ -237,7 +237,7 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
   frame.sent.wire_size = wire_size;
   path.frame_time = state_.get_now();
   frame.sent.is_backlogged = frame.sent.has_lower_tier() || path.model.is_backlogged(state_.get_now());
-  frame.sent.is_behind_shared_queue = path.link.shared_queue.is_filled_by_others(state_.peer, state_.get_now());
+  frame.sent.is_behind_shared_queue = path.is_behind_other_peers(state_.peer, state_.get_now());
   if (wire_size >= kMinTrainFrameSize) {
     frame.sent.is_first_on_link = path.link.start_large_frame();
     path.large_frame_time = state_.get_now();

@@ -51,6 +51,9 @@ void measure_frame_queue(InboundPath& inbound, std::span<const Record> records, 
     if (traffic_class == TrafficClass::kVoice) {
       budget.get_load().add_voice_frame(now - std::exchange(inbound.voice_time, now), now);
     }
+    if (traffic_class && *traffic_class <= TrafficClass::kVoice) {
+      budget.get_load().add_urgent_frame(now - std::exchange(inbound.urgent_time, now), now);
+    }
     if (traffic_class == TrafficClass::kCommand) budget.get_load().mark_command(now);
     lowest_class = std::max(lowest_class, traffic_class.value_or(lowest_class));
   }
@@ -64,7 +67,10 @@ void measure_broadcast_queue(InboundPath& inbound, bool has_voice, Duration raw_
                              TimePoint now) {
   AirtimeBudget& budget = inbound.reverse->link.get_airtime_budget();
   budget.get_load().add_frame(wire_size, has_voice ? TrafficClass::kVoice : TrafficClass::kCommand, now);
-  if (has_voice) budget.get_load().add_voice_frame(now - std::exchange(inbound.voice_time, now), now);
+  if (has_voice) {
+    budget.get_load().add_voice_frame(now - std::exchange(inbound.voice_time, now), now);
+    budget.get_load().add_urgent_frame(now - std::exchange(inbound.urgent_time, now), now);
+  }
   const QueueReport queue = measure_queue(inbound, raw_delay, wire_size, now);
   // A sparse sender with its own queue is not delayed even on a full medium, so it cannot show that a queue has ended.
   if (has_voice || queue.delay > kTargetQueueDelay || !budget.has_queue(now)) {

@@ -86,8 +86,8 @@ void RelayLink::send_frame(FrameKind kind, const Endpoint& endpoint, ByteView fr
   const std::size_t wire_size = frame.size() + get_overhead(endpoint);
   count_frame(wire_size);
   get_scheduler().charge_frame({kind, urgency.traffic_class}, wire_size);
-  // The hops carry a route's control frames and its copies of commands as commands, which no budget counts.
-  if (kind != FrameKind::kOriginal && (kind != FrameKind::kCopy || urgency.traffic_class == TrafficClass::kCommand)) {
+  // The hops carry a route's control frames and its commands as relayed commands, which no budget counts.
+  if (kind > FrameKind::kCopy || urgency.traffic_class == TrafficClass::kCommand) {
     get_airtime_budget().add_sent_frame({kind, urgency.traffic_class}, wire_size, context_.now);
   }
   RelayMessage message{.onward_hops = HopList(hops_.begin() + 1, hops_.end()),
