@@ -210,6 +210,7 @@ class FaultInjector:
             if fault.is_reboot:
                 self.operators[node].prepare_reboot()
             run_lab("start", node)
+        self.operators[node].wait_for_time_namespace()
 
     def wipe_disk(self, node: str, duration_s: float, has_reboot: bool) -> None:
         with self.stop_daemon("wipe", node) as fault:

@@ -18,6 +18,7 @@ from audit.record import AuditError, append_event
 UNUSED_RULE = '\n[[rule]]\nclass = "voice"\nprotocol = "udp"\nports = "20000"\n'
 INVALID_TABLE = "\n[unknown_table]\n"
 RELOAD_TIME_S = 0.5
+START_TIMEOUT_S = 60
 
 
 def run_command(*command: str | Path) -> str:
@@ -97,8 +98,17 @@ class NodeOperator:
 
     def prepare_reboot(self) -> None:
         """The next daemon gets a new monotonic clock from the wrapper of audit.run, and finds /run erased."""
+        self.config.with_name("time_namespace.mounted").unlink()
         self.config.with_name("time_namespace").unlink()
         Path(f"{self.socket_path}.commit").unlink(missing_ok=True)
+
+    def wait_for_time_namespace(self) -> None:
+        """`kestrel-lab start` does not wait, and a kill before the wrapper's mount would be an unrecorded reboot."""
+        path, deadline = self.config.with_name("time_namespace.mounted"), time.monotonic() + START_TIMEOUT_S
+        while not path.exists():
+            if time.monotonic() > deadline:
+                raise AuditError(f"{path} is missing {START_TIMEOUT_S} s after the daemon's start")
+            time.sleep(0.005)
 
     def reload_config(self) -> None:
         """Reloads an invalid file, and then one with a rule added or removed. Neither may disturb any traffic."""

@@ -57,6 +57,7 @@ class GuestOperator:
         run_lab("start", self.guest)
         end = time.monotonic_ns()
         append_event(self.directory / "membership.events", operation="join", guest=self.guest, start=start, end=end)
+        self.operator.wait_for_time_namespace()
         append_fault(self.directory, Fault("revoked", self.guest, self.exclusion_start, end + GRACE_TIME))
 
     def revoke_guest(self) -> None:

@@ -35,7 +35,8 @@ DAEMON_WRAPPER = """#!/bin/sh
 export AUDIT_READ_ERROR_FILE="${2%/*}/read_errors"
 libraries="$LD_PRELOAD ${0%/*}/read_errors.so" namespace="${2%/*}/time_namespace"
 unset LD_PRELOAD
-[ -e "$namespace" ] || { touch "$namespace" && mount --bind /proc/self/ns/time "$namespace"; }
+[ -e "$namespace.mounted" ] ||
+  { touch "$namespace" && mount --bind /proc/self/ns/time "$namespace" && touch "$namespace.mounted"; }
 exec nsenter --time="$namespace" env LD_PRELOAD="$libraries" "${0%/*}/../bin/kestreld" "$@"
 """
 
@@ -122,6 +123,7 @@ def start_fleet(arguments: argparse.Namespace, directory: Path) -> tuple[Plan, F
         if nodes[name].role != "guest":
             shutil.copytree(directory / "fleet/nodes" / name, path.parent, dirs_exist_ok=True)
             run_lab("start", name)
+            operators[name].wait_for_time_namespace()
         state_directories[name] = state_directory
     texts = [path.read_text() for path in arguments.traces] or [
         run_lab("trace", "lte", f"--rate={rate_kbit}", f"--seed={arguments.seed + rate_kbit}")
