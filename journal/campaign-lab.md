@@ -72,4 +72,4 @@ The engine of ba2e32f, one simulated run each. The run of `campaign.toml` covers
 | Configurations edited | 1 | 65 | 106 | 998 |
 
 The meshes are full even at 66 nodes, with 4,200 to 4,900 packets a second, of which source data is about a tenth of the bytes. The undelivered messages
-count as `lost_count`, since the drain ends after 20 s without progress. Their lifetime had not ended, and why they did not move was not investigated.
+count as `lost_count`, since the drain ends after 20 s without progress. [They were still stored](role-uploads.md#in-a-campaign), at senders that had never searched for a route.

@@ -53,6 +53,21 @@ Files choose their post by the same rules, but separately, because they must kee
 - In 4 of 2,000 seeds of `BulkRandomFaultRoleTest`, a post gave its reader a marked retry of a message that it had delivered before. Being behind the sender had meant a lost disk, so it forgot everything up to the sender's watermark.
   It now records only the other post's part as skipped.
 
+After that fix, 2,500 seeds passed, of which 500 were new. The audit of real daemons found no loss and no unmarked repeat in 5,000 messages and 22 changes of the post.
+
+## In a campaign
+
+The family `campaign` reported confirmed messages as lost. Their senders had only a mesh, and the log of one shows no path to its post in the whole run. The daemon tells the engine each second which peers have stored messages,
+and that starts a search for a route. The simulator did not, so the messages stayed stored until the drain gave up. Seed 11, with 66 nodes, one run each:
+
+| Simulator | Address | Confirmed | Not delivered | Stranded at the lost post | Goodput, kbit/s |
+| --- | --- | --- | --- | --- | --- |
+| Without those reports | A post's name | 470 | 27 | 327 | 182 |
+| With them | A post's name | 453 | 0 | 277 | 269 |
+| With them | The role | 436 | 0 | 0 | 441 |
+
+The bound on the goodput is 539 kbit/s. The draw of 1,000 nodes was not run again.
+
 ## Cost
 
 `tests/system/role_benchmark.py` ran real daemons on six shared cores, over a 50 Mbit/s link with 35 ms of delay. It times the first post to the last acknowledgement, with one client that waits for each response. The two addresses ran in turn, three

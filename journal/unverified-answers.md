@@ -45,4 +45,6 @@ no reboot or lost disk accounts. The stricter test failed 10 of its first 10,000
 
 The next 6,000 runs found one more of the last kind: the sender then rebooted with its clock set back, so no record explained the skip. Any early skip of a message with an unverified lifetime is now marked.
 
+After all of these fixes, both variants of the test passed 5,000 fresh seeds each.
+
 **Cost.** No frame grows unless a lifetime is unverified. An epoch with unverified downtime has up to 16 more bytes.

@@ -211,6 +211,29 @@ TEST(Destruction, NeverRestartsTheNodeAndCountsItsMessagesAsStranded) {
   EXPECT_EQ(metrics.at("bulk.lost_count"), 1);
 }
 
+TEST(Destruction, MessagesForTheRoleMayRepeatOnlyMarkedAndAtAnotherPost) {
+  ScriptedTestbed testbed(R"(
+    duration_s = 10
+    group = [{ name = "engine", media = ["lte"] }, { name = "post", count = 2, media = ["lte"] }]
+    medium = [{ name = "lte", type = "access", wired = "post", rate_kbit = 5000, delay_ms = 35 }]
+    flow = [{ class = "bulk", from = "engine", to = "post", addressing = "anycast", message_bytes = 1000, rate_kbit = 80 }]
+    event = [{ at_s = 6, action = "destroy", nodes = "post-1" }])");
+  testbed.on_message = [&](const Stream& stream, int index, const Bytes& body) {
+    const auto deliver_copy = [&](NodeIndex node, bool is_marked) {
+      testbed.experiment.handle_bulk_message(stream, body, {0, is_marked, node});
+    };
+    testbed.experiment.handle_submit_result(stream, SubmitResult::kConfirmed);
+    if (index != 70) deliver_copy(index < 50 ? 1 : 2, index == 20);
+    if (index == 10 || index == 20 || index == 30) deliver_copy(2, index == 10);
+    if (index == 40) deliver_copy(1, true);
+  };
+  const Metrics metrics = testbed.run_scenario();
+  EXPECT_EQ(metrics.at("bulk.repeat_count"), 2);
+  EXPECT_EQ(metrics.at("bulk.duplicate_count"), 2);
+  EXPECT_EQ(metrics.at("bulk.lost_count"), 1);
+  EXPECT_EQ(metrics.at("bulk.stranded_count"), 0);
+}
+
 TEST(Membership, MeasuresASlowJoinAndASlowRevocation) {
   ScriptedTestbed testbed(make_chain_text(4, kFastHops, R"(
     flow = [{ class = "command", from = ["n0", "n3"], to = "n1", rate_hz = 100, payload_bytes = 9 },

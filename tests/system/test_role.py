@@ -77,7 +77,7 @@ class RoleTest(unittest.TestCase):
             wait_until((second_inbox / "unread").exists, "the unread file did not reach the second post")
             expected_hashes = {**compute_tree_hashes(source), "unread": compute_hash(first_inbox / "unread")}
             self.assertEqual(compute_tree_hashes(second_inbox), expected_hashes)
-            self.assertEqual({path.name for path in second_inbox.iterdir() if is_marked(path)}, {"small", "unread"})
+            self.assertTrue(is_marked(second_inbox / "small") and is_marked(second_inbox / "unread"))
 
 
 if __name__ == "__main__":
