@@ -49,6 +49,11 @@ All in the simulator, unless stated. `certificates-large-fleet`: 250 nodes boot 
 | Count the nodes for 1 s before any request; give the overhead budget the number of nodes heard; ask the directory only from a look-up's second attempt | None until 3 s, all from 4 s | A queue of 1.3 s at the post |
 | Space the requests for the post's certificate 2.5 times as widely | The same | The same |
 | Look-ups without commands also wait for the node's first turn | 64 to 83% until 4 s, all from 5 s (three seeds) | 0.2 to 0.4 s |
+| Spread those turns over 25 ms for each node, not 15 ms, and let the handshake with the post pass those with idle neighbors | 100% on nine of ten seeds, and 99.5% | Under 75 ms |
 
 The first version paced by the number of nodes heard, which is near 0 at a boot, and by the number of peers, which is too. The third row was a wrong guess: the post was not
 overloaded by its own contacts. The medium was, by 250 new pairs a second, and a saturated Wi-Fi medium gives the post no more turns than any vehicle.
+With 15 ms, one of six seeds also delivered 16 commands late. With 25 ms, no position is older than 7 s when counted from 2 s, so every pair is connected within 9 s of the boot.
+
+`certificates-membership`, twelve seeds: the slower of a guest behind a relay and a vehicle behind NAT has its traffic in both directions after 0.8 to 1.8 s. No packet of the
+revoked vehicle passes that was sent over 7 ms after the post got the policy.

@@ -16,7 +16,7 @@ anything asks for them, and a group's sender needs a session with each member. S
 
 | Rule | Reason |
 | --- | --- |
-| With up to `idle_peers` peers (64), all are pinned | The fleet of 53 behaves as before, and its handshakes keep their size. |
+| With up to 256 peers, all are pinned | The limit was 64 at first, which [lost commands](bugs/first-commands-to-idle-peer.md). |
 | A peer on a link with that few configured peers is pinned | This finds the posts on LTE and satellite without a role or a new key. |
 | Members of groups, peers that share a prefix, and the peers of a node with a dashboard are pinned | Each needs the session without unicast traffic. |
 | Only an unpinned peer is offered `Feature::kRelease`, and only sessions with it count | A hub whose spokes have no path to it must go on contacting all of them. The spokes have one peer, so none counts. |
@@ -26,8 +26,7 @@ anything asks for them, and a group's sender needs a session with each member. S
 | A relay that is asked for an idle target sends it handshakes, and does not search itself | Otherwise each query would start 16 further searches. |
 
 The `Peer` object stays, and only its connection and sessions go. Removing it would save about 16 kB for each configured peer at most, which is what an absent peer
-costs in the whole daemon. It would reset the peer's counters and replay protection, and the multicast code takes a removed peer for a revoked one. Inserting peers one
-at a time has no user until [certificates](certificates.md) exist.
+costs in the whole daemon. It would reset the peer's counters and replay protection, and the multicast code takes a removed peer for a revoked one. Certified peers are [inserted and removed](admission.md) at run time.
 
 ### Ending a connection
 

@@ -1,13 +1,18 @@
-# The first commands to an idle peer wait for a handshake (MISS81)
+# The first commands to an idle peer wait for a handshake (MISS81, MISS82)
 
-**Open.** It is the price of [peers on demand](../peers-on-demand.md), and a regression from ba2e32f once that version has connected all pairs.
+**MISS81 is fixed.** It was the price of [peers on demand](../peers-on-demand.md), and a regression from ba2e32f. Among 90 mutual peers on a 30 ms mesh, 40 pairs
+start 3 s of commands after two idle minutes. ba2e32f delivers all of them. With 64 idle connections, 0.8% were missed, and 4% on the worst pair (one seed each).
 
-Among 90 mutual peers on a 30 ms mesh, 40 pairs start 3 s of commands after two idle minutes. ba2e32f delivers all of them. Now 0.8% are missed, and 4% on the
-worst pair (one seed each).
+**Cause.** A handshake takes one round trip, and the command a further half, which is 90 ms on this link.
 
-**Cause.** A node seeks only 64 idle connections. A handshake takes one round trip, and the command a further half, which is 90 ms on this link.
+**Fix.** A node keeps a connection to each of up to 256 `[[peer]]` tables. At any size it also keeps those to the posts, between a pilot and a drone, and to a peer
+that has sent or received a command. The case now misses none. `wifi-large-fleet` and `wifi-mass-start` put the same 1.7 to 1.9 Mbit/s on the mesh as before (three seeds each).
 
-**Options, not built.** Pinning every `[[peer]]` restores the old behavior, but a vehicle with 1,000 configured peers then takes 73 MiB. With roles in
-certificates, a node could pin exactly the peers that it may command or be commanded by.
+**Why not every table.** The overhead budget connects about 140 pairs a second on one medium. That is 4 minutes for 256 mutual peers and an hour for 1,000, so
+in a larger fleet a pin would not connect most pairs in time. It would also take a vehicle with 1,000 tables to 73 MiB.
 
-**Case.** `command-to-idle-peer`. The route through two unconnected relays is known from the design, and has no case.
+**MISS82 is open.** It is what remains: other pairs of a larger fleet, and of certified peers beyond `idle_peers`. A certified pair also needs a look-up first, of two round
+trips. Among 150 nodes with certificates, the case delivers 93.8% of its 3 s of commands, and 92% on the worst pair (one seed). Data in the initiation would save the handshake,
+but the receiver could neither refuse a replay nor bound the packet's age.
+
+**Cases.** `command-to-idle-peer`, `command-to-unknown-peer`. The route through two unconnected relays is known from the design, and has no case.

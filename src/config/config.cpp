@@ -116,9 +116,10 @@ void read_node(const TomlValue& value, const std::optional<Key>& private_key, bo
 
   engine.relays_traffic = table.find_value("relay").get_boolean().value_or(engine.relays_traffic);
   // A dashboard shows the health of every peer.
-  engine.idle_peer_count = table.find_value("idle_peers")
-                               .get_integer(kMinIdlePeerCount, kMaxIdlePeerCount)
-                               .value_or(node.dashboard ? kMaxIdlePeerCount : engine.idle_peer_count);
+  if (const auto count = table.find_value("idle_peers").get_integer(kMinIdlePeerCount, kMaxIdlePeerCount);
+      count || node.dashboard) {
+    engine.max_pinned_peer_count = engine.idle_peer_count = count.value_or(kMaxIdlePeerCount);
+  }
   engine.groups = read_groups(table.find_value("groups"));
   if (node.mtu < kMinIpv6Mtu &&
       std::ranges::any_of(engine.groups, [](const GroupSettings& group) { return group.address.is_ipv6; })) {

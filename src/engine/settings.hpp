@@ -113,7 +113,10 @@ struct EngineSettings {
       {Policy::kStripe},
   }};
   bool relays_traffic = true;  // Forward frames between other peers.
-  // A node with more peers connects to this many without traffic, and to the others on demand.
+  // A node with at most this many [[peer]] tables stays connected to each, so that no command waits for a handshake.
+  // The pairs of a larger mesh would take many minutes to connect.
+  std::size_t max_pinned_peer_count = 256;
+  // Of the peers that are not pinned, a node connects to this many without traffic, and to the others on demand.
   std::size_t idle_peer_count = 64;
   Duration rekey_interval = 600s;
   FeatureSet features = kSupportedFeatures;  // A test removes one to run a node of an earlier release.

@@ -151,6 +151,7 @@ TEST_F(ConfigTest, ReadsEveryKey) {
   const EngineSettings& engine = config.engine;
   EXPECT_EQ(engine.name, "Löschzug 7");
   EXPECT_EQ(engine.idle_peer_count, 100U);
+  EXPECT_EQ(engine.max_pinned_peer_count, 100U);
   EXPECT_FALSE(engine.relays_traffic || engine.controls_congestion);
   EXPECT_EQ(engine.rekey_interval, 30s);
   EXPECT_EQ(engine.clock_error, 2ms);

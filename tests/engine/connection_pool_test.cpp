@@ -16,7 +16,7 @@ class ConnectionPoolTest : public testing::Test {
  protected:
   ConnectionPoolTest() {
     for (std::size_t host = 0; host < kHostCount; ++host) {
-      get_settings(host).idle_peer_count = kIdlePeerCount;
+      get_settings(host).max_pinned_peer_count = get_settings(host).idle_peer_count = kIdlePeerCount;
       for (PeerSettings& peer : get_settings(host).peers) peer.paths.resize(1);
     }
   }
@@ -174,6 +174,28 @@ TEST_F(ConnectionPoolTest, RelayConnectsToAnIdleTarget) {
   };
   network.run_traffic({{0, target, kDefault}}, 100, 500ms, 10s);
   expect_delivery(network, 1);
+}
+
+TEST_F(ConnectionPoolTest, ConfiguredPeersAreConnectedBeyondTheIdlePeerCount) {
+  for (std::size_t host = 0; host < kHostCount; ++host) {
+    get_settings(host).max_pinned_peer_count = EngineSettings().max_pinned_peer_count;
+  }
+  network.start_engines(2 * kReleaseTime);
+  EXPECT_EQ(count_sessions(0), kHostCount - 1);
+}
+
+TEST_F(ConnectionPoolTest, PilotStaysConnectedToEveryDrone) {
+  get_settings(0).role = Role::kPilot;
+  for (PeerSettings& peer : get_settings(0).peers) peer.role = Role::kDrone;
+  network.start_engines(2 * kReleaseTime);
+  EXPECT_EQ(count_sessions(0), kHostCount - 1);
+}
+
+TEST_F(ConnectionPoolTest, ConnectionThatHasCarriedACommandIsKept) {
+  network.start_engines();
+  send_to_all_peers(kCommand);
+  network.run_for(2 * kReleaseTime);
+  EXPECT_EQ(count_sessions(0), kHostCount - 1);
 }
 
 TEST_F(ConnectionPoolTest, GroupMembersStayConnected) {

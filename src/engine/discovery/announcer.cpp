@@ -11,7 +11,7 @@ constexpr std::size_t kMaxHeardCount = 1024;  // On one link.
 constexpr Duration kMinAnnouncementInterval = 1s;
 // Between two announcements, and between two requests for an idle neighbor's certificate, of all nodes on a medium.
 constexpr Duration kMediumAnnouncementInterval = 250ms;
-constexpr Duration kMediumRequestInterval = 15ms;
+constexpr Duration kMediumRequestInterval = 25ms;
 constexpr Duration kMinRequestInterval = 100ms;
 // On a link that has a rate, a request and the connection that follows get a tenth of it.
 constexpr double kRequestSpacingBytes = 6000;

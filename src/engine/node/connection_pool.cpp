@@ -33,7 +33,7 @@ void ConnectionPool::update_peers() {
     for (const IpPrefix& prefix : peer.allowed_ips) ++get_peer_count(prefix);
   }
   const auto has_few_peers = [&](const PathSettings& path) {
-    return peer_counts_by_link[path.link_name] <= settings.idle_peer_count;
+    return peer_counts_by_link[path.link_name] <= settings.max_pinned_peer_count;
   };
   const auto is_shared = [&](const IpPrefix& prefix) { return get_peer_count(prefix) > 1; };
   const std::size_t configured_count = std::ranges::count(settings.peers, false, &PeerSettings::is_certified);
@@ -45,7 +45,8 @@ void ConnectionPool::update_peers() {
       update_certified_peer(*peer);
       continue;
     }
-    const bool is_pinned = configured_count <= settings.idle_peer_count || !settings.groups.empty() ||
+    const bool is_pinned = configured_count <= settings.max_pinned_peer_count ||
+                           is_essential_role(settings.role, peer->get_settings().role) || !settings.groups.empty() ||
                            std::ranges::any_of(peer->get_settings().paths, has_few_peers) ||
                            std::ranges::any_of(peer->get_settings().allowed_ips, is_shared);
     peer->set_pinned(is_pinned);

@@ -9,7 +9,7 @@
 
 namespace kestrel {
 
-// True if a node with `own_role` keeps its connection to a certified peer with `role`: every node needs the posts, and
+// True if a node with `own_role` keeps its connection to a peer with `role`: every node needs the posts, and
 // no command may wait for a handshake.
 bool is_essential_role(std::optional<Role> own_role, std::optional<Role> role);
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/prefetch.hpp"
+#include "engine/node/connection_pool.hpp"
 
 namespace kestrel {
 namespace {
@@ -525,7 +526,12 @@ TimePoint Peer::send_initiation(Link& link, std::span<const ConfiguredPath> targ
   if (node_.now < attempts.time + get_interval()) return attempts.time + get_interval();
 
   OverheadPurpose purpose = is_routine ? OverheadPurpose::kKeepalive : OverheadPurpose::kRecovery;
-  if (!is_routine && attempts.count < kFirstContactAttemptCount) purpose = OverheadPurpose::kFirstContact;
+  if (!is_routine && attempts.count < kFirstContactAttemptCount) {
+    // Discovery has already spread the first contacts with a post, which must not wait for those with idle neighbors.
+    purpose = settings_.is_certified && is_essential_role(node_.settings.role, settings_.role)
+                  ? OverheadPurpose::kElastic
+                  : OverheadPurpose::kFirstContact;
+  }
   if (waiting_class) purpose = get_overhead_purpose(*waiting_class);
   if (is_restoring) {
     if (!attempts.restore_turn_time) {
