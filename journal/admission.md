@@ -27,7 +27,8 @@ live path, and the handshake and the path challenge decide. A record from a peer
 record, which is all that NAT traversal needs: both then send initiations.
 
 **Idle peers come from listings.** Relays need neighbors and groups need every member before any packet asks. A node sends a Bloom filter of what it knows to one peer, and gets
-up to eight records. It stops at `idle_peers`, unless it has groups.
+up to eight records. Unless it has groups, it gets only posts from a node with more than `idle_peers` connections.
+A large fleet's neighbors come from announcements.
 
 ## Options that lost
 
@@ -57,3 +58,16 @@ With 15 ms, one of six seeds also delivered 16 commands late. With 25 ms, no pos
 
 `certificates-membership`, twelve seeds: the slower of a guest behind a relay and a vehicle behind NAT has its traffic in both directions after 0.8 to 1.8 s. No packet of the
 revoked vehicle passes that was sent over 7 ms after the post got the policy.
+
+`fleet-smoke` for 20 s with `certificates = true`, a guest that joins and a vehicle that is revoked at the post while it sends to all 53 nodes:
+
+| Run | Join | Revocation | Commands on time, worst pair |
+| --- | --- | --- | --- |
+| Simulator, ten runs, half of them with mesh broadcasts | 0.8 to 2.0 s | 0.33 to 0.64 s | 100% |
+| 55 real daemons on 8 cores of a busy host, one run | 1.8 s | 0.55 s | 100% |
+
+Without those two nodes, 92.0 to 97.1% of the video is decodable in the first 16 s with certificates, and 94.1 to 97.8% with configured peers; it is lower on each of five seeds.
+The likely cause is that all 1,378 pairs connect in that time, and not the 200 that have traffic.
+
+At first every node asked for `idle_peers` records at any size. `scale-idle-hub` with certificates (1,000 vehicles on LTE) then did not finish within 100 s of wall time, as the vehicles
+sought 64 connections each. With only posts listed it takes 13 s, and the link carries 211 packets a second, within the bound for configured peers.

@@ -197,6 +197,19 @@ TEST(DiscoveryTest, RestartedPostReachesAnIdleVehicleAtOnce) {
   EXPECT_TRUE(network.is_connected(0, 1));
 }
 
+TEST(DiscoveryTest, PostListsItsVehiclesOnlyInASmallFleet) {
+  for (const std::size_t idle_peer_count : {4, 64}) {
+    CertifiedNetwork network(12, {make_lte()});
+    network.add_post(0);
+    for (std::size_t host = 0; host < 12; ++host) network.get_settings(host).idle_peer_count = idle_peer_count;
+    for (std::size_t host = 0; host < 11; ++host) network.get_host(host).start_engine();
+    network.run_for(kJoinTimeout);
+    network.get_host(11).start_engine();
+    network.run_for(20s);
+    EXPECT_EQ(network.get_host(11).get_engine().list_peer_entries().size(), idle_peer_count == 4 ? 1 : 11);
+  }
+}
+
 TEST(DiscoveryTest, GroupReachesMembersThatAreNotNeighbors) {
   CertifiedNetwork network(4, {make_lte()});
   network.add_post(0);
@@ -266,7 +279,7 @@ TEST(DiscoveryMessageTest, MessagesRoundTripAndTruncationsAreRefused) {
     }
   }
   for (const DirectoryMessage& message :
-       std::vector<DirectoryMessage>{DirectoryLookup{tag}, DirectoryListing{true, TagFilter::from_tags({&tag, 1}, 3)},
+       std::vector<DirectoryMessage>{DirectoryLookup{tag}, DirectoryListing{64, TagFilter::from_tags({&tag, 1}, 3)},
                                      DirectoryRecord{tag, true, {{2, *parse_endpoint("[fd00::1]:7470")}}, {1, 2, 3}}}) {
     const Bytes bytes = encode_directory_message(message);
     EXPECT_EQ(decode_directory_message(bytes), message);

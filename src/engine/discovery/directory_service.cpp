@@ -1,5 +1,7 @@
 #include "engine/discovery/directory_service.hpp"
 
+#include <ranges>
+
 #include "engine/discovery/discovery.hpp"
 
 namespace kestrel {
@@ -129,15 +131,18 @@ void DirectoryService::answer_lookup(PeerId asker, const PeerQuery& query) {
 void DirectoryService::answer_listing(PeerId asker, const DirectoryListing& listing) {
   // Posts come first, and the others in a random order.
   std::vector<std::tuple<bool, double, PeerId>> subjects;
-  for (const auto& [peer, reachable] : reachable_peers_) {
-    if (context_.node.now - reachable.time > kReachableLifetime || !may_disclose(peer, asker) ||
-        listing.known_tags.contains_tag(context_.node.directory.get_tag(peer))) {
-      continue;
-    }
+  const std::vector<PeerId> servers = list_servers();
+  const auto add_subject = [&](PeerId peer) {
+    if (!may_disclose(peer, asker) || listing.known_tags.contains_tag(context_.node.directory.get_tag(peer))) return;
     const bool is_post = context_.find_certificate(peer)->member.role == Role::kPost;
-    if (is_post || !listing.is_for_posts_only) {
-      subjects.emplace_back(!is_post, context_.node.jitter.draw_uniform(), peer);
-    }
+    subjects.emplace_back(!is_post, context_.node.jitter.draw_uniform(), peer);
+  };
+  // In a large fleet, a random few of the others would be no neighbors, and the post would relay their idle
+  // connections.
+  if (reachable_peers_.size() > listing.max_peer_count) {
+    std::ranges::for_each(servers, add_subject);
+  } else {
+    std::ranges::for_each(reachable_peers_ | std::views::keys, add_subject);
   }
   std::ranges::sort(subjects);
   subjects.resize(std::min(subjects.size(), kMaxListedCount));
@@ -166,6 +171,12 @@ void DirectoryService::send_lookup(const PeerQuery& query, std::size_t neighbor_
     if (!context_.node.directory.get_entries().contains(peer)) continue;
     if (query != PeerQuery(context_.node.directory.get_tag(peer))) post_message(peer, DirectoryLookup{query});
   }
+}
+
+void DirectoryService::forget_removed_peers() {
+  const auto is_removed = [&](PeerId peer) { return !context_.node.directory.get_entries().contains(peer); };
+  std::erase_if(active_peers_, is_removed);
+  std::erase_if(request_budgets_, [&](const auto& entry) { return is_removed(entry.first); });
 }
 
 void DirectoryService::record_active_peer(PeerId peer) {
@@ -198,21 +209,22 @@ void DirectoryService::request_listing() {
   listing_backoff_ = std::max(min_interval, std::min(2 * listing_backoff_, kMaxListingInterval));
   timer_.schedule(node.now + context_.draw_interval(listing_backoff_));
 
-  std::erase_if(active_peers_, [&](PeerId peer) { return !node.directory.get_entries().contains(peer); });
   const std::vector<PeerId> servers = list_servers();
-  DirectoryListing listing{.is_for_posts_only =
-                               active_peers_.size() >= node.settings.idle_peer_count && node.settings.groups.empty()};
+  const bool needs_every_peer = !node.settings.groups.empty();
+  const std::size_t idle_count =
+      active_peers_.size() < node.settings.idle_peer_count ? node.settings.idle_peer_count : 0;
+  DirectoryListing listing{needs_every_peer ? node.settings.max_certified_peer_count : idle_count};
   std::vector<NodeTag> tags;
   for (const auto& [peer, entry] : node.directory.get_entries()) {
     const std::shared_ptr<const Certificate> certificate = context_.registry.find_certificate(entry.public_key);
     if (!certificate ||
-        (active_peers_.contains(peer) && (!listing.is_for_posts_only || certificate->member.role == Role::kPost))) {
+        (active_peers_.contains(peer) && (listing.max_peer_count > 0 || certificate->member.role == Role::kPost))) {
       tags.push_back(make_node_tag(entry.public_key));
     }
   }
   listing.known_tags = TagFilter::from_tags(tags, node.jitter.draw_integer());
-  // A post knows the most nodes, and a neighbor may know some that reach no post.
-  const bool asks_server = !servers.empty() && node.jitter.draw_uniform() < 0.5;
+  // A post knows the most nodes, and a neighbor may know members that reach no post.
+  const bool asks_server = !servers.empty() && (!needs_every_peer || node.jitter.draw_uniform() < 0.5);
   for (const PeerId peer : asks_server ? std::vector{servers[node.jitter.draw_integer() % servers.size()]}
                                        : context_.neighbors.list_neighbors(cursor_, 1)) {
     post_message(peer, listing);

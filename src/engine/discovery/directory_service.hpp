@@ -15,6 +15,7 @@ class DirectoryService {
   // On the shard that owns `peer`.
   void handle_message(Peer& peer, ByteView bytes);
   void send_message(Peer& peer, const DirectoryMessage& message) const;
+  void forget_removed_peers();
 
   // The rest is for the primary shard.
 

@@ -46,11 +46,13 @@ void Discovery::handle_new_settings() {
   for (const Authority& authority : context.node.settings.trust_store->get_authorities()) {
     authority_tags_.push_back(make_authority_tag(compute_key_id(authority.public_key)));
   }
+  directory.forget_removed_peers();
   admission_.handle_new_settings();
   announcer_.handle_new_settings();
 }
 
 void Discovery::handle_registry_change(const RegistryChange& change) {
+  if (!change.removals.empty()) directory.forget_removed_peers();
   admission_.handle_registry_change(change);
   for (const auto& certificate : change.additions) {
     if (context.registry.find_certificate(certificate->member.public_key)) {

@@ -154,7 +154,7 @@ Bytes encode_directory_message(const DirectoryMessage& message) {
   writer.write_byte(message.index());
   if (const auto* lookup = std::get_if<DirectoryLookup>(&message)) write_query(writer, lookup->query);
   if (const auto* listing = std::get_if<DirectoryListing>(&message)) {
-    writer.write_byte(listing->is_for_posts_only ? 1 : 0);
+    writer.write_varint(listing->max_peer_count);
     writer.write_byte(listing->known_tags.salt);
     write_sized_bytes(writer, listing->known_tags.bits);
   }
@@ -180,7 +180,7 @@ std::optional<DirectoryMessage> decode_directory_message(ByteView bytes) {
       message = DirectoryLookup{read_query(reader)};
       break;
     case DirectoryType::kListing:
-      message = DirectoryListing{reader.read_varint(1) == 1,
+      message = DirectoryListing{reader.read_varint(),
                                  {reader.read_byte(), copy_bytes(read_sized_bytes(reader, TagFilter::kMaxSize))}};
       break;
     case DirectoryType::kRecord:

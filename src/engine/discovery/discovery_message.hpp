@@ -74,7 +74,7 @@ struct DirectoryLookup {
 
 // Asks for the records of connected peers that `known_tags` lacks.
 struct DirectoryListing {
-  bool is_for_posts_only = false;
+  std::uint64_t max_peer_count = 0;  // A node that is connected to more peers lists only the posts.
   TagFilter known_tags;
 
   bool operator==(const DirectoryListing&) const = default;
