@@ -71,3 +71,7 @@ The likely cause is that all 1,378 pairs connect in that time, and not the 200 t
 
 At first every node asked for `idle_peers` records at any size. `scale-idle-hub` with certificates (1,000 vehicles on LTE) then did not finish within 100 s of wall time, as the vehicles
 sought 64 connections each. With only posts listed it takes 13 s, and the link carries 211 packets a second, within the bound for configured peers.
+
+**A look-up first went only one hop.** In a division whose crews have no LTE, a crew several hops from its drone learned of it only when they drifted together, after 12 to 22 s.
+Now a node without a post in reach starts a search, which neighbors pass on over their sessions. A broadcast flood would cover a dense mesh with fewer frames, but anyone could start
+one, and its answer has no way back. In a chain of eight nodes the certificate arrives within 2 s, and the nodes in between do not admit it.

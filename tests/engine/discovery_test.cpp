@@ -147,6 +147,21 @@ TEST(DiscoveryTest, NeighborPassesOnTheCertificateOfItsConfiguredPeer) {
   EXPECT_LT(network.measure_first_delivery({2, 1, kVoice}), kJoinTimeout);
 }
 
+TEST(DiscoveryTest, LookupCrossesSevenHopsWithoutAPost) {
+  CertifiedNetwork network(8, {make_mesh()});
+  network.filter_frame = [](const WireFrame& frame) {
+    return frame.source + 1 == frame.destination || frame.destination + 1 == frame.source;
+  };
+  // Each node seeks its two neighbors and little more.
+  for (std::size_t host = 0; host < 8; ++host) network.get_settings(host).idle_peer_count = 2;
+  network.start_engines(10s);
+  ASSERT_FALSE(network.has_peer(1, 7) || network.has_peer(3, 7));
+  network.send_udp_packet({0, 7, kDefault}, 20);
+  network.run_for(2s);
+  EXPECT_TRUE(network.has_peer(0, 7));
+  EXPECT_FALSE(network.has_peer(3, 7));
+}
+
 TEST(DiscoveryTest, NameIsLookedUp) {
   CertifiedNetwork network(3, {make_lte()});
   network.add_post(0);
@@ -278,9 +293,10 @@ TEST(DiscoveryMessageTest, MessagesRoundTripAndTruncationsAreRefused) {
       EXPECT_FALSE(decode_discovery_frame(ByteView(bytes).first(size)));
     }
   }
-  for (const DirectoryMessage& message :
-       std::vector<DirectoryMessage>{DirectoryLookup{tag}, DirectoryListing{64, TagFilter::from_tags({&tag, 1}, 3)},
-                                     DirectoryRecord{tag, true, {{2, *parse_endpoint("[fd00::1]:7470")}}, {1, 2, 3}}}) {
+  for (const DirectoryMessage& message : std::vector<DirectoryMessage>{
+           DirectoryLookup{tag, 3}, DirectoryListing{64, TagFilter::from_tags({&tag, 1}, 3)},
+           DirectoryRecord{
+               tag, true, {{2, *parse_endpoint("[fd00::1]:7470")}}, {1, 2, 3}, get_node_address(1, false)}}) {
     const Bytes bytes = encode_directory_message(message);
     EXPECT_EQ(decode_directory_message(bytes), message);
     for (std::size_t size = 0; size < bytes.size(); ++size) {

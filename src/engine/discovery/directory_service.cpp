@@ -14,6 +14,7 @@ constexpr std::size_t kMaxListedCount = 8;
 constexpr Duration kMediumListingInterval = 30ms;
 constexpr Duration kMinListingInterval = 300ms;
 constexpr Duration kMaxListingInterval = 60s;
+constexpr Duration kMaxPostSearchInterval = 4s;  // Replaces that while no post is in reach.
 // The requests of one peer that are answered.
 constexpr double kRequestRateHz = 20;
 constexpr Duration kRequestCredit = 2s;
@@ -45,6 +46,7 @@ void DirectoryService::handle_message(Peer& peer, ByteView bytes) {
       }
     }
     return context_.post_to_primary([record = std::move(*record), origin](Discovery& discovery) {
+      if (record.query && !discovery.directory.return_record(record)) return;
       discovery.directory.admission_.submit_certificate(record.tag, record.certificate, origin);
     });
   }
@@ -52,7 +54,7 @@ void DirectoryService::handle_message(Peer& peer, ByteView bytes) {
   if (!budget.try_add_bytes(1, context_.node.now)) return context_.node.count_rejected_frame(FrameError::kRateLimited);
   context_.post_to_primary([asker = peer.get_id(), request = std::move(*message)](Discovery& discovery) {
     if (const auto* lookup = std::get_if<DirectoryLookup>(&request)) {
-      discovery.directory.answer_lookup(asker, lookup->query);
+      discovery.directory.answer_lookup(asker, *lookup);
     } else {
       discovery.directory.answer_listing(asker, std::get<DirectoryListing>(request));
     }
@@ -76,11 +78,13 @@ void DirectoryService::post_message(PeerId peer, const DirectoryMessage& message
       peer, [message](Discovery& discovery, Peer& owned) { discovery.directory.send_message(owned, message); });
 }
 
-void DirectoryService::post_record(PeerId subject, PeerId receiver, bool is_introduction) {
+void DirectoryService::post_record(PeerId subject, PeerId receiver, bool is_introduction,
+                                   const std::optional<PeerQuery>& query) {
   const std::shared_ptr<const Certificate> certificate = context_.find_certificate(subject);
   const auto send_record = [=](const std::vector<PathHint>& hints, Discovery& discovery, Peer& peer) {
     if (peer.get_connection() == nullptr) return;
-    DirectoryRecord record{make_node_tag(certificate->member.public_key), is_introduction, {}, certificate->bytes};
+    DirectoryRecord record{
+        make_node_tag(certificate->member.public_key), is_introduction, {}, certificate->bytes, query};
     for (const auto& path : peer.get_connection()->get_state().paths) {
       for (const PathHint& hint : hints) {
         if (path->link.get_id() == hint.link && record.locations.size() < DirectoryRecord::kMaxLocationCount) {
@@ -102,7 +106,9 @@ bool DirectoryService::may_disclose(PeerId subject, PeerId receiver) const {
          (!receiver_certificate || can_be_peers(*certificate, *receiver_certificate));
 }
 
-void DirectoryService::answer_lookup(PeerId asker, const PeerQuery& query) {
+void DirectoryService::answer_lookup(PeerId asker, const DirectoryLookup& lookup) {
+  const PeerQuery& query = lookup.query;
+  const std::optional<PeerQuery> search_query = lookup.hop_count > 0 ? std::optional(query) : std::nullopt;
   const PeerDirectory& directory = context_.node.directory;
   std::vector<PeerId> subjects;
   if (const auto* address = std::get_if<IpAddress>(&query)) {
@@ -117,14 +123,17 @@ void DirectoryService::answer_lookup(PeerId asker, const PeerQuery& query) {
     subjects = {*directory.find_peer(*name)};
   }
   if (subjects.empty() && matches_query(context_.get_own_certificate().member, query)) {
-    post_message(asker,
-                 DirectoryRecord{.tag = context_.get_own_tag(), .certificate = context_.get_own_certificate().bytes});
+    post_message(asker, DirectoryRecord{.tag = context_.get_own_tag(),
+                                        .certificate = context_.get_own_certificate().bytes,
+                                        .query = search_query});
+  } else if (subjects.empty() && lookup.hop_count > 1) {
+    forward_search(asker, {query, static_cast<std::uint8_t>(lookup.hop_count - 1)});
   }
   for (const PeerId subject : subjects) {
     if (!may_disclose(subject, asker)) continue;
-    post_record(subject, asker, false);
+    post_record(subject, asker, false, search_query);
     // A NAT passes the asker's handshakes only after the subject has sent to it.
-    if (may_disclose(asker, subject)) post_record(asker, subject, true);
+    if (!search_query && may_disclose(asker, subject)) post_record(asker, subject, true);
   }
 }
 
@@ -206,10 +215,11 @@ void DirectoryService::request_listing() {
     return timer_.schedule(listing_time_ + context_.draw_interval(min_interval));
   }
   listing_time_ = node.now;
-  listing_backoff_ = std::max(min_interval, std::min(2 * listing_backoff_, kMaxListingInterval));
+  const std::vector<PeerId> servers = list_servers();
+  listing_backoff_ = std::max(
+      min_interval, std::min(2 * listing_backoff_, servers.empty() ? kMaxPostSearchInterval : kMaxListingInterval));
   timer_.schedule(node.now + context_.draw_interval(listing_backoff_));
 
-  const std::vector<PeerId> servers = list_servers();
   const bool needs_every_peer = !node.settings.groups.empty();
   const std::size_t idle_count =
       active_peers_.size() < node.settings.idle_peer_count ? node.settings.idle_peer_count : 0;

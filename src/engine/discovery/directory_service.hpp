@@ -21,6 +21,8 @@ class DirectoryService {
 
   // Asks the posts and a few neighbors.
   void send_lookup(const PeerQuery& query, std::size_t neighbor_count);
+  // On a node that reaches no post, asks the nodes that are several hops away.
+  void start_search(const PeerQuery& query);
   // The certificate or an endpoint of `peer` has arrived, so it takes part in the incident.
   void record_active_peer(PeerId peer);
   // `peer` has a live path. Call more than once a second. A server is a post, or a node at a post's endpoint.
@@ -32,12 +34,20 @@ class DirectoryService {
     bool is_server = false;
   };
 
+  struct Search {
+    TimePoint time = kDistantPast;
+    std::set<std::optional<PeerId>> askers;  // Nothing stands for this node.
+  };
+
   [[nodiscard]] std::vector<PeerId> list_servers();
   [[nodiscard]] bool may_disclose(PeerId subject, PeerId receiver) const;
   void post_message(PeerId peer, const DirectoryMessage& message);
   // Sends the record of `subject` to `receiver`.
-  void post_record(PeerId subject, PeerId receiver, bool is_introduction);
-  void answer_lookup(PeerId asker, const PeerQuery& query);
+  void post_record(PeerId subject, PeerId receiver, bool is_introduction, const std::optional<PeerQuery>& query = {});
+  void answer_lookup(PeerId asker, const DirectoryLookup& lookup);
+  void forward_search(std::optional<PeerId> asker, const DirectoryLookup& lookup);
+  // Passes the answer to a search on. Returns true if this node has asked too.
+  bool return_record(DirectoryRecord record);
   void answer_listing(PeerId asker, const DirectoryListing& listing);
   void request_listing();
 
@@ -48,6 +58,8 @@ class DirectoryService {
   std::set<PeerId> active_peers_;
   std::map<PeerId, ReachablePeer> reachable_peers_;
   std::map<PeerId, Pacer> request_budgets_;
+  std::map<PeerQuery, Search> searches_;
+  Pacer search_budget_{2, 4s};  // Counts the searches of other nodes that are passed on.
   PeerId cursor_{};
   Duration listing_backoff_{};
   TimePoint listing_time_ = kDistantPast;

@@ -9,7 +9,7 @@ namespace {
 
 using Kind = DiscoveryFrame::Kind;
 
-constexpr std::size_t kMaxMessageSize = 1200;
+constexpr std::size_t kMaxMessageSize = 1300;
 constexpr std::size_t kFilterBytesPerTag = 2;
 constexpr std::size_t kFilterHashCount = 4;
 
@@ -72,6 +72,7 @@ DirectoryRecord read_record(ByteReader& reader) {
     location.endpoint.port = reader.read_integer(sizeof location.endpoint.port);
   }
   record.certificate = copy_bytes(read_sized_bytes(reader, kMaxCertificateSize));
+  if (reader.read_varint(1) == 1) record.query = read_query(reader);
   return record;
 }
 
@@ -152,7 +153,10 @@ Bytes encode_directory_message(const DirectoryMessage& message) {
   std::array<std::uint8_t, kMaxMessageSize> bytes{};
   ByteWriter writer(bytes);
   writer.write_byte(message.index());
-  if (const auto* lookup = std::get_if<DirectoryLookup>(&message)) write_query(writer, lookup->query);
+  if (const auto* lookup = std::get_if<DirectoryLookup>(&message)) {
+    write_query(writer, lookup->query);
+    writer.write_byte(lookup->hop_count);
+  }
   if (const auto* listing = std::get_if<DirectoryListing>(&message)) {
     writer.write_varint(listing->max_peer_count);
     writer.write_byte(listing->known_tags.salt);
@@ -168,6 +172,8 @@ Bytes encode_directory_message(const DirectoryMessage& message) {
       writer.write_integer(location.endpoint.port, sizeof location.endpoint.port);
     }
     write_sized_bytes(writer, record->certificate);
+    writer.write_byte(record->query ? 1 : 0);
+    if (record->query) write_query(writer, *record->query);
   }
   return copy_bytes(writer.get_written_bytes());
 }
@@ -177,7 +183,7 @@ std::optional<DirectoryMessage> decode_directory_message(ByteView bytes) {
   DirectoryMessage message;
   switch (static_cast<DirectoryType>(reader.read_varint(to_index(DirectoryType::kRecord)))) {
     case DirectoryType::kLookup:
-      message = DirectoryLookup{read_query(reader)};
+      message = DirectoryLookup{read_query(reader), reader.read_byte()};
       break;
     case DirectoryType::kListing:
       message = DirectoryListing{reader.read_varint(),

@@ -68,6 +68,7 @@ struct TagFilter {
 
 struct DirectoryLookup {
   PeerQuery query;
+  std::uint8_t hop_count = 0;  // If above 1, a node that lacks the record asks its own neighbors with 1 less.
 
   bool operator==(const DirectoryLookup&) const = default;
 };
@@ -96,6 +97,7 @@ struct DirectoryRecord {
   bool is_introduction = false;  // The node has asked for the receiver, which should send it handshakes.
   std::vector<Location> locations;
   Bytes certificate;
+  std::optional<PeerQuery> query;  // Of the look-up that it answers, if that had a hop_count.
 
   bool operator==(const DirectoryRecord&) const = default;
 };

@@ -1,5 +1,7 @@
 #include "engine/discovery/peer_locator.hpp"
 
+#include <bit>
+
 namespace kestrel {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr double kQueryRateHz = 10;
 constexpr double kRadioQueryRateHz = 2;
 constexpr Duration kQueryCredit = 4s;
 constexpr std::size_t kAskedNeighborCount = 2;
+constexpr unsigned kMaxSearchPeriod = 6;  // In attempts.
 
 }  // namespace
 
@@ -110,7 +113,12 @@ void PeerLocator::review_lookups() {
   });
   for (auto* entry : due_entries) {
     Lookup& lookup = entry->second;
-    if (send_queries(entry->first, true, lookup.interval == 0us)) {
+    if (send_queries(entry->first, true, lookup.attempt_count == 0)) {
+      // A search may cross the whole mesh, so it follows the cheap attempts, and is rarer.
+      const unsigned count = lookup.attempt_count++;
+      if (count > 1 && (std::has_single_bit(count) || count % kMaxSearchPeriod == 0)) {
+        directory_.start_search(entry->first);
+      }
       lookup.interval = std::clamp(lookup.interval + lookup.interval / 4, kMinQueryInterval, kMaxQueryInterval);
     }
     lookup.query_time = now + std::max(lookup.interval, kMinQueryInterval);

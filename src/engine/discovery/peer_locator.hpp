@@ -29,6 +29,7 @@ class PeerLocator {
     TimePoint demand_time;
     TimePoint query_time = kDistantPast;
     Duration interval{};
+    unsigned attempt_count = 0;
     std::deque<std::pair<Bytes, TimePoint>> packets;
     std::deque<std::pair<std::function<void()>, TimePoint>> waiters;  // With the time at which each gives up.
     bool has_command = false;
