@@ -64,7 +64,11 @@ revoked vehicle passes that was sent over 7 ms after the post got the policy.
 | Run | Join | Revocation | Commands on time, worst pair |
 | --- | --- | --- | --- |
 | Simulator, ten runs, half of them with mesh broadcasts | 0.8 to 2.0 s | 0.33 to 0.64 s | 100% |
-| 55 real daemons on 8 cores of a busy host, one run | 1.8 s | 0.55 s | 100% |
+| 55 real daemons on 8 cores of a busy host, three runs | 1.6 to 1.8 s | 0.41 to 0.55 s | 100%, 100% and 99.89% |
+
+The last figure is one command, in a run in which the emulator stalled twice; its cause was not traced. Two of the real runs missed the scenario's bound on the worst video stream,
+with 73 and 74% against 80%. No real run with configured peers was made beside them. The 90th percentile of the daemons took 30 MiB. One daemon that has restored 1,000 certificates,
+and reaches none of those peers, peaks at 36 MiB and uses 0.8% of a core.
 
 Without those two nodes, 92.0 to 97.1% of the video is decodable in the first 16 s with certificates, and 94.1 to 97.8% with configured peers; it is lower on each of five seeds.
 The likely cause is that all 1,378 pairs connect in that time, and not the 200 that have traffic.
