@@ -132,5 +132,5 @@ The low tail is that of the video's allocation, so the floor was kept and the al
 
 - The steady state of heavy overloads misses 99.9% of commands, and many talkers that start together cost a gap of up to 2 s.
 - Group voice passes `GroupPacer` and the budget in series, and recovers slowly. The budget should replace that pacer and the queue estimate of `OverheadBudget`, but sets no limit beside video yet, where they are still needed.
-- Nothing limits first transmissions of commands, so commands that alone exceed a link are still mostly lost.
-- The budget makes late packets rarer, but does not change the evidence on which a deadline is extended.
+- First transmissions of commands are limited only on [a contended link](bugs/own-queue-taken-for-delay.md#stalls-plateaus-and-other-senders), and commands that alone exceed a link are still mostly lost.
+- In the relayed draws, the routes' acknowledgements, pings and copies travel as commands: in one, 1,650 such frames a second carried 200 commands over two hops.

@@ -143,3 +143,47 @@ can look like a stall, and a full buffer like a plateau. A relay does not hold i
 
 **Test.** `VerifiedDelayTest`, `LinkProbeTest`, `ChangingLinkShareTest`, `RelayedQueueTest`, `SmallRiseTest`, and the simulations
 `timing-large-step` and `timing-rise-beside-bulk`.
+
+## Stalls, plateaus and other senders
+
+With [the airtime budget](../airtime-budget.md), 20 of the first 1,500 seeds of `ChangingLinkTest` still had a late packet, and so did 16 of the first 96 draws of `thin-mesh`. A trace of
+each rise of the verified delay showed these causes. All figures are simulated.
+
+| Cause | Fix |
+| --- | --- |
+| A stall of the link during a probe passed it. The result was kept for 10 s, and a later overload used it. | A result is kept for 1 s, unless the delay is still up once the stalled frames have arrived. |
+| Two unrelated stalls within 10 s counted as other traffic. | The two signs must be within 3 s. |
+| Between two probes, a load that matched the link's rate kept its queue level. | After a probe has drained a queue, only a low plateau counts. |
+| A probe silences one node, so the queue of other nodes passed it. | While the link is contended, its frames are marked as backlogged, and such a frame is no evidence. |
+| On a mesh of 411 kbit/s, the probes of 28 paths and their answers were 700 frames a second, and filled it by themselves. | A contended link requests no probe, and defers its answers to pings behind a long queue. |
+| Without probes, nothing drained a queue of commands. | The budget limits first transmissions of commands on a contended link. Without that rule, the mean longest gap in `thin-mesh` was 1,076 ms instead of 742. |
+
+A link is contended while commands or voice arrive on several paths, its queue has grown in more than one step, and the load has not fallen to half.
+
+| Check | Before | After |
+| --- | --- | --- |
+| `ChangingLinkTest`, the 1,500 seeds of the diagnosis: seeds with a late packet | 20 | 10 |
+| `thin-mesh`, 120 fresh draws: draws with a late packet; late packets | 23; 18,104 | 11; 16,695 |
+| The same: commands; mean longest gap | 89.7%; 1,163 ms | 89.6%; 1,116 ms |
+| WRONG110, 40 fresh seeds: seeds with a late packet; commands | 6; 43.6% | 0; 39.4% |
+| `lone-link`, 200 draws: failed draws; commands | 9; 97.44% | 9; 97.44% |
+
+| Option that lost | What it gained | Why it lost |
+| --- | --- | --- |
+| No plateau rule | With the rule for stalls, 7 late seeds of 1,500 | 15 `lone-link` draws failed instead of 9. |
+| A high plateau counts only after a jump. | 7 late seeds | 14 draws failed. Their delays are real ramps, and a probe verifies one 0.3 to 1 s later. Exempting loads below 32 kbit/s left 13. |
+| A probe's result counts only if it lasts. | About as much as the 1 s memory | Another program's bursts look like stalls: `timing-foreign-bursts` fell from 85% to 81%. |
+| A link of six nodes verifies nothing while its budget sees a queue. | 3 late draws of 96, and 93% of commands | After a real step to 120 ms among 13 nodes, commands stopped for 15 s, and for 13 s behind another program's TCP. No node's load fell far enough for a verdict. |
+| The limit on commands applies to any long queue. | | `timing-foreign-bursts` fell from 82% to 61%. |
+| A spoke is contended whenever its hub reports a load near the capacity. | Nothing: 7 late draws against 6 | |
+| Acknowledgements of commands are deferred by 75 ms, or their copies yield to a short queue. | Under 0.5 points each | Within the noise |
+
+**Open.**
+
+- One wrong verification lasts. The budget reads its queue against the verified delay, so it then sees none, and the queue stands until the load ends. That is why the late packets of `thin-mesh` hardly fell:
+  a few draws have thousands. Five of the seven worst have group voice, and four have a buffer of 30 kB, which is level when full. Testing a verified rise again while several nodes send should bound this.
+- Other peers' large frames still look like stalls to a path of the same sender. The sender would have to tell the receiver what its link has sent.
+- The generated LTE traces fall to under 20 kbit/s for a moment. A probe's own frames then queue, and pass it. With video on an uplink that swings around 2 Mbit/s, 3 of 24 seeds have 38 to 219 late
+  commands, with and without these changes. Each frame of a probe would have to wait for the acknowledgement of the last.
+
+**Test.** `VerifiedDelayTest`, `AirtimeBudgetTest`, and the simulation `relay-commands-exceed-mesh`.
