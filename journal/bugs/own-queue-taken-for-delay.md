@@ -166,7 +166,12 @@ A link is contended while commands or voice arrive on several paths, its queue h
 | `thin-mesh`, 120 fresh draws: draws with a late packet; late packets | 23; 18,104 | 11; 16,695 |
 | The same: commands; mean longest gap | 89.7%; 1,163 ms | 89.6%; 1,116 ms |
 | WRONG110, 40 fresh seeds: seeds with a late packet; commands | 6; 43.6% | 0; 39.4% |
+| HANG83, 8 fresh seeds: seeds with a late packet; commands | 4; 90.6% | 0; 99.1% |
+| HANG84 with eight drones, 16 fresh seeds: seeds with a late packet; commands | 1; 15.7% | 2; 17.2% |
 | `lone-link`, 200 draws: failed draws; commands | 9; 97.44% | 9; 97.44% |
+
+The first version counted a route and its last hop as two senders. The end of one route then requested no probe, and its origin did not limit its commands: HANG84's eight drones got 7%, with gaps of 13 s.
+The rows for `thin-mesh` and HANG83 precede that correction.
 
 | Option that lost | What it gained | Why it lost |
 | --- | --- | --- |
@@ -186,4 +191,4 @@ A link is contended while commands or voice arrive on several paths, its queue h
 - The generated LTE traces fall to under 20 kbit/s for a moment. A probe's own frames then queue, and pass it. With video on an uplink that swings around 2 Mbit/s, 3 of 24 seeds have 38 to 219 late
   commands, with and without these changes. Each frame of a probe would have to wait for the acknowledgement of the last.
 
-**Test.** `VerifiedDelayTest`, `AirtimeBudgetTest`, and the simulation `relay-commands-exceed-mesh`.
+**Test.** `VerifiedDelayTest`, `AirtimeBudgetTest`, and the cases `overload-relayed-commands-late-on-thin-mesh` and `network-members-start-on-slow-mesh`.

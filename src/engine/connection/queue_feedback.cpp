@@ -51,7 +51,8 @@ void measure_frame_queue(InboundPath& inbound, std::span<const Record> records, 
     if (traffic_class == TrafficClass::kVoice) {
       budget.get_load().add_voice_frame(now - std::exchange(inbound.voice_time, now), now);
     }
-    if (traffic_class && *traffic_class <= TrafficClass::kVoice) {
+    // A route's frames count on the route, and not again on its last hop.
+    if (traffic_class && *traffic_class <= TrafficClass::kVoice && !std::holds_alternative<RelayRecord>(record)) {
       budget.get_load().add_urgent_frame(now - std::exchange(inbound.urgent_time, now), now);
     }
     if (traffic_class == TrafficClass::kCommand) budget.get_load().mark_command(now);
