@@ -97,7 +97,8 @@ The peer count's few bytes resample every scenario with a hub. With the count in
 although 20 and 16 seeds were no worse. They pass with the count once a second, which is chance and no gain: `allocator-faults` fails 6 of 32 seeds without the budget and 7 with it.
 Its bulk averages 2,080 and 1,923 kbit/s there, and three seeds fall from over 2,600 to about 500 or less, for a reason that is not known.
 
-With real daemons, one run of the scenario without its group flows delivered all 4,800 commands within 43 ms and 99.94% of the voice, and nothing late. The emulator lagged by up to 18 ms.
+With real daemons, two runs of the scenario without its group flows each delivered all 4,800 commands within 55 ms, and nothing late. Voice was 99.9% in the first, whose emulator lagged by up to 18 ms,
+and 96.5% in the second, which had another seed and the rules for a contended link.
 
 ## A loss of video that was chance
 

@@ -163,6 +163,8 @@ A link is contended while commands or voice arrive on several paths, its queue h
 | Check | Before | After |
 | --- | --- | --- |
 | `ChangingLinkTest`, the 1,500 seeds of the diagnosis: seeds with a late packet | 20 | 10 |
+| The same test, 3,500 fresh seeds | Not run. Earlier samples had 1.3 to 1.7%. | 34, or 1.0% |
+| `OwnQueueTest`, 600 seeds with multicast voice; with relayed group voice | Not run. The second was about 4%. | 0; 2 |
 | `thin-mesh`, 120 fresh draws: draws with a late packet; late packets | 23; 18,104 | 11; 16,695 |
 | The same: commands; mean longest gap | 89.7%; 1,163 ms | 89.6%; 1,116 ms |
 | WRONG110, 40 fresh seeds: seeds with a late packet; commands | 6; 43.6% | 0; 39.4% |
@@ -185,6 +187,7 @@ The rows for `thin-mesh` and HANG83 precede that correction.
 
 **Open.**
 
+- The fresh seeds of `ChangingLinkTest` gained far less than those of the diagnosis. Each rule that accepts a delay without a probe has a tail, and narrowing one moves little.
 - One wrong verification lasts. The budget reads its queue against the verified delay, so it then sees none, and the queue stands until the load ends. That is why the late packets of `thin-mesh` hardly fell:
   a few draws have thousands. Five of the seven worst have group voice, and four have a buffer of 30 kB, which is level when full. Testing a verified rise again while several nodes send should bound this.
 - Other peers' large frames still look like stalls to a path of the same sender. The sender would have to tell the receiver what its link has sent.
