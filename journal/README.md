@@ -30,7 +30,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [urgent-overload.md](urgent-overload.md) | How do commands survive an overload of voice or positions? |
 | [private-paths.md](private-paths.md) | When may a sender ignore a delay that it did not cause? |
 | [load-reports.md](load-reports.md) | Can nodes report their load instead of guessing it from the delay? |
-| [airtime-budget.md](airtime-budget.md) | How do many talkers share a narrowband mesh without a collapse? Not yet in the daemon. |
+| [airtime-budget.md](airtime-budget.md) | How do many talkers share a narrowband mesh without a collapse? |
 | [per-node-queues.md](per-node-queues.md) | How does priority work where senders share no queue? |
 | [video-shedding.md](video-shedding.md) | Which video is dropped when not all fits? |
 | [block-sizing.md](block-sizing.md) | How large is a block, and how much parity does it get? |
