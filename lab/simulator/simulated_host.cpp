@@ -206,7 +206,10 @@ bool SimulatedHost::run_bulk_operation(const std::function<void(BulkCore&, TimeP
 void SimulatedHost::keep_bulk_connections(TimePoint now) {
   backlog_report_time_ = now + kBacklogReportInterval;
   for (const BulkPeerStatus& peer : bulk_core_->get_status().peers) {
-    if (const std::optional<PeerId> id = engine_->find_peer(peer.name)) engine_->keep_connection(*id, now);
+    const std::optional<PeerId> id = engine_->find_peer(peer.name);
+    if (!id) continue;
+    if (peer.usage.stored.count > 0) engine_->notify_channel_backlog(*id, now);
+    engine_->keep_connection(*id, now);
   }
 }
 

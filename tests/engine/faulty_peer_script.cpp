@@ -207,16 +207,18 @@ class Script {
     const Bytes frame =
         read_chance(2) ? read_bytes()
                        : peer_.seal_frame(peer_.make_header(9), encode_records(PingRecord{}), CipherKind::kDatagram);
-    RelayMessage message{.kind = static_cast<RelayMessage::Kind>(read_index(3)),
+    RelayMessage message{.kind = static_cast<RelayMessage::Kind>(read_index(4)),
                          .onward_hops = read_hops(),
                          .return_hops = read_hops(),
-                         .properties = {read_index(kMaxRelayedFrameSize),
+                         .properties = {read_index(kMaxRelayMessageSize),
                                         read_chance(3) ? 2.0 * reader_.read_byte() : 0, (flags & 1) != 0},
                          .renews_route = (flags & 2) != 0,
                          .remaining_time = (flags & 4) != 0 ? std::optional(8ms * reader_.read_byte()) : std::nullopt,
                          .frame = frame,
                          .target = tags_[read_index(3)],
-                         .allows_second_relay = (flags & 8) != 0,
+                         .query_id = flags,
+                         .max_relay_count = (flags & 8) != 0 ? kMaxRelayCount : 1,
+                         .is_urgent = (flags & 64) != 0,
                          .allows_serial = (flags & 16) != 0,
                          .allows_metered = (flags & 32) != 0};
     message.return_hops.resize(std::min(message.return_hops.size(), kMaxRelayCount - message.onward_hops.size()));

@@ -3,6 +3,7 @@
 
 #include "engine/relay/relay_message.hpp"
 #include "field_network.hpp"
+#include "lone_connection.hpp"
 
 namespace kestrel {
 namespace {
@@ -52,13 +53,79 @@ TEST(RelayTest, CarriesEveryClassThroughTwoRelays) {
   }
 }
 
-TEST(RelayTest, UsesNoMoreThanTwoRelays) {
+TEST(RelayTest, UsesUpToEightHops) {
+  FieldNetwork network(10);
+  network.get_delay = [](const Datagram& datagram) { return delay_if(connect_chain(datagram).has_value(), 3ms); };
+  network.start_nodes();
+  network.send_stream(0, FieldNetwork::get_address(8), kCommandPort, 100);
+  network.expect_arrivals(8, 50, 80ms);
+  EXPECT_THAT(list_routes(network, 0, 8),
+              ElementsAre(StartsWith("via node1, node2, node3, node4, node5, node6 and node7")));
+  network.send_stream(0, FieldNetwork::get_address(8), kCommandPort, 100);
+  network.expect_arrivals(8, 100, 80ms);
+  network.send_stream(0, FieldNetwork::get_address(8), FieldNetwork::kDefaultPort, 100, 1372);
+  network.expect_arrivals(8, 100, 6s);
+  network.send_stream(0, FieldNetwork::get_address(9), FieldNetwork::kPositionPort, 250);
+  EXPECT_THAT(network.hosts[9].arrivals, IsEmpty());
+  EXPECT_THAT(list_routes(network, 0, 9), IsEmpty());
+}
+
+TEST(RelayTest, FindsALongRouteOnlyForUnicastTraffic) {
   FieldNetwork network(5);
   network.get_delay = connect_chain;
+  for (FieldNetwork::Host& host : network.hosts) host.settings.groups = {{*parse_address("239.2.3.1")}};
   network.start_nodes();
-  network.send_stream(0, FieldNetwork::get_address(4), FieldNetwork::kPositionPort, 250);
-  EXPECT_THAT(network.hosts[4].arrivals, IsEmpty());
+  network.send_stream(0, "239.2.3.1", FieldNetwork::kVoicePort, 250);
   EXPECT_THAT(list_routes(network, 0, 4), IsEmpty());
+  network.send_stream(0, FieldNetwork::get_address(4), FieldNetwork::kPositionPort, 250);
+  network.expect_arrivals(4, 200, 500ms);
+}
+
+// Between nodes 0 and 9 are four ranks of two relays, and each node hears its own rank and the two adjacent ones.
+TEST(RelayTest, LosesNoCommandWhenAnyRelayOfALongRouteDies) {
+  FieldNetwork network(10);
+  network.get_delay = [](const Datagram& datagram) {
+    const auto [low, high] = std::minmax(datagram.source, datagram.destination);
+    return delay_if(datagram.link == 0 && (high + 1) / 2 - (low + 1) / 2 <= 1, 4ms);
+  };
+  network.start_nodes();
+  for (const std::size_t relay : {3, 8, 1, 6}) {
+    network.send_stream(0, FieldNetwork::get_address(9), kCommandPort, 250);
+    network.hosts[relay].engine.reset();
+    network.send_stream(0, FieldNetwork::get_address(9), kCommandPort, 50);
+    network.expect_arrivals(9, 50, 80ms);
+    network.start_node(relay);
+  }
+}
+
+// The relays 1 and 4 have no alternative, but 2 and 3 replace each other.
+TEST(RelayTest, FindsAStandbyAroundOneRelayWhereOthersHaveNoAlternative) {
+  for (const std::size_t relay : {2, 3}) {
+    FieldNetwork network(6);
+    network.get_delay = [](const Datagram& datagram) {
+      constexpr std::array kRanks = {0, 1, 2, 2, 3, 4};
+      return delay_if(datagram.link == 0 && std::abs(kRanks[datagram.source] - kRanks[datagram.destination]) <= 1, 4ms);
+    };
+    network.start_nodes();
+    network.send_stream(0, FieldNetwork::get_address(5), kCommandPort, 500);
+    network.hosts[relay].engine.reset();
+    network.send_stream(0, FieldNetwork::get_address(5), kCommandPort, 50);
+    network.expect_arrivals(5, 50, 80ms);
+  }
+}
+
+// Node 0 searches for node 1, which has stopped, among nodes that all hear each other.
+TEST(RelayTest, ForwardsNoQueryToANodeThatItsSenderReaches) {
+  FieldNetwork network(8);
+  network.get_delay = [](const Datagram& datagram) { return delay_if(datagram.link == 0); };
+  network.start_nodes();
+  for (std::size_t node = 2; node < 8; ++node) network.remove_peer(node, 1);
+  network.hosts[1].engine.reset();
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 250);
+  for (const std::size_t node : {0, 2, 3, 4, 5, 6, 7}) {
+    const LinkStatus link = network.hosts[node].engine->get_node_status().links[0];
+    EXPECT_EQ(link.sent_bytes[to_index(ByteUse::kRelayed)] > 0, node == 0) << node;
+  }
 }
 
 TEST(RelayTest, ForwardsNothingIfRelayingIsOff) {
@@ -146,6 +213,23 @@ TEST(RelayTest, DeliversNothingLateWhenAHopHoldsFrames) {
   }
 }
 
+// A route takes 50 ms, and every other frame 25 ms more. That would make it slow, unless its hops report a queue.
+TEST(RelayTest, TheQueuesOfItsHopsDoNotExtendTheDeadlineOfARoute) {
+  for (const bool is_reported : {false, true}) {
+    LoneConnection connection;
+    InboundPath& inbound = *(connection.state.inbound_paths[0] = std::make_unique<InboundPath>());
+    inbound.unqueued_reference = std::make_unique<ReferenceDelay>();
+    for (std::uint64_t number = 1; number <= 100; ++number) {
+      const TimePoint now = connection.node.now += 50ms;
+      const Duration raw_delay = number % 2 == 0 ? 75ms : 50ms;
+      inbound.verified.add_frame({.packet_number = number, .raw_delay = raw_delay}, inbound.reference, now);
+      inbound.reference.add_sample(raw_delay, false, now);
+      inbound.unqueued_reference->add_sample(is_reported ? 50ms : raw_delay, false, now);
+    }
+    EXPECT_EQ(connection.state.get_guaranteed_age(TrafficClass::kCommand).value() < 100ms, is_reported);
+  }
+}
+
 TEST(RelayTest, DoesNotRelayOverALinkWhoseQueueDelaysTheDirectPath) {
   FieldNetwork network(3);
   Duration queue_delay{};
@@ -188,16 +272,65 @@ TEST(RelayMessageTest, RoundTripsAFrame) {
   const RelayMessage decoded = decode_relay_message(bytes).value();
   EXPECT_EQ(decoded.onward_hops, message.onward_hops);
   EXPECT_EQ(decoded.return_hops, message.return_hops);
-  EXPECT_EQ(decoded.properties.max_frame_size, 200);
+  EXPECT_EQ(decoded.properties.max_message_size, 200);
   EXPECT_EQ(decoded.properties.serial_rate_kbit, 64);
   EXPECT_TRUE(decoded.properties.is_metered && decoded.renews_route);
   EXPECT_EQ(decoded.remaining_time, 32ms);
   EXPECT_THAT(decoded.frame, ElementsAre(1, 2, 3));
+
+  RelayMessage delayed = decoded;
+  add_queue_delay(delayed, 20ms);
+  const Bytes delayed_bytes = encode_relay_message(delayed);
+  EXPECT_EQ(delayed_bytes.size(), bytes.size() + kQueueDelaySize);
+  delayed = decode_relay_message(delayed_bytes).value();
+  EXPECT_EQ(delayed.queue_delay, 20ms);
+  EXPECT_EQ(delayed.remaining_time, 16ms);
+  EXPECT_THAT(delayed.frame, ElementsAre(1, 2, 3));
+}
+
+TEST(RelayMessageTest, RoundTripsADirectedQuery) {
+  RelayMessage query{.kind = RelayMessage::Kind::kDirectedQuery,
+                     .onward_hops = HopList(kMaxRelayCount - 1, {NodeTag{7}, 3}),
+                     .target = NodeTag{5},
+                     .allows_metered = true};
+  const RelayMessage decoded = decode_relay_message(encode_relay_message(query)).value();
+  EXPECT_EQ(decoded.kind, query.kind);
+  EXPECT_EQ(decoded.onward_hops, query.onward_hops);
+  EXPECT_EQ(decoded.target, query.target);
+  EXPECT_TRUE(decoded.allows_metered);
+  query.return_hops.emplace_back();
+  EXPECT_FALSE(decode_relay_message(encode_relay_message(query)));
+}
+
+TEST(RelayMessageTest, RoundTripsTheLargestQuery) {
+  std::vector<NodeTag> neighbors;
+  SeededRandom random(1);
+  while (neighbors.size() < NeighborFilter::kMaxNodeCount) neighbors.push_back(NodeTag(random.draw_integer()));
+  const RelayMessage query{.kind = RelayMessage::Kind::kQuery,
+                           .return_hops = HopList(kMaxRelayCount - 1),
+                           .target = NodeTag{5},
+                           .query_id = 999,
+                           .max_relay_count = kMaxRelayCount,
+                           .avoided_relays = RelayList(kMaxRelayCount, NodeTag{6}),
+                           .sender_neighbors = NeighborFilter(neighbors, 999),
+                           .is_urgent = true};
+  Bytes bytes = encode_relay_message(query);
+  const RelayMessage decoded = decode_relay_message(bytes).value();
+  EXPECT_EQ(encode_relay_message(decoded), bytes);
+  EXPECT_EQ(decoded.avoided_relays, query.avoided_relays);
+  for (const NodeTag node : neighbors) EXPECT_TRUE(decoded.sender_neighbors.has_node(node, decoded.query_id));
+  int false_positive_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    false_positive_count += decoded.sender_neighbors.has_node(NodeTag(random.draw_integer()), 999) ? 1 : 0;
+  }
+  EXPECT_LT(false_positive_count, 60);
+  bytes.push_back(0);
+  EXPECT_FALSE(decode_relay_message(bytes));
 }
 
 RC_GTEST_PROP(RelayMessageTest, AcceptsOnlyRoutesWithinTheLimit, (const Bytes& tail)) {
   const Bytes bytes =
-      concatenate_bytes({{*rc::gen::inRange<std::uint8_t>(0, 4), *rc::gen::inRange<std::uint8_t>(0, 0x34)}, tail});
+      concatenate_bytes({{*rc::gen::inRange<std::uint8_t>(0, 4), *rc::gen::inRange<std::uint8_t>(0, 0x50)}, tail});
   const std::optional<RelayMessage> message = decode_relay_message(bytes);
   if (message) RC_ASSERT(message->onward_hops.size() + message->return_hops.size() <= kMaxRelayCount);
 }

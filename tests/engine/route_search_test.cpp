@@ -133,6 +133,118 @@ TEST(RouteSearchTest, ResumesWhenTheQueueOfAMeteredHopHasDrained) {
 }
 
 // Node 0 has learned its path to node 1, whose firewall starts to drop what arrives at its main port.
+bool is_in(const Datagram& datagram, std::initializer_list<std::pair<std::size_t, std::size_t>> pairs) {
+  const std::pair<std::size_t, std::size_t> pair = std::minmax(datagram.source, datagram.destination);
+  return std::ranges::count(pairs, pair) > 0;
+}
+
+std::uint64_t count_relayed_bytes(const FieldNetwork& network, std::size_t node) {
+  return network.hosts[node].engine->get_node_status().links[0].sent_bytes[to_index(ByteUse::kRelayed)];
+}
+
+// Node 2 is the only short route from node 0 to node 1. The relays 3 to 5 are a longer one.
+TEST(RouteSearchTest, FindsAStandbyWithSeveralMoreRelays) {
+  FieldNetwork network(6);
+  network.get_delay = [](const Datagram& datagram) {
+    return delay_if(datagram.link == 0 && is_in(datagram, {{0, 2}, {1, 2}, {0, 3}, {3, 4}, {4, 5}, {1, 5}}), 4ms);
+  };
+  network.start_nodes();
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 250);
+  network.hosts[2].engine.reset();
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 50);
+  network.expect_arrivals(1, 50, 80ms);
+}
+
+// The route through node 3 is fast by itself, but too slow for the deadline that the one through node 2 sets.
+TEST(RouteSearchTest, ReplacesAStandbyThatCannotMeetTheDeadline) {
+  FieldNetwork network(5);
+  bool is_in_range = false;
+  network.get_delay = [&](const Datagram& datagram) {
+    if (is_in(datagram, {{0, 3}, {1, 3}})) return delay_if(datagram.link == 0, 32ms);
+    const bool is_heard = is_in(datagram, {{0, 2}, {1, 2}, {0, 4}}) || (is_in_range && is_in(datagram, {{1, 4}}));
+    return delay_if(datagram.link == 0 && is_heard, 8ms);
+  };
+  network.start_nodes();
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 100);
+  is_in_range = true;
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 400);
+  network.hosts[2].engine.reset();
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 50);
+  network.expect_arrivals(1, 50, 80ms);
+}
+
+TEST(RouteSearchTest, MovesCommandsToAMuchQuickerRouteThatAppears) {
+  FieldNetwork network(5);
+  bool is_in_range = false;
+  network.get_delay = [&](const Datagram& datagram) {
+    if (is_in(datagram, {{0, 2}, {1, 2}, {0, 3}, {1, 3}})) return delay_if(datagram.link == 0, 25ms);
+    return delay_if(datagram.link == 0 && is_in_range && is_in(datagram, {{0, 4}, {1, 4}}), 4ms);
+  };
+  network.start_nodes();
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 200);
+  is_in_range = true;
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 500);
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 50);
+  network.expect_arrivals(1, 50, 20ms);
+}
+
+// An idle metered hop is probed every 25 s, so the relay does not know that the target has left.
+TEST(RouteSearchTest, AcceptsNoRouteWhoseLastHopHasFailedUnnoticed) {
+  FieldNetwork network(3);
+  for (FieldNetwork::Host& host : network.hosts) host.settings.links[1].is_metered = true;
+  bool is_in_range = true;
+  network.get_delay = [&](const Datagram& datagram) {
+    return delay_if(datagram.link == 0 ? is_in(datagram, {{0, 2}}) : is_in_range && is_in(datagram, {{1, 2}}));
+  };
+  network.start_nodes();
+  network.run_for(5s);
+  is_in_range = false;
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 25);
+  EXPECT_THAT(network.list_paths(0, 1),
+              testing::Each(testing::Field(&PathStatus::link_name, testing::StartsWith("link"))));
+  is_in_range = true;
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 150);
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 50);
+  network.expect_arrivals(1, 50, 80ms);
+}
+
+TEST(RouteSearchTest, SeeksNoRouteToAnIdlePeerThatIsConnectedOnDemand) {
+  FieldNetwork network(8);
+  for (FieldNetwork::Host& host : network.hosts) host.settings.max_pinned_peer_count = 4;
+  network.get_delay = [](const Datagram& datagram) {
+    return delay_if(get_distance(datagram) == 1 && datagram.link == 0, 4ms);
+  };
+  network.start_nodes();
+  network.run_for(10s);
+  for (std::size_t node = 0; node < 8; ++node) EXPECT_EQ(count_relayed_bytes(network, node), 0) << node;
+  network.send_stream(0, FieldNetwork::get_address(7), kCommandPort, 100);
+  network.expect_arrivals(7, 50, 80ms);
+}
+
+// Node 0 reaches node 1 through node 2, and five more nodes share the link.
+TEST(RouteSearchTest, ACommandTakesFewFramesOfAHopThatManyNodesShare) {
+  FieldNetwork network(8);
+  std::size_t frame_count = 0;
+  network.get_delay = [&](const Datagram& datagram) {
+    const bool is_hop = datagram.link == 0 && is_in(datagram, {{0, 2}, {1, 2}});
+    frame_count += is_hop && is_in(datagram, {{0, 2}}) ? 1 : 0;
+    return delay_if(is_hop, 15ms);
+  };
+  network.start_nodes();
+  const auto send_commands = [&] {
+    for (int index = 0; index < 100; ++index) {
+      network.send_packet(0, FieldNetwork::get_address(1), kCommandPort);
+      network.run_for(100ms);
+    }
+  };
+  send_commands();
+  frame_count = 0;
+  send_commands();
+  network.expect_arrivals(1, 200, 80ms);
+  // Two copies, the acknowledgement of each, and one of the hop in each direction for every other command.
+  EXPECT_LT(frame_count, 600);
+}
+
 TEST(PortBlockTest, BypassesABlockOfOneDirection) {
   FieldNetwork network(2);
   network.hosts[0].settings.peers[0].paths.clear();

@@ -237,6 +237,28 @@ TEST_F(StandbyTest, FindsTheStandbyBehindAMeteredRelay) {
   expect_only_post(2, FieldNetwork::kCommandPort, 100, 100);
 }
 
+// Node 0 is behind the relays 3 to 6, and only node 6 hears the posts. Node 7 replaces relay 4 before the post dies.
+TEST_F(StandbyTest, LosesUnderHalfASecondWhenAPostBehindALongRouteDies) {
+  for (const std::uint16_t port : {FieldNetwork::kCommandPort, FieldNetwork::kVoicePort}) {
+    start_network(8);
+    network_->get_delay = [](const Datagram& datagram) {
+      constexpr std::array kRanks = {0, 5, 5, 1, 2, 3, 4, 2};
+      const int distance = std::abs(kRanks[datagram.source] - kRanks[datagram.destination]);
+      return delay_if(datagram.link == 0 && distance == 1, 11ms);
+    };
+    network_->start_nodes();
+    network_->hosts[7].engine.reset();
+    network_->send_stream(0, kSharedAddress, port, 400);
+    network_->start_node(7);
+    network_->send_stream(0, kSharedAddress, port, 500);
+    network_->hosts[4].engine.reset();
+    network_->send_stream(0, kSharedAddress, port, 100);
+    expect_only_post(1, port, 100, 100);
+    network_->hosts[1].engine.reset();
+    expect_only_post(2, port, 100, 76);
+  }
+}
+
 // Node 0 reaches post 1 only by radio, and post 2 only by satellite.
 TEST(UnequalStandbyTest, EachClassStaysWithThePostThatCanCarryIt) {
   EngineNetwork network(3, {make_radio(), make_satellite()});

@@ -17,6 +17,7 @@ struct ReceivedFrame {
   ByteView bytes;
   TimePoint receive_time;
   bool is_on_alternate_port = false;
+  Duration relay_queue_delay{};  // What the hops of a route have reported.
 };
 
 class Connection final : private FrameWriter::Piggyback {

@@ -196,6 +196,7 @@ void FrameWriter::append_data(PeerPath& path, const RelayRecord& record) {
   if (record.traffic_class == TrafficClass::kVoice) path.voice_frame_time = state_.get_now();
   std::optional<TrafficClass>& relayed_class = frames_[path.id]->relayed_class;
   relayed_class = std::min(relayed_class.value_or(record.traffic_class), record.traffic_class);
+  if (!record.requests_ack) return;
   keep_minimum(frames_[path.id]->ack_allowance, get_max_ack_delay(state_, path, get_tier(record.traffic_class)));
 }
 

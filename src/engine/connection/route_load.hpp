@@ -12,6 +12,23 @@ inline bool is_congested_route(const PeerPath& path) {
   return path.link.is_relayed() && !path.link.is_serial() && path.link.get_overhead_budget().is_congested();
 }
 
+// Returns when the last frame arrived from where `path` leads.
+inline TimePoint get_receive_time(const ConnectionState& state, const PeerPath& path) {
+  TimePoint time = kDistantPast;
+  for (const auto& inbound : state.inbound_paths) {
+    if (inbound && inbound->reverse == &path) time = std::max(time, inbound->receive_time);
+  }
+  return time;
+}
+
+// True if the peer's frames have stopped on `path` and still arrive on a route. Reports alone would not show that
+// `path` has failed, because nothing answers them.
+inline bool is_silent_beside_route(const ConnectionState& state, const PeerPath& path) {
+  return std::ranges::any_of(state.paths, [&](const auto& route) {
+    return route->link.is_relayed() && route->link.receive_time > get_receive_time(state, path) + kSlowPathDelay;
+  });
+}
+
 // True if `path` is a dead direct path, and its frames would only take airtime from a route on the same link. A queue
 // on that link also fails the route, or makes it slow.
 inline bool is_replaced_by_route(const ConnectionState& state, const PeerPath& path) {

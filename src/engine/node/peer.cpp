@@ -208,6 +208,7 @@ void Peer::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classi
     return offer_ip_packet(packet, info, lower, ingress_time);
   }
   const std::size_t class_index = to_index(classification.traffic_class);
+  unicast_time_ = node_.now;
   ++counters_[class_index].offered_packets;
   counters_[class_index].offered_bytes += packet.size();
   const bool is_sparse = node_.now - std::exchange(offer_times_[class_index], node_.now) > kMinSparseGap;

@@ -54,6 +54,10 @@ class Peer {
   [[nodiscard]] bool has_tried_direct_paths() const;
   // Returns when `traffic_class` last had a packet for this peer, other than a message of the engine itself.
   [[nodiscard]] TimePoint get_offer_time(TrafficClass traffic_class) const;
+  // Returns when the host last had a packet for this peer alone, or bulk data was offered.
+  [[nodiscard]] TimePoint get_unicast_time() const {
+    return std::max(unicast_time_, get_offer_time(TrafficClass::kBulk));
+  }
   // True while messages or files wait for this peer, and it has no path.
   [[nodiscard]] bool has_stranded_backlog() const;
   // Returns the first path on `link`, or null.
@@ -78,6 +82,17 @@ class Peer {
                        TimePoint ingress_time);
   // Starts the handshakes and the search for a route that a packet of `traffic_class` would start.
   void add_demand(TrafficClass traffic_class);
+  // The same for a peer that may have to take over another's unicast traffic.
+  void add_standby_demand(TrafficClass traffic_class) {
+    unicast_time_ = node_.now;
+    add_demand(traffic_class);
+  }
+  // Another peer has taken over the packets of `traffic_class`, so they are no reason to search for this one.
+  void end_demand(TrafficClass traffic_class) { offer_times_[to_index(traffic_class)] = kDistantPast; }
+  // This peer has just taken a command or a voice packet for a prefix that all of `peers` serve.
+  void set_prefix_peers(const std::vector<PeerId>& peers) { prefix_peers_ = peers; }
+  // Returns the last such list once.
+  std::vector<PeerId> take_prefix_peers() { return std::exchange(prefix_peers_, {}); }
   void handle_backlog();
   // Returns false if there is no connection.
   bool offer_service_packet(const ServicePacket& packet);
@@ -202,6 +217,8 @@ class Peer {
   // A packet that followed a silence, until the peer is heard. If the peer has restarted, this packet finds that out.
   std::optional<HeldPacket> unconfirmed_packet_;
   std::array<TimePoint, kClassCount> offer_times_;
+  std::vector<PeerId> prefix_peers_;
+  TimePoint unicast_time_ = kDistantPast;
   TimePoint stranded_backlog_time_ = kDistantPast;
   TimePoint handshake_request_time_ = kDistantPast;
   std::vector<Attempts> attempts_;

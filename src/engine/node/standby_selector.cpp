@@ -8,6 +8,7 @@ namespace {
 constexpr std::array<Duration, kClassCount> kFailoverDelays = {300ms, 300ms, 3s, 600ms, 3s, 3s};
 // Peers that are equally reachable finish their handshakes and first probes within this time of each other.
 constexpr Duration kConnectionDuration = 1500ms;
+constexpr Duration kStandbyPingInterval = 50ms;
 
 enum class PathQuality : std::uint8_t { kUnusable, kSlow, kAdequate };
 
@@ -38,6 +39,55 @@ PathQuality get_quality(const Peer& peer, TrafficClass traffic_class, Duration g
     quality = std::max(quality, is_adequate ? PathQuality::kAdequate : PathQuality::kSlow);
   }
   return quality;
+}
+
+// Returns since when an answer has been overdue on a failed path while none came on any other, or kNever. A peer's
+// death fails its paths one after another, because each is tried only when the traffic has left the one before.
+TimePoint get_silence_start(const Peer& peer) {
+  if (peer.get_connection() == nullptr) return kNever;
+  const auto& paths = peer.get_connection()->get_state().paths;
+  TimePoint answer_time = kDistantPast;
+  for (const auto& path : paths) answer_time = std::max(answer_time, path->model.liveness.get_progress_time());
+  TimePoint start_time = kNever;
+  for (const auto& path : paths) {
+    const Liveness& liveness = path->model.liveness;
+    if (!liveness.is_alive() && liveness.get_last_failure_time() > answer_time &&
+        liveness.get_overdue_time() > answer_time) {
+      start_time = std::min(start_time, liveness.get_overdue_time());
+    }
+  }
+  return start_time;
+}
+
+// Returns true if a fast path of `standby` has worked throughout a silence that began at `start_time`, which is then no
+// outage of this node's own link. Pings the paths that have yet to show it.
+bool confirm_standby(Peer& standby, TrafficClass traffic_class, TimePoint start_time, TimePoint now) {
+  Connection* connection = standby.get_connection();
+  if (connection == nullptr) return false;
+  for (const PathOption& option : connection->get_paths(traffic_class).usable) {
+    const Liveness& liveness = option.path->model.liveness;
+    if (liveness.get_last_failure_time() > start_time || option.path->link.is_serial()) continue;
+    if (liveness.get_progress_time() > start_time) return get_quality(standby, traffic_class) == PathQuality::kAdequate;
+    if (now - liveness.get_send_time() < kStandbyPingInterval) continue;
+    connection->request_ping(*option.path);
+    standby.schedule_pass();
+  }
+  return false;
+}
+
+// For commands and voice, the failover delay runs from the first missing answer if another peer is known to work.
+std::optional<std::size_t> find_replacement(const RouteTable::Route& route, const PeerList& peers,
+                                            TrafficClass traffic_class, TimePoint now) {
+  if (traffic_class > TrafficClass::kVoice) return std::nullopt;
+  const std::size_t active_index = route.selections[to_index(traffic_class)].active_index;
+  const TimePoint start_time = get_silence_start(*peers[to_index(route.peers[active_index])]);
+  for (std::size_t index = 0; index < route.peers.size() && start_time != kNever; ++index) {
+    if (index != active_index &&
+        confirm_standby(*peers[to_index(route.peers[index])], traffic_class, start_time, now)) {
+      return now - start_time >= get_failover_delay(traffic_class) ? std::optional(index) : std::nullopt;
+    }
+  }
+  return std::nullopt;
 }
 
 bool is_connecting(const Peer& peer, TimePoint now) {
@@ -88,14 +138,19 @@ Peer& select_peer(RouteTable::Route& route, const PeerList& peers, TrafficClass 
   const auto get_peer = [&](std::size_t index) -> Peer& { return *peers[to_index(route.peers[index])]; };
   if (route.peers.size() == 1) return get_peer(0);
   RouteTable::Selection& selection = route.selections[to_index(traffic_class)];
-  const auto [next_index, active_quality, best_quality] = assess_peers(route, peers, traffic_class, now);
+  const auto [assessed_index, active_quality, best_quality] = assess_peers(route, peers, traffic_class, now);
+  const std::size_t next_index = find_replacement(route, peers, traffic_class, now).value_or(assessed_index);
   // Metered and serial hops are offered only for a peer that has traffic.
   if (best_quality == PathQuality::kUnusable) {
     for (std::size_t index = 0; index < route.peers.size(); ++index) {
-      if (index != selection.active_index) get_peer(index).add_demand(traffic_class);
+      if (index != selection.active_index) get_peer(index).add_standby_demand(traffic_class);
     }
   }
-  if (next_index != selection.active_index) selection = {next_index, now};
+  if (next_index != selection.active_index) {
+    get_peer(selection.active_index).end_demand(traffic_class);
+    selection = {next_index, now};
+  }
+  if (traffic_class <= TrafficClass::kVoice) get_peer(next_index).set_prefix_peers(route.peers);
   // An idle class must not start later with a peer that the others have left. It may have an open TCP connection, so it
   // follows only when a packet of its own would move it.
   for (std::size_t index = 0; index < kClassCount; ++index) {

@@ -10,6 +10,7 @@ constexpr int kUnpacedQueueId = -1;
 constexpr int kProbeQueueId = -2;
 constexpr std::size_t kMaxQueueBytes = std::size_t{1} << 20;
 constexpr Duration kMaxWait = 250ms;
+constexpr Duration kAckInterval = 200ms;
 constexpr Duration kMaxBudgetDebt = 100ms;
 // A longer wait would make a route look slow, and so stretch the deadlines of its commands.
 constexpr Duration kMaxCommandWait = 25ms;
@@ -68,7 +69,7 @@ void HopSender::offer_message(const PeerPath& path, Bytes message, FrameUrgency 
   queue.entries.push_back(
       {std::move(message), path.id, urgency.traffic_class,
        std::min(urgency.deadline, now + (urgency.traffic_class == TrafficClass::kCommand ? kMaxCommandWait : kMaxWait)),
-       urgency.is_probe});
+       urgency.is_probe, now});
 }
 
 PeerPath* HopSender::find_path(const Entry& entry) const {
@@ -79,8 +80,28 @@ PeerPath* HopSender::find_path(const Entry& entry) const {
              : nullptr;
 }
 
+// The ends of a route acknowledge its frames. A hop needs only enough samples to see a failure or a queue, and where
+// many nodes share the airtime, an acknowledgement costs as much as the command or the query that it answers.
+bool HopSender::needs_ack(const PeerPath& path, const Entry& entry) const {
+  if (path.link.is_paced() || !path.get_budget().get_load().has_many_nodes() || !path.is_alive()) return true;
+  // A node searches after a failure, which may have taken its other hops too, so its own queries also test those.
+  if (is_forwarded_query(entry.message)) return !is_real_time(entry.traffic_class);
+  return entry.traffic_class != TrafficClass::kCommand ||
+         state_.get_now() - path.model.liveness.get_send_time() >= kAckInterval;
+}
+
 void HopSender::send_entry(PeerPath& path, const Entry& entry) {
-  const RelayRecord record{entry.traffic_class, entry.message};
+  // The next node can measure the wait in the link, but not the one in this queue.
+  Bytes delayed_message;
+  const Duration wait = state_.get_now() - entry.offer_time;
+  if (auto message =
+          wait >= kMinExcess && !path.link.is_serial() ? decode_relay_message(entry.message) : std::nullopt) {
+    add_queue_delay(*message, wait);
+    delayed_message = encode_relay_message(*message);
+    if (delayed_message.size() > get_max_message_size(path)) return state_.node.count_relay_drop(RelayDrop::kNoPath);
+  }
+  const RelayRecord record{entry.traffic_class, delayed_message.empty() ? entry.message : delayed_message,
+                           needs_ack(path, entry)};
   if (is_train_ping(entry.message)) writer_.flush_frame(path);
   writer_.reserve_space(path, get_record_size(record));
   writer_.append_data(path, record);

@@ -27,6 +27,7 @@ class HopSender {
     TrafficClass traffic_class{};
     TimePoint expiry_time;
     bool is_probe = false;
+    TimePoint offer_time;
   };
   struct Queue {
     std::deque<Entry> entries;
@@ -35,6 +36,7 @@ class HopSender {
 
   [[nodiscard]] PeerPath* find_path(const Entry& entry) const;
   [[nodiscard]] bool exceeds_radio_share(const PeerPath& path) const;
+  [[nodiscard]] bool needs_ack(const PeerPath& path, const Entry& entry) const;
   void send_entry(PeerPath& path, const Entry& entry);
   void serve_queue(TrafficClass link_class, Queue& queue);
 

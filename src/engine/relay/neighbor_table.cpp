@@ -18,7 +18,8 @@ bool is_live_hop(const std::unique_ptr<PeerPath>& path) { return !path->link.is_
 
 bool is_similar(const HopState& first, const HopState& second) {
   return first.path_id == second.path_id && first.link == second.link && first.is_alive == second.is_alive &&
-         first.max_message_size == second.max_message_size && abs(first.cost - second.cost) < kSharedCostTolerance;
+         first.max_message_size == second.max_message_size && abs(first.cost - second.cost) < kSharedCostTolerance &&
+         abs(first.answer_time - second.answer_time) < 1s;
 }
 
 }  // namespace
@@ -81,7 +82,8 @@ NeighborTable::HopStates NeighborTable::list_hop_states(PeerId peer) const {
     for (const auto& path : connection->get_state().paths) {
       if (path->link.is_relayed()) continue;
       hops.push_back({path->id, path->link.get_id(), path->is_alive(),
-                      connection->get_hop_sender().get_max_message_size(*path), get_hop_cost(*path)});
+                      connection->get_hop_sender().get_max_message_size(*path), get_hop_cost(*path),
+                      path->model.liveness.get_progress_time()});
     }
   }
   return hops;
@@ -141,11 +143,20 @@ std::vector<PeerId> NeighborTable::list_neighbors(PeerId& cursor, std::size_t co
   return neighbors;
 }
 
+NeighborFilter NeighborTable::make_neighbor_filter(const RelayMessage& query) const {
+  std::vector<NodeTag> tags;
+  PeerId cursor{};
+  for (const PeerId peer : list_neighbors(cursor, NeighborFilter::kMaxNodeCount)) {
+    if (has_fast_hop(list_hops(peer, query))) tags.push_back(node_.directory.get_tag(peer));
+  }
+  // A lone neighbor is the receiver.
+  return tags.size() > 1 ? NeighborFilter(tags, query.query_id) : NeighborFilter();
+}
+
 void NeighborTable::add_properties(const Hop& hop, RouteProperties& properties) const {
   const Link& link = *find_link(hop);
   const HopState state = *find_hop(hop);
-  properties.max_frame_size =
-      std::min(properties.max_frame_size, state.max_message_size - get_relay_header_size(kMaxRelayCount));
+  properties.max_message_size = std::min(properties.max_message_size, state.max_message_size);
   properties.is_metered |= link.get_settings().is_metered;
   const double rate_kbit = link.get_settings().rate_kbit;
   if (link.is_serial() && (properties.serial_rate_kbit == 0 || rate_kbit < properties.serial_rate_kbit)) {

@@ -22,6 +22,7 @@ struct HopState {
   bool is_alive = false;
   std::size_t max_message_size = 0;
   Duration cost{};
+  TimePoint answer_time;  // Of the last acknowledgement.
 };
 
 class NeighborTable {
@@ -45,6 +46,13 @@ class NeighborTable {
   [[nodiscard]] HopList list_hops(PeerId peer, const RelayMessage& query) const;
   // Returns up to `count` neighbors that follow `cursor` in a cycle, and advances `cursor`.
   [[nodiscard]] std::vector<PeerId> list_neighbors(PeerId& cursor, std::size_t count) const;
+
+  // `hops` is a result of list_hops.
+  [[nodiscard]] bool has_fast_hop(const HopList& hops) const {
+    return !hops.empty() && find_hop(hops.front())->cost < kSlowPathDelay;
+  }
+  // Of the neighbors with a fast hop that `query` allows.
+  [[nodiscard]] NeighborFilter make_neighbor_filter(const RelayMessage& query) const;
 
   // Adds a hop to `properties`. Requires that find_link finds it.
   void add_properties(const Hop& hop, RouteProperties& properties) const;

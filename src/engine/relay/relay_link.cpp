@@ -23,7 +23,7 @@ std::string make_link_name(const PeerDirectory& directory, const HopList& hops) 
     path_ids += fmt::format("{}{}", path_ids.empty() ? "" : ".", hop.path_id);
     if (&hop == &hops.back()) break;
     const std::optional<PeerId> relay = directory.find_peer(hop.node);
-    relays += relays.empty() ? "" : " and ";
+    if (!relays.empty()) relays += &hop + 1 == &hops.back() ? " and " : ", ";
     relays += relay ? directory.get_entries().at(*relay).name : fmt::format("{:08x}", to_index(hop.node));
   }
   return fmt::format("via {} ({})", relays, path_ids);
@@ -58,8 +58,9 @@ std::size_t RelayLink::get_overhead(const Endpoint& /*endpoint*/) const {
 bool RelayLink::update_properties(const RouteProperties& properties) {
   if ((properties.serial_rate_kbit > 0) != is_serial()) return false;
   properties_ = properties;
-  properties_.max_frame_size =
-      std::clamp(properties.max_frame_size, kMinFrameSize, is_serial() ? kMaxSerialFrameSize : kMaxRelayedFrameSize);
+  const std::size_t header_size = get_relay_header_size(hops_.size() - 1) + kQueueDelaySize;
+  max_frame_size_ = std::max(properties.max_message_size, header_size + kMinFrameSize) - header_size;
+  if (is_serial()) max_frame_size_ = std::min(max_frame_size_, kMaxSerialFrameSize);
   refresh_settings();
   return true;
 }

@@ -1,4 +1,4 @@
-// A route to one peer through one or two relays, presented as a link so that it carries an ordinary path.
+// A route to one peer through relays, presented as a link so that it carries an ordinary path.
 //
 // A route with a serial hop is a serial link, so the engine uses it as sparingly as a radio of its own.
 #pragma once
@@ -15,7 +15,7 @@ class RelayLink final : public Link {
 
   [[nodiscard]] bool is_relayed() const override { return true; }
   [[nodiscard]] Link& get_first_hop_link() override;
-  [[nodiscard]] std::size_t get_mtu() const override { return properties_.max_frame_size + get_overhead({}); }
+  [[nodiscard]] std::size_t get_mtu() const override { return max_frame_size_ + get_overhead({}); }
   [[nodiscard]] std::size_t get_overhead(const Endpoint& endpoint) const override;
   void send_frame(FrameKind kind, const Endpoint& endpoint, ByteView frame, FrameUrgency urgency) override;
 
@@ -39,6 +39,7 @@ class RelayLink final : public Link {
   const HopList hops_;
   const TimePoint& need_time_;
   RouteProperties properties_;
+  std::size_t max_frame_size_ = 0;
   bool is_dormant_ = false;
   Pacer serial_frame_limit_{2000, 100ms};
 };

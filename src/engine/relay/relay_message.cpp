@@ -12,7 +12,8 @@ using Kind = RelayMessage::Kind;
 enum Flag : std::uint8_t {
   kMetered = 0x04,
   kRenewsRoute = 0x08,
-  kAllowsSecondRelay = 0x10,
+  kUrgent = 0x10,
+  kHasQueueDelay = 0x10,  // In a frame, which is never kUrgent.
   kAllowsSerial = 0x20,
   kAllowsMetered = 0x40,
   kTrainPing = 0x80,
@@ -20,14 +21,47 @@ enum Flag : std::uint8_t {
 
 constexpr std::uint8_t kKindMask = 0x03;
 constexpr std::uint8_t kHasExtensionsFlag = 0x80;  // In the byte with the hop counts.
-constexpr std::size_t kFrameSizeUnit = 8;
+constexpr std::size_t kMessageSizeUnit = 8;
+constexpr int kCountBits = 3;
+static_assert(kMaxRelayCount == (1 << kCountBits) - 1);
+constexpr std::size_t kMaxQuerySize = 1 + (1 + kMaxRelayCount) * sizeof(NodeTag) + NeighborFilter::kMaxNodeCount;
 constexpr double kRateUnitKbit = 2;
 constexpr Duration kRemainingTimeUnit = 8ms;
+constexpr Duration kQueueDelayUnit = 2ms;
 constexpr std::int64_t kNoDeadline = UINT8_MAX;
+
+void write_tag(ByteWriter& writer, NodeTag tag) {
+  writer.write_integer(static_cast<std::uint32_t>(tag), sizeof(NodeTag));
+}
+
+NodeTag read_tag(ByteReader& reader) { return static_cast<NodeTag>(reader.read_integer(sizeof(NodeTag))); }
+
+void write_query(ByteWriter& writer, const RelayMessage& query) {
+  write_tag(writer, query.target);
+  if (query.avoided_relays.empty() && query.sender_neighbors.get_bytes().empty()) return;
+  writer.write_byte(query.avoided_relays.size());
+  for (const NodeTag relay : query.avoided_relays) write_tag(writer, relay);
+  writer.write_bytes(query.sender_neighbors.get_bytes());
+}
+
+void read_query(ByteReader& reader, RelayMessage& query) {
+  query.target = read_tag(reader);
+  if (reader.get_remaining_size() == 0) return;
+  query.avoided_relays.resize(reader.read_varint(kMaxRelayCount));
+  for (NodeTag& relay : query.avoided_relays) relay = read_tag(reader);
+  if (reader.get_remaining_size() > NeighborFilter::kMaxNodeCount) reader.invalidate();
+  query.sender_neighbors = NeighborFilter(reader.read_remaining_bytes());
+}
+
+void write_properties(ByteWriter& writer, const RouteProperties& properties) {
+  writer.write_byte(properties.max_message_size / kMessageSizeUnit);
+  const double rate_code = std::clamp<double>(properties.serial_rate_kbit / kRateUnitKbit, 1, UINT8_MAX);
+  writer.write_byte(properties.serial_rate_kbit > 0 ? static_cast<std::uint8_t>(rate_code) : 0);
+}
 
 void write_hops(ByteWriter& writer, const HopList& hops) {
   for (const Hop& hop : hops) {
-    writer.write_integer(static_cast<std::uint32_t>(hop.node), sizeof(NodeTag));
+    write_tag(writer, hop.node);
     writer.write_byte(hop.path_id);
   }
 }
@@ -35,7 +69,7 @@ void write_hops(ByteWriter& writer, const HopList& hops) {
 HopList read_hops(ByteReader& reader, std::size_t count) {
   HopList hops(count);
   for (Hop& hop : hops) {
-    hop.node = static_cast<NodeTag>(reader.read_integer(sizeof(NodeTag)));
+    hop.node = read_tag(reader);
     hop.path_id = reader.read_byte();
     if (hop.path_id >= kPathIdCount) reader.invalidate();
   }
@@ -44,27 +78,35 @@ HopList read_hops(ByteReader& reader, std::size_t count) {
 
 bool has_valid_route(const RelayMessage& message) {
   const std::size_t count = message.onward_hops.size() + message.return_hops.size();
-  if (message.kind == Kind::kQuery) return message.onward_hops.empty() && count < kMaxRelayCount;
+  // The last relay may pass a query to its target, which answers without a relay before it.
+  if (message.kind == Kind::kQuery) return count <= message.max_relay_count;
+  if (message.kind == Kind::kDirectedQuery) return count < kMaxRelayCount;
   return count >= 1 && count <= kMaxRelayCount;
 }
 
 }  // namespace
 
 Bytes encode_relay_message(const RelayMessage& message) {
-  Bytes bytes(get_relay_header_size(kMaxRelayCount) + sizeof(NodeTag) + message.extensions.get_sized_list_size() +
-              message.frame.size());
+  Bytes bytes(get_relay_header_size(kMaxRelayCount) + message.extensions.get_sized_list_size() +
+              (message.kind == Kind::kFrame ? kQueueDelaySize : kMaxQuerySize) + message.frame.size());
   ByteWriter writer(bytes);
   const RouteProperties& properties = message.properties;
+  const std::int64_t queue_delay_code = (message.queue_delay + kQueueDelayUnit / 2) / kQueueDelayUnit;
+  const bool is_frame = message.kind == Kind::kFrame;
   writer.write_byte(static_cast<std::uint8_t>(message.kind) | (properties.is_metered ? kMetered : 0) |
-                    (message.renews_route ? kRenewsRoute : 0) | (message.allows_second_relay ? kAllowsSecondRelay : 0) |
+                    (message.renews_route ? kRenewsRoute : 0) | (!is_frame && message.is_urgent ? kUrgent : 0) |
+                    (is_frame && queue_delay_code > 0 ? kHasQueueDelay : 0) |
                     (message.allows_serial ? kAllowsSerial : 0) | (message.allows_metered ? kAllowsMetered : 0) |
                     (message.is_train_ping ? kTrainPing : 0));
-  writer.write_byte((message.extensions.is_empty() ? 0 : kHasExtensionsFlag) | message.onward_hops.size() << 2 |
-                    message.return_hops.size());
-  writer.write_byte(properties.max_frame_size / kFrameSizeUnit);
-  const double rate_code = std::clamp<double>(properties.serial_rate_kbit / kRateUnitKbit, 1, UINT8_MAX);
-  writer.write_byte(properties.serial_rate_kbit > 0 ? static_cast<std::uint8_t>(rate_code) : 0);
-  write_hops(writer, message.onward_hops);
+  const std::size_t extensions_flag = message.extensions.is_empty() ? 0 : kHasExtensionsFlag;
+  if (message.kind == Kind::kQuery) {
+    writer.write_byte(extensions_flag | message.max_relay_count << kCountBits | message.return_hops.size());
+    writer.write_integer(message.query_id, 2);
+  } else {
+    writer.write_byte(extensions_flag | message.onward_hops.size() << kCountBits | message.return_hops.size());
+    write_properties(writer, properties);
+    write_hops(writer, message.onward_hops);
+  }
   write_hops(writer, message.return_hops);
   if (!message.extensions.is_empty()) message.extensions.write_sized_list(writer);
   switch (message.kind) {
@@ -73,13 +115,17 @@ Bytes encode_relay_message(const RelayMessage& message) {
       writer.write_byte(message.remaining_time
                             ? std::clamp<std::int64_t>(*message.remaining_time / kRemainingTimeUnit + 1, 0, kNoDeadline)
                             : kNoDeadline);
+      if (queue_delay_code > 0) writer.write_byte(std::min<std::int64_t>(queue_delay_code, UINT8_MAX));
       writer.write_bytes(message.frame);
       break;
     case Kind::kQuery:
-      writer.write_integer(static_cast<std::uint32_t>(message.target), sizeof(NodeTag));
+      write_query(writer, message);
       break;
     case Kind::kOffer:
       writer.write_integer(std::min<std::int64_t>(message.cost / 1ms, UINT16_MAX), 2);
+      break;
+    case Kind::kDirectedQuery:
+      write_tag(writer, message.target);
       break;
   }
   bytes.resize(writer.get_size());
@@ -88,38 +134,56 @@ Bytes encode_relay_message(const RelayMessage& message) {
 
 bool is_train_ping(ByteView message) { return !message.empty() && (message.front() & kTrainPing) != 0; }
 
+bool is_forwarded_query(ByteView message) {
+  return message.size() > 1 && static_cast<Kind>(message[0] & kKindMask) == Kind::kQuery &&
+         (message[1] & kMaxRelayCount) > 0;
+}
+
+void add_queue_delay(RelayMessage& message, Duration delay) {
+  message.queue_delay += delay;
+  if (message.remaining_time) *message.remaining_time -= delay;
+}
+
 std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
   ByteReader reader(bytes);
   const std::uint8_t flags = reader.read_byte();
   const std::uint8_t counts = reader.read_byte();
   RelayMessage message{.kind = static_cast<Kind>(flags & kKindMask),
-                       .properties = {.max_frame_size = reader.read_byte() * kFrameSizeUnit,
-                                      .serial_rate_kbit = reader.read_byte() * kRateUnitKbit,
-                                      .is_metered = (flags & kMetered) != 0},
+                       .properties = {.is_metered = (flags & kMetered) != 0},
                        .renews_route = (flags & kRenewsRoute) != 0,
                        .is_train_ping = (flags & kTrainPing) != 0,
-                       .allows_second_relay = (flags & kAllowsSecondRelay) != 0,
+                       .is_urgent = (flags & kUrgent) != 0,
                        .allows_serial = (flags & kAllowsSerial) != 0,
                        .allows_metered = (flags & kAllowsMetered) != 0};
-  if ((counts & ~kHasExtensionsFlag) >> 4 != 0) return std::nullopt;
-  message.onward_hops = read_hops(reader, counts >> 2 & 3);
-  message.return_hops = read_hops(reader, counts & 3);
+  if ((counts & ~kHasExtensionsFlag) >> 2 * kCountBits != 0) return std::nullopt;
+  const std::size_t upper_count = counts >> kCountBits & kMaxRelayCount;
+  if (message.kind == Kind::kQuery) {
+    message.max_relay_count = upper_count;
+    message.query_id = reader.read_integer(2);
+  } else {
+    message.properties.max_message_size = reader.read_byte() * kMessageSizeUnit;
+    message.properties.serial_rate_kbit = reader.read_byte() * kRateUnitKbit;
+    message.onward_hops = read_hops(reader, upper_count);
+  }
+  message.return_hops = read_hops(reader, counts & kMaxRelayCount);
   if ((counts & kHasExtensionsFlag) != 0) message.extensions = ExtensionList::read_sized_list(reader);
   switch (message.kind) {
     case Kind::kFrame:
       if (const std::uint8_t code = reader.read_byte(); code != kNoDeadline) {
         message.remaining_time = code * kRemainingTimeUnit;
       }
+      if ((flags & kHasQueueDelay) != 0) message.queue_delay = reader.read_byte() * kQueueDelayUnit;
       message.frame = reader.read_remaining_bytes();
       break;
     case Kind::kQuery:
-      message.target = static_cast<NodeTag>(reader.read_integer(sizeof(NodeTag)));
+      read_query(reader, message);
       break;
     case Kind::kOffer:
       message.cost = 1ms * static_cast<std::int64_t>(reader.read_integer(2));
       break;
-    default:
-      return std::nullopt;
+    case Kind::kDirectedQuery:
+      message.target = read_tag(reader);
+      break;
   }
   return reader.is_valid() && has_valid_route(message) ? std::optional(std::move(message)) : std::nullopt;
 }

@@ -3,24 +3,19 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "base/bytes.hpp"
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
+#include "engine/relay/neighbor_filter.hpp"
 #include "wire/extensions.hpp"
 
 namespace kestrel {
 
-inline constexpr std::size_t kMaxRelayCount = 2;
-inline constexpr std::size_t kMaxRelayedFrameSize = 2040;
-
-// The first four bytes of a node's public key.
-enum class NodeTag : std::uint32_t {};
-
-inline NodeTag make_node_tag(const Key& public_key) {
-  return static_cast<NodeTag>(ByteReader(public_key).read_integer(sizeof(NodeTag)));
-}
+inline constexpr std::size_t kMaxRelayCount = 7;
+inline constexpr std::size_t kMaxRelayMessageSize = 2040;
 
 // One step of a route: the next node, and the id under which the previous node knows the path to it.
 struct Hop {
@@ -31,19 +26,23 @@ struct Hop {
 };
 
 using HopList = absl::InlinedVector<Hop, kMaxRelayCount + 1>;
+using RelayList = absl::InlinedVector<NodeTag, kMaxRelayCount>;
+
+inline bool has_node(const HopList& hops, NodeTag node) { return std::ranges::count(hops, node, &Hop::node) > 0; }
 
 // Of the route back to a message's origin. Each node on the way adds its own hop.
 struct RouteProperties {
-  std::size_t max_frame_size = kMaxRelayedFrameSize;
+  std::size_t max_message_size = kMaxRelayMessageSize;
   double serial_rate_kbit = 0;  // Of the slowest serial hop, or 0 if there is none.
   bool is_metered = false;
 };
 
 struct RelayMessage {
   enum class Kind : std::uint8_t {
-    kFrame,  // Carries an end-to-end frame.
-    kQuery,  // Asks for routes to `target`.
-    kOffer,  // Answers a query. It travels as if it came from the target.
+    kFrame,          // Carries an end-to-end frame.
+    kQuery,          // Asks for routes to `target`.
+    kOffer,          // Answers a query. It travels as if it came from the target.
+    kDirectedQuery,  // Follows its onward hops, and asks only the last relay for a route to `target`.
   };
 
   Kind kind = Kind::kFrame;
@@ -55,11 +54,16 @@ struct RelayMessage {
   bool renews_route = false;               // The origin has no adequate direct path.
   bool is_train_ping = false;              // It measures jitter, so it shares no hop's frame with the previous ping.
   std::optional<Duration> remaining_time;  // Until the frame's data is late.
+  Duration queue_delay{};                  // For how long it has waited on its hops so far.
   ByteView frame;
 
-  // kQuery only.
+  // Queries only. A directed one has only `target` and the flags.
   NodeTag target{};
-  bool allows_second_relay = false;
+  std::uint16_t query_id = 0;  // The copies of one round of a search share it.
+  std::size_t max_relay_count = 1;
+  RelayList avoided_relays;
+  NeighborFilter sender_neighbors;
+  bool is_urgent = false;  // The origin has traffic or a backlog for the target.
   bool allows_serial = false;
   bool allows_metered = false;
 
@@ -68,12 +72,18 @@ struct RelayMessage {
   ExtensionList extensions;  // A relay forwards those that it does not know.
 };
 
-// Returns the size of a kFrame message without its frame and extensions.
+// A kFrame message grows by this much once it has waited.
+inline constexpr std::size_t kQueueDelaySize = 1;
+
+// Returns the size of a kFrame message without its frame, queue delay and extensions.
 constexpr std::size_t get_relay_header_size(std::size_t relay_count) { return 5 + relay_count * (sizeof(NodeTag) + 1); }
 
 Bytes encode_relay_message(const RelayMessage& message);
 // `message` is encoded.
 bool is_train_ping(ByteView message);
+bool is_forwarded_query(ByteView message);
+// Adds `delay` to the queue delay of a kFrame message, and subtracts it from the remaining time.
+void add_queue_delay(RelayMessage& message, Duration delay);
 // Returns nothing if `bytes` is malformed, or its route has too many or too few relays.
 std::optional<RelayMessage> decode_relay_message(ByteView bytes);
 

@@ -1,17 +1,40 @@
 #include "engine/relay/relay_service.hpp"
 
+#include "crypto/keys.hpp"
+
 namespace kestrel {
 namespace {
 
 using Kind = RelayMessage::Kind;
 
 constexpr Duration kCheckInterval = 20ms;
-constexpr std::size_t kForwardedQueryFanOut = 4;
+constexpr Duration kStandbyInterval = 500ms;
+constexpr std::size_t kForwardedQueryFanOut = 2;
+constexpr Duration kMaxAnswerAge = 2s;
+constexpr std::size_t kRememberedQueryCount = 64;
 
 bool has_repeated_node(const RelayMessage& message) {
   HopList hops = message.return_hops;
   hops.insert(hops.end(), message.onward_hops.begin(), message.onward_hops.end());
   return std::ranges::any_of(hops, [&](const Hop& hop) { return std::ranges::count(hops, hop.node, &Hop::node) > 1; });
+}
+
+// Returns by how much the frame that is being handled exceeded the verified delay of its hop.
+Duration get_queue_delay(const Peer& sender, std::uint8_t return_path_id) {
+  const ConnectionState& state = sender.get_connection()->get_state();
+  const auto inbound = std::ranges::find_if(state.inbound_paths, [&](const auto& path) {
+    return path && path->reverse == state.find_path(return_path_id) && path->receive_time == state.get_now();
+  });
+  return inbound != state.inbound_paths.end() ? (*inbound)->queue.delay : 0us;
+}
+
+// A queue fails routes, and searches would lengthen it. So a congested link forwards only the queries of commands that
+// have no route, and only to a second relay.
+bool try_acquire_query_turn(Link& link, const RelayMessage& query, TrafficClass traffic_class) {
+  OverheadBudget& budget = link.get_overhead_budget();
+  if (!budget.is_congested()) return query.is_urgent || budget.try_acquire_turn(OverheadPurpose::kRelayedIdle);
+  return traffic_class == TrafficClass::kCommand && query.avoided_relays.empty() && query.return_hops.size() == 1 &&
+         budget.try_acquire_turn(OverheadPurpose::kCommand);
 }
 
 }  // namespace
@@ -26,6 +49,7 @@ RelayService::RelayService(NodeContext& node, const PeerList& peers, const LinkL
       neighbors_(node, peers, links) {}
 
 void RelayService::update_peers() {
+  own_tag_ = make_node_tag(derive_public_key(node_.settings.private_key));
   neighbors_.update_peers();
   states_.resize(peers_.size());
   for (std::size_t index = 0; index < peers_.size(); ++index) {
@@ -37,20 +61,30 @@ void RelayService::update_peers() {
   }
 }
 
-void RelayService::handle_pass(const Peer& peer) {
+void RelayService::handle_pass(Peer& peer) {
   PeerState& state = *states_[to_index(peer.get_id())];
   if (node_.now - state.check_time < kCheckInterval) return;
   state.check_time = node_.now;
   neighbors_.update_peer(peer);
   state.routes.check_direct_paths();
+  if (node_.now - state.standby_time < kStandbyInterval) return;
+  for (const PeerId standby : peer.take_prefix_peers()) {
+    state.standby_time = node_.now;
+    // A reload may have removed it.
+    if (standby == peer.get_id() || !states_[to_index(standby)]) continue;
+    states_[to_index(standby)]->routes.mirror_routes(state.routes);
+  }
 }
 
 void RelayService::queue_record(const Peer& sender, std::uint8_t return_path_id, const RelayRecord& record,
                                 TimePoint receive_time) {
   const NodeTag tag = make_node_tag(sender.get_settings().public_key);
   if (neighbors_.find_peer(tag) != &sender) return;
-  pending_records_.push_back(
-      {{tag, return_path_id}, record.traffic_class, {record.bytes.begin(), record.bytes.end()}, receive_time});
+  pending_records_.push_back({{tag, return_path_id},
+                              record.traffic_class,
+                              {record.bytes.begin(), record.bytes.end()},
+                              receive_time,
+                              get_queue_delay(sender, return_path_id)});
 }
 
 void RelayService::process_records() {
@@ -65,11 +99,18 @@ void RelayService::process_record(const PendingRecord& record) {
   if (return_path == nullptr) return;
   neighbors_.add_properties(record.return_hop, message->properties);
   if (message->kind == Kind::kOffer) message->cost += get_hop_cost(*return_path);
+  if (message->kind == Kind::kFrame) add_queue_delay(*message, record.queue_delay);
   if (message->remaining_time) {
     *message->remaining_time -= return_path->model.delay.get_min_round_trip().value_or(0us) / 2;
   }
 
-  if (message->kind != Kind::kQuery && message->onward_hops.empty()) {
+  if (message->kind == Kind::kDirectedQuery && message->onward_hops.empty()) {
+    message->kind = Kind::kQuery;
+    message->max_relay_count = message->return_hops.size();
+  }
+  if (message->kind == Kind::kQuery && message->target == own_tag_) {
+    answer_as_target(*message);
+  } else if (message->kind != Kind::kQuery && message->onward_hops.empty()) {
     deliver_message(*message, record.traffic_class, record.receive_time);
   } else if (node_.settings.relays_traffic && message->kind == Kind::kQuery) {
     admit_query(std::move(*message), record.traffic_class);
@@ -78,9 +119,20 @@ void RelayService::process_record(const PendingRecord& record) {
   }
 }
 
-void RelayService::admit_query(RelayMessage query, TrafficClass traffic_class) {
+bool RelayService::try_acquire_answer(const RelayMessage& query) {
   const PeerId sender = neighbors_.find_peer(query.return_hops.front().node)->get_id();
-  if (!states_[to_index(sender)]->answer_budget.try_add_bytes(1, node_.now) ||
+  return states_[to_index(sender)]->answer_budget.try_add_bytes(1, node_.now);
+}
+
+void RelayService::answer_as_target(const RelayMessage& query) {
+  if (query.return_hops.size() < 2 || !try_acquire_answer(query)) return;
+  const RelayMessage offer{.kind = Kind::kOffer,
+                           .onward_hops = HopList(query.return_hops.begin() + 1, query.return_hops.end())};
+  neighbors_.send_message(query.return_hops.front(), offer, {TrafficClass::kPosition});
+}
+
+void RelayService::admit_query(RelayMessage query, TrafficClass traffic_class) {
+  if (!try_acquire_answer(query) || query.return_hops.size() > query.max_relay_count ||
       std::ranges::count(query.return_hops, query.target, &Hop::node) > 0) {
     return;
   }
@@ -104,7 +156,6 @@ bool RelayService::admit_frame(const Hop& hop, RadioAdmission::NodePair pair, st
 
 void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) {
   if (neighbors_.find_link(query.return_hops.front()) == nullptr) return;
-  const PeerId sender = *node_.directory.find_peer(query.return_hops.front().node);
   const std::optional<PeerId> target = node_.directory.find_peer(query.target);
   const HopList hops = target ? neighbors_.list_hops(*target, query) : HopList{};
   // Only a search for waiting traffic allows metered hops. It asks again, and this node may then have a hop.
@@ -115,6 +166,15 @@ void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) 
   };
   for (const Hop& hop : hops) {
     if (!is_admitted(hop) || !is_admitted(query.return_hops.front())) continue;
+    // The target may have moved out of range since it last answered, so it must answer the query itself.
+    if (!neighbors_.find_link(hop)->is_serial() && !neighbors_.find_link(query.return_hops.front())->is_serial() &&
+        node_.now - neighbors_.find_hop(hop)->answer_time > kMaxAnswerAge) {
+      RelayMessage last_query = query;
+      last_query.sender_neighbors = {};
+      last_query.avoided_relays.clear();
+      neighbors_.send_message(hop, last_query, {traffic_class});
+      continue;
+    }
     RelayMessage offer{.kind = Kind::kOffer,
                        .onward_hops = query.return_hops,
                        .return_hops = {hop},
@@ -122,19 +182,43 @@ void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) 
     neighbors_.add_properties(hop, offer.properties);
     forward_message(std::move(offer), TrafficClass::kPosition);
   }
-  // Two further hops may be quicker than this node's own slow one.
-  const bool has_fast_hop = !hops.empty() && neighbors_.find_hop(hops.front())->cost < kSlowPathDelay;
-  if (has_fast_hop || !std::exchange(query.allows_second_relay, false) || query.return_hops.size() == kMaxRelayCount) {
+  // Further hops may be quicker than this node's own slow one.
+  if (neighbors_.has_fast_hop(hops) || query.return_hops.size() == query.max_relay_count) return;
+  forward_query(std::move(query), traffic_class,
+                hops.empty() ? std::nullopt : std::optional(neighbors_.find_hop(hops.front())->cost));
+}
+
+// Passes the first copy of a query to a few of the neighbors that its sender does not reach. They take turns, so that
+// successive rounds reach them all.
+void RelayService::forward_query(RelayMessage query, TrafficClass traffic_class, std::optional<Duration> own_cost) {
+  const std::tuple key(query.return_hops.back().node, query.target, query.query_id);
+  if (!forwarded_query_budget_.allows_query(query.is_urgent, node_.now) ||
+      std::ranges::count(forwarded_queries_, key) > 0) {
     return;
   }
-  for (const PeerId relay : neighbors_.list_neighbors(cursor_, kForwardedQueryFanOut)) {
-    const HopList relay_hops = neighbors_.list_hops(relay, query);
-    if (relay == sender || relay == target || relay_hops.empty()) continue;
-    const bool may_improve = hops.empty() || neighbors_.find_hop(relay_hops.front())->cost + kSlowPathDelay / 2 <
-                                                 neighbors_.find_hop(hops.front())->cost;
-    if (may_improve && forwarded_query_budget_.try_add_bytes(1, node_.now)) {
-      neighbors_.send_message(relay_hops.front(), query, {traffic_class});
+  if (forwarded_queries_.size() == kRememberedQueryCount) forwarded_queries_.pop_front();
+  forwarded_queries_.push_back(key);
+  std::vector<Hop> candidates;
+  PeerId scan_cursor = cursor_;
+  for (const PeerId relay : neighbors_.list_neighbors(scan_cursor, NeighborFilter::kMaxNodeCount)) {
+    if (candidates.size() == kForwardedQueryFanOut) break;
+    cursor_ = relay;
+    const NodeTag tag = node_.directory.get_tag(relay);
+    if (tag == query.target || query.sender_neighbors.has_node(tag, query.query_id) ||
+        std::ranges::count(query.return_hops, tag, &Hop::node) + std::ranges::count(query.avoided_relays, tag) > 0) {
+      continue;
     }
+    const HopList hops = neighbors_.list_hops(relay, query);
+    if (!hops.empty() && (!own_cost || neighbors_.find_hop(hops.front())->cost + kSlowPathDelay / 2 < *own_cost)) {
+      candidates.push_back(hops.front());
+    }
+  }
+  if (candidates.empty()) return;
+  query.sender_neighbors = neighbors_.make_neighbor_filter(query);
+  for (const Hop& hop : candidates) {
+    if (!try_acquire_query_turn(*neighbors_.find_link(hop), query, traffic_class)) continue;
+    forwarded_query_budget_.add_query(query.is_urgent, node_.now);
+    neighbors_.send_message(hop, query, {traffic_class});
   }
 }
 
@@ -179,7 +263,7 @@ void RelayService::deliver_message(const RelayMessage& message, TrafficClass tra
   RouteSet& routes = states_[to_index(*origin)]->routes;
   if (message.kind == Kind::kOffer) return routes.handle_offer(message.return_hops, message);
   if (RelayLink* link = routes.handle_frame(message.return_hops, message)) {
-    handle_frame_({*link, {}, message.frame, receive_time}, *origin);
+    handle_frame_({*link, {}, message.frame, receive_time, false, message.queue_delay}, *origin);
   }
 }
 

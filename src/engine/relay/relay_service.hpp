@@ -3,6 +3,8 @@
 // A message carries its whole route, so a relay keeps no state for the traffic that it forwards.
 #pragma once
 
+#include <deque>
+
 #include "engine/relay/radio_admission.hpp"
 #include "engine/relay/route_set.hpp"
 
@@ -22,7 +24,7 @@ class RelayService {
 
   // Call after peers were added or removed.
   void update_peers();
-  void handle_pass(const Peer& peer);
+  void handle_pass(Peer& peer);
 
   // Records wait for process_records, because the frame that holds them still uses the node's scratch space.
   void queue_record(const Peer& sender, std::uint8_t return_path_id, const RelayRecord& record, TimePoint receive_time);
@@ -34,22 +36,27 @@ class RelayService {
     TrafficClass traffic_class{};
     Bytes bytes;
     TimePoint receive_time;
+    Duration queue_delay{};
   };
   struct PeerState {
-    PeerState(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, DecayingSum& dormant_reviews,
-              Peer& peer)
+    PeerState(NodeContext& node, const NeighborTable& neighbors, QueryBudget& query_budget,
+              DecayingSum& dormant_reviews, Peer& peer)
         : routes(node, neighbors, query_budget, dormant_reviews, peer) {}
 
     RouteSet routes;
     TimePoint check_time = kDistantPast;
-    Pacer answer_budget{200, 1s};  // Counts the peer's queries.
+    TimePoint standby_time = kDistantPast;  // When its standbys were last prepared.
+    Pacer answer_budget{200, 1s};           // Counts the peer's queries.
   };
 
   void process_record(const PendingRecord& record);
+  bool try_acquire_answer(const RelayMessage& query);
+  void answer_as_target(const RelayMessage& query);
   void admit_query(RelayMessage query, TrafficClass traffic_class);
-  // These two run on the primary shard, which admits pairs to the radios.
+  // These three run on the primary shard, which admits pairs to the radios.
   bool admit_frame(const Hop& hop, RadioAdmission::NodePair pair, std::optional<TrafficClass> data_class);
   void answer_query(RelayMessage query, TrafficClass traffic_class);
+  void forward_query(RelayMessage query, TrafficClass traffic_class, std::optional<Duration> own_cost);
   void forward_message(RelayMessage message, TrafficClass traffic_class);
   void deliver_message(const RelayMessage& message, TrafficClass traffic_class, TimePoint receive_time);
   void contact_target(PeerId target);
@@ -58,10 +65,12 @@ class RelayService {
   const PeerList& peers_;
   std::function<void(const ReceivedFrame&, PeerId)> handle_frame_;
   StrangerHandler handle_stranger_frame_;
+  NodeTag own_tag_{};
   NeighborTable neighbors_;
-  Pacer query_budget_{300, 1s};
+  QueryBudget query_budget_{300};
   DecayingSum dormant_reviews_{4s};
-  Pacer forwarded_query_budget_{50, 1s};
+  QueryBudget forwarded_query_budget_{50};
+  std::deque<std::tuple<NodeTag, NodeTag, std::uint16_t>> forwarded_queries_;  // Origin, target and id.
   RadioAdmission radios_;
   PeerId cursor_{};
   std::vector<std::unique_ptr<PeerState>> states_;  // Indexed like peers_.

@@ -1,5 +1,7 @@
 #include "engine/relay/route_set.hpp"
 
+#include "engine/connection/route_load.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -12,25 +14,10 @@ constexpr Duration kNoPathCost = 1h;
 constexpr Duration kCostMargin = 25ms;
 constexpr Duration kMaxStandbyExtraCost = 150ms;
 
-constexpr Duration kTrafficLifetime = 3s;
 constexpr Duration kStandbyLifetime = 30s;
-// Each outlasts a fade, and the probes that revive a path after a false alarm. Those are frequent only for the classes
-// that need a standby.
-constexpr Duration kUrgentSearchDelay = 200ms;
-constexpr Duration kRoutineSearchDelay = 1500ms;
 // A peer in range acknowledges a stream within this time, beyond the queue.
 constexpr Duration kMaxStreamSilence = 300ms;
-constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kRenewalInterval = 1s;
-constexpr Duration kMaxActiveQueryInterval = 2s;
-constexpr Duration kMaxIdleQueryInterval = 15s;
-constexpr int kRoundsPerDoubling = 4;
-constexpr std::size_t kFirstQueryFanOut = 48;
-constexpr std::size_t kUrgentQueryFanOut = 16;
-constexpr std::size_t kQueryFanOut = 4;
-// Other searches leave most of the query budget to those for peers that have traffic and no route.
-constexpr Duration kBudgetReserve = 700ms;
-constexpr double kRoutineQueryCost = 5;
 
 // A new route has this long to show that it works.
 constexpr Duration kTrialDuration = 1500ms;
@@ -41,10 +28,14 @@ constexpr Duration kDeadRouteLifetime = 30s;
 // Between two checks of dormant routes, for all of a node's peers together.
 constexpr Duration kDormantCheckInterval = 10s;
 
+bool shares_relay(const HopList& first, const HopList& second) {
+  return std::any_of(first.begin(), first.end() - 1, [&](const Hop& hop) { return has_node(second, hop.node); });
+}
+
 }  // namespace
 
-RouteSet::RouteSet(NodeContext& node, const NeighborTable& neighbors, Pacer& query_budget, DecayingSum& dormant_reviews,
-                   Peer& peer)
+RouteSet::RouteSet(NodeContext& node, const NeighborTable& neighbors, QueryBudget& query_budget,
+                   DecayingSum& dormant_reviews, Peer& peer)
     : node_(node),
       neighbors_(neighbors),
       query_budget_(query_budget),
@@ -64,14 +55,16 @@ bool RouteSet::has_traffic(Duration max_age) const {
   return false;
 }
 
-// Streams that a short gap would harm keep a second route, through another relay.
+// Streams that a short gap would harm keep further routes, so that no relay is on all of them.
 bool RouteSet::needs_standby() const {
   return std::ranges::any_of(std::array{TrafficClass::kCommand, TrafficClass::kVoice, TrafficClass::kVideo},
                              [&](TrafficClass traffic_class) { return has_offer(traffic_class, kStandbyLifetime); });
 }
 
-// Some direct path is alive, and each class with traffic has one that is fast and not mostly lossy.
+// Some direct path is alive, and each class with traffic has one that is fast and not mostly lossy. An idle peer that
+// is connected on demand needs no path, or the searches would grow with the size of the fleet.
 bool RouteSet::has_adequate_direct_paths() const {
+  if (!peer_.is_pinned() && !has_traffic(kStandbyLifetime) && !peer_.has_stranded_backlog()) return true;
   if (peer_.get_connection() == nullptr) return !peer_.needs_route();
   const ConnectionState& state = peer_.get_connection()->get_state();
   const auto is_direct = [](const auto& path) { return !path->link.is_relayed() && path->is_alive(); };
@@ -92,7 +85,8 @@ bool RouteSet::is_delayed_by_congestion(Link& link) const {
   if (link.policer.get_excess_loss() > 0) return true;
   return std::ranges::any_of(peer_.get_connection()->get_state().inbound_paths, [&](const auto& inbound) {
     if (!inbound || inbound->reverse == nullptr || &inbound->reverse->link != &link) return false;
-    if (link.get_airtime_budget().has_queue(node_.now) && node_.now - inbound->receive_time < kRoutineSearchDelay) {
+    if (link.get_airtime_budget().has_long_queue(node_.now) &&
+        node_.now - inbound->receive_time < kRoutineSearchDelay) {
       return true;
     }
     if (node_.now - inbound->receive_time >=
@@ -136,8 +130,10 @@ bool RouteSet::is_redundant(const Route& route) const {
   if (is_slower_than_direct_path(route) || (!route.link->is_serial() && has_failed_first_hop(route))) return true;
   Link* link = neighbors_.find_link(route.link->get_hops().front());
   const PeerPath* path = link != nullptr && !link->is_serial() ? peer_.find_path(*link) : nullptr;
+  // A peer that has moved out of range is heard on the route alone.
+  const TimePoint route_time = std::max(route.creation_time, route.link->receive_time - kMaxStreamSilence);
   return path != nullptr && node_.now - path->model.liveness.get_progress_time() < kLeaseDuration &&
-         is_delayed_by_congestion(*link);
+         get_receive_time(peer_.get_connection()->get_state(), *path) > route_time && is_delayed_by_congestion(*link);
 }
 
 Duration RouteSet::get_direct_cost() const {
@@ -171,35 +167,37 @@ bool RouteSet::is_slow(const Route& route) const {
   return false;
 }
 
+// The quickest path sets the deadline of commands, and a route that cannot meet it is no standby.
+bool RouteSet::misses_deadline(const Route& route) const {
+  if (!is_alive(route) || !has_offer(TrafficClass::kCommand, kTrafficLifetime)) return false;
+  const auto& usable = peer_.get_connection()->get_paths(TrafficClass::kCommand).usable;
+  return !usable.empty() && std::ranges::count(usable, peer_.find_path(*route.link), &PathOption::path) == 0;
+}
+
+bool RouteSet::is_fast(const Route& route) const {
+  return is_usable(route) && !route.link->is_serial() && !is_slow(route) && !misses_deadline(route);
+}
+
+// Returns the relays that are on every fast route. The failure of any of them would interrupt the traffic.
+RelayList RouteSet::list_common_relays() const {
+  std::optional<RelayList> relays;
+  for (const Route& route : routes_) {
+    if (!is_fast(route)) continue;
+    const HopList& hops = route.link->get_hops();
+    RelayList common_relays;
+    for (const Hop& hop : std::span(hops).first(hops.size() - 1)) {
+      if (!relays || std::ranges::count(*relays, hop.node) > 0) common_relays.push_back(hop.node);
+    }
+    relays = std::move(common_relays);
+  }
+  return relays.value_or(RelayList{});
+}
+
 Duration RouteSet::get_cost(const Route& route) const {
   if (is_alive(route) && !peer_.find_path(*route.link)->model.delay.needs_samples()) {
     return get_hop_cost(*peer_.find_path(*route.link));
   }
   return route.offered_cost.value_or(0us);
-}
-
-TimePoint RouteSet::get_search_time() const {
-  const Connection* connection = peer_.get_connection();
-  const auto is_stranded = [&](TrafficClass traffic_class) {
-    return connection != nullptr && !peer_.is_reachable() &&
-           node_.now - connection->get_state().offer_times[to_index(traffic_class)] < kUrgentSearchDelay;
-  };
-  // Copies of group voice keep no standby, but cannot wait either once their route has failed.
-  const bool is_urgent =
-      has_traffic(kTrafficLifetime) && (needs_standby() || (!routes_.empty() && is_stranded(TrafficClass::kVoice)));
-  const Duration delay = is_urgent ? kUrgentSearchDelay : kRoutineSearchDelay;
-  // The direct paths of a new connection need a round trip before they count as alive.
-  const TimePoint connection_time =
-      routes_.empty() && connection != nullptr ? connection->get_state().start_time : kDistantPast;
-  const bool is_losing_packets =
-      is_urgent && (is_stranded(TrafficClass::kCommand) || is_stranded(TrafficClass::kVoice));
-  if (!is_losing_packets) return std::max(need_start_, connection_time) + delay;
-  // A sudden queue also fails a path, and queries would lengthen it. The peer is then still heard.
-  TimePoint silence_time = need_start_;
-  for (const auto& inbound : connection->get_state().inbound_paths) {
-    if (inbound) silence_time = std::max(silence_time, inbound->receive_time + kUrgentSearchDelay / 2);
-  }
-  return std::max(std::min(silence_time, need_start_ + delay), connection_time + delay);
 }
 
 void RouteSet::check_direct_paths() {
@@ -228,35 +226,14 @@ void RouteSet::review_routes() {
   check_dormant_routes();
   if (!routes_.empty()) timer_.schedule(node_.now + (is_active ? kReviewInterval : kRenewalInterval));
   if (search_time > node_.now) return timer_.schedule(std::min(search_time, kNever));
-
-  std::set<NodeTag> relays;
-  for (const Route& route : routes_) {
-    if (is_usable(route) && !route.link->is_serial() && !is_slow(route)) {
-      relays.insert(route.link->get_hops().front().node);
-    }
-  }
-  const bool is_urgent = is_active && relays.empty();
-  if (is_urgent && !was_urgent_) round_count_ = 0;
-  was_urgent_ = is_urgent;
-  if (!needs_standby() && !peer_.has_tried_direct_paths()) {
-    return timer_.schedule(node_.now + (is_active ? kReviewInterval : kRoutineSearchDelay));
-  }
-  if (relays.size() >= (needs_standby() ? 2 : 1)) return;
-
-  const auto get_query_time = [&] {
-    const Duration interval =
-        (is_active ? 1 : 10) * kReviewInterval * (1 << std::min(8, round_count_ / kRoundsPerDoubling));
-    return query_time_ + std::min(interval, is_urgent ? kMaxActiveQueryInterval : kMaxIdleQueryInterval);
-  };
-  if (get_query_time() <= node_.now) {
-    query_time_ = node_.now;
-    send_queries(!relays.empty());
-    round_count_ = std::min(round_count_ + 1, 1000);
-  }
-  timer_.schedule(get_query_time() + scale_duration(kReviewInterval, node_.jitter.draw_uniform() / 2));
+  run_search();
 }
 
 void RouteSet::release_routes() {
+  // Commands are also sent on each failed route, which is worth its airtime only while no other works.
+  const bool has_live_route =
+      std::ranges::any_of(routes_, [&](const Route& route) { return is_alive(route) && is_fast(route); });
+  const Duration dead_lifetime = has_live_route ? kTrialDuration : kDeadRouteLifetime;
   for (std::size_t index = routes_.size(); index-- > 0;) {
     Route& route = routes_[index];
     if (is_alive(route)) route.alive_time = node_.now;
@@ -267,7 +244,7 @@ void RouteSet::release_routes() {
                             node_.now - route.creation_time > kTrialDuration && !has_traffic(kTrafficLifetime) &&
                             !needs_standby() && node_.now - route.data_time > kTrafficLifetime);
     const Duration age = node_.now - route.renewal_time;
-    if (age > lease + kLeaseDuration || node_.now - route.alive_time > kDeadRouteLifetime) {
+    if (age > lease + kLeaseDuration || node_.now - route.alive_time > dead_lifetime) {
       remove_route(route);
     } else if (const bool is_up = age < lease && !is_redundant(route); route.link->is_up() != is_up) {
       route.link->set_state(is_up, 0);
@@ -294,67 +271,40 @@ void RouteSet::check_dormant_routes() {
   }
 }
 
-void RouteSet::send_queries(bool has_fast_route) {
-  const bool is_active = has_traffic(kTrafficLifetime);
-  const bool is_urgent = is_active && !has_fast_route;
-  const bool has_route = std::ranges::any_of(routes_, [&](const Route& route) { return is_usable(route); });
-  const bool has_commands = has_offer(TrafficClass::kCommand, kTrafficLifetime);
-  const bool is_last_resort = !has_route && !peer_.is_reachable();
-  const bool has_backlog = !has_route && peer_.has_stranded_backlog();
-  const RelayMessage query{
-      .kind = RelayMessage::Kind::kQuery,
-      .target = make_node_tag(peer_.get_settings().public_key),
-      .allows_second_relay = !has_fast_route && round_count_ > 0,
-      .allows_serial = is_last_resort &&
-                       (has_commands || (has_offer(TrafficClass::kPosition, kTrafficLifetime) && round_count_ > 8)),
-      .allows_metered = is_urgent || has_backlog};
-  // Each further round costs commands that were flowing 100 ms.
-  const bool is_interrupted = is_last_resort && has_commands && round_count_ == 0 && peer_.get_connection() != nullptr;
-  const std::size_t fan_out =
-      is_interrupted ? kFirstQueryFanOut : (is_urgent || has_backlog ? kUrgentQueryFanOut : kQueryFanOut);
-  std::vector<PeerId> relays = neighbors_.list_neighbors(cursor_, fan_out);
-  if (const auto recent = recent_relay_ ? node_.directory.find_peer(*recent_relay_) : std::nullopt;
-      recent && std::ranges::count(relays, *recent) == 0) {
-    relays.insert(relays.begin(), *recent);
-  }
-  for (const PeerId relay : relays) {
-    if (relay == peer_.get_id()) continue;
-    for (const Hop& hop : neighbors_.list_hops(relay, query)) {
-      if (query_budget_.get_ready_time() > node_.now - (is_urgent ? 0us : kBudgetReserve)) return;
-      Link& link = *neighbors_.find_link(hop);
-      if (is_delayed_by_congestion(link)) continue;
-      OverheadBudget& budget = link.get_overhead_budget();
-      if ((!needs_standby() || budget.is_congested()) &&
-          !budget.try_acquire_turn(has_commands               ? OverheadPurpose::kCommand
-                                   : is_active || has_backlog ? OverheadPurpose::kRelayedData
-                                                              : OverheadPurpose::kRelayedIdle)) {
-        continue;
-      }
-      query_budget_.add_bytes(is_urgent ? 1 : kRoutineQueryCost, node_.now);
-      neighbors_.send_message(hop, query, {has_commands ? TrafficClass::kCommand : TrafficClass::kPosition});
-    }
-  }
-}
-
 bool RouteSet::is_improvement(const HopList& hops, Duration cost) const {
   if (cost + kCostMargin > get_direct_cost()) return false;
   std::size_t better_count = 0;
   std::size_t same_relay_count = 0;
+  bool is_detour = false;  // It shares some relays with a route that is as good, and differs in others.
   for (const Route& route : routes_) {
     if (!is_usable(route) || get_cost(route) > cost + kCostMargin) continue;
     if (get_cost(route) > 0us && get_cost(route) + kMaxStandbyExtraCost < cost) return false;
     ++better_count;
-    same_relay_count += route.link->get_hops().front().node == hops.front().node ? 1 : 0;
+    if (!shares_relay(hops, route.link->get_hops())) continue;
+    ++same_relay_count;
+    is_detour |= !std::ranges::equal(hops, route.link->get_hops(), {}, &Hop::node, &Hop::node);
   }
   if (!needs_standby()) return better_count == 0;
+  // Each route costs copies and probes on all its hops, so a detour must be what the last search asked for.
+  if (is_detour) {
+    const RelayList common_relays = list_common_relays();
+    return !avoided_relays_.empty() && std::ranges::all_of(avoided_relays_, [&](NodeTag relay) {
+      return !has_node(hops, relay) && std::ranges::count(common_relays, relay) > 0;
+    });
+  }
   return same_relay_count < kMaxRoutesPerRelay && (better_count < kActiveRouteCount || same_relay_count == 0) &&
          better_count <= kActiveRouteCount;
 }
 
 void RouteSet::handle_offer(const HopList& hops, const RelayMessage& message) {
-  if (need_start_ == kNever || node_.now - query_time_ > kMaxActiveQueryInterval ||
-      find_route(hops, message.properties) != nullptr || !is_improvement(hops, message.cost)) {
+  const bool is_copy = node_.now - mirror_time_ < kMaxActiveQueryInterval && is_mirrored(hops);
+  if (need_start_ == kNever || (!is_copy && node_.now - query_time_ > kMaxActiveQueryInterval) ||
+      find_route(hops, message.properties) != nullptr || (!is_copy && !is_improvement(hops, message.cost))) {
     return;
+  }
+  if (routes_.size() == kMaxRouteCount) {
+    const Route& worst = *std::ranges::max_element(routes_, {}, [&](const Route& route) { return get_cost(route); });
+    if (get_cost(worst) > message.cost + kCostMargin) remove_route(worst);
   }
   if (Route* route = add_route(hops, message.properties)) route->offered_cost = message.cost;
 }
@@ -382,11 +332,16 @@ RouteSet::Route* RouteSet::find_route(const HopList& hops, const RouteProperties
 
 RouteSet::Route* RouteSet::add_route(const HopList& hops, const RouteProperties& properties) {
   if (routes_.size() == kMaxRouteCount) {
-    const auto worst = std::ranges::min_element(routes_, {}, [&](const Route& route) {
+    auto worst = std::ranges::min_element(routes_, {}, [&](const Route& route) {
       return std::pair(is_usable(route) ? kNever : route.alive_time, -get_cost(route));
     });
     if (is_usable(*worst) && !std::ranges::all_of(routes_, [&](const Route& route) { return is_slow(route); })) {
-      return nullptr;
+      // A route that has brought nothing for this long may have failed unnoticed, or the other end has released it.
+      const auto get_receive_time = [](const Route& route) {
+        return std::max(route.link->receive_time, route.creation_time);
+      };
+      worst = std::ranges::min_element(routes_, {}, get_receive_time);
+      if (node_.now - get_receive_time(*worst) < kLeaseDuration) return nullptr;
     }
     remove_route(*worst);
   }

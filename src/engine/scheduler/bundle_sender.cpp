@@ -1,6 +1,7 @@
 #include "engine/scheduler/bundle_sender.hpp"
 
 #include "engine/connection/route_load.hpp"
+#include "engine/relay/route_cost.hpp"
 
 namespace kestrel {
 namespace {
@@ -389,6 +390,7 @@ void BundleSender::probe_failed_path(PeerPath& path) {
     // A backlog would keep the receiver from confirming a longer delay, which looks like a failure at first.
     return std::max({path.model.get_queue_end_time(), path.get_hold_end(get_now()),
                      is_command && is_sent_once ? kDistantPast : get_copy_time(path),
+                     is_costly_route(path) ? progress.send_time + kFailedPathInterval : kDistantPast,
                      progress.send_time +
                          std::max(interval, from_seconds(static_cast<double>(progress.probe_size) / kMaxProbeRate))});
   };

@@ -2,6 +2,7 @@
 
 #include "congestion/tuning.hpp"
 #include "engine/connection/route_load.hpp"
+#include "engine/relay/route_cost.hpp"
 
 namespace kestrel {
 namespace {
@@ -107,8 +108,8 @@ Entry make_entry(const ConnectionState& state, const ClassPaths& paths, TrafficC
               .min_interval = get_min_repeat_interval(path, payload_size, slack),
               .is_fast_radio = is_fast_radio(paths, traffic_class, option)};
   if (entry.price < kMinCostlyPrice) entry.price = 0us;
-  if (!path.link.get_traits().has_fixed_rate && path.model.get_capacity() > 0 &&
-      path.model.get_capacity() < kMinFreeCapacity) {
+  const bool is_thin = path.model.get_capacity() > 0 && path.model.get_capacity() < kMinFreeCapacity;
+  if (!path.link.get_traits().has_fixed_rate && (is_costly_route(path) || is_thin)) {
     entry.price = std::max(entry.price, kMinCostlyPrice);
   }
   const double loss = std::clamp(path.model.loss.get_loss(), entry.price > 0us ? kMinCostlyLoss : kMinFreeLoss, 0.9);
@@ -231,10 +232,18 @@ RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& p
   for (Entry& entry : plan.entries) {
     if (!is_command && entry.price > 0us && entry.send_count == 0) entry.hold_time = entry.window / 2;
   }
+  const MissTarget failover_target =
+      is_command ? MissTarget{kCommandFailoverTarget.free, tuning.paid_failover_miss} : kOtherFailoverTarget;
   for (const Entry& failed : plan.entries) {
-    add_transmissions(
-        plan, is_command ? MissTarget{kCommandFailoverTarget.free, tuning.paid_failover_miss} : kOtherFailoverTarget,
-        [&](const Entry& entry) { return &entry != &failed && !is_stalled(entry); });
+    add_transmissions(plan, failover_target,
+                      [&](const Entry& entry) { return &entry != &failed && !is_stalled(entry); });
+    // Not every long route gets a copy, and those that do may share a relay.
+    if (!is_costly_route(*failed.option.path)) continue;
+    for (const Hop& relay : list_relays(*failed.option.path)) {
+      add_transmissions(plan, failover_target, [&](const Entry& entry) {
+        return !is_stalled(entry) && std::ranges::count(list_relays(*entry.option.path), relay.node, &Hop::node) == 0;
+      });
+    }
   }
   // A radio is the link that remains when all others fail together, and while they work it carries nothing else.
   for (const Entry& radio : plan.entries) {

@@ -1,0 +1,193 @@
+// The members of RouteSet that decide when to send queries, and to whom.
+#include "engine/relay/route_set.hpp"
+
+namespace kestrel {
+namespace {
+
+// Longer routes for every idle pair of a fleet, or for every pair of a group's members, would fill a mesh.
+constexpr std::size_t kMaxIdleRelayCount = 2;
+constexpr Duration kMaxIdleQueryInterval = 15s;
+constexpr Duration kImprovementInterval = 4s;
+constexpr std::uint64_t kRoundsPerDoubling = 4;
+constexpr std::size_t kFirstQueryFanOut = 48;
+constexpr std::size_t kUrgentQueryFanOut = 16;
+constexpr std::size_t kQueryFanOut = 4;
+
+bool has_same_relays(const HopList& first, const HopList& second) {
+  return std::equal(first.begin(), first.end() - 1, second.begin(), second.end() - 1);
+}
+
+}  // namespace
+
+TimePoint RouteSet::get_search_time() const {
+  const Connection* connection = peer_.get_connection();
+  const auto is_stranded = [&](TrafficClass traffic_class) {
+    return connection != nullptr && !peer_.is_reachable() &&
+           node_.now - connection->get_state().offer_times[to_index(traffic_class)] < kUrgentSearchDelay;
+  };
+  // Copies of group voice keep no standby, but cannot wait either once their route has failed.
+  const bool is_urgent =
+      has_traffic(kTrafficLifetime) && (needs_standby() || (!routes_.empty() && is_stranded(TrafficClass::kVoice)));
+  const Duration delay = is_urgent ? kUrgentSearchDelay : kRoutineSearchDelay;
+  // The direct paths of a new connection need a round trip before they count as alive.
+  const TimePoint connection_time =
+      routes_.empty() && connection != nullptr ? connection->get_state().start_time : kDistantPast;
+  const bool is_losing_packets =
+      is_urgent && (is_stranded(TrafficClass::kCommand) || is_stranded(TrafficClass::kVoice));
+  if (!is_losing_packets) return std::max(need_start_, connection_time) + delay;
+  // A sudden queue also fails a path, and queries would lengthen it. The peer is then still heard.
+  TimePoint silence_time = need_start_;
+  for (const auto& inbound : connection->get_state().inbound_paths) {
+    if (inbound) silence_time = std::max(silence_time, inbound->receive_time + kUrgentSearchDelay / 2);
+  }
+  return std::max(std::min(silence_time, need_start_ + delay), connection_time + delay);
+}
+
+// Without synchronized clocks, a route with a longer round trip leaves a command no time for a queue or a repair.
+bool RouteSet::needs_quicker_route() const {
+  if (!has_offer(TrafficClass::kCommand, kTrafficLifetime)) return false;
+  return std::ranges::none_of(routes_, [&](const Route& route) {
+    return is_alive(route) &&
+           2 * peer_.find_path(*route.link)->get_one_way_delay() <= node_.get_class(TrafficClass::kCommand).deadline;
+  });
+}
+
+void RouteSet::run_search() {
+  const bool is_active = has_traffic(kTrafficLifetime);
+  const bool has_fast_route = std::ranges::any_of(routes_, [&](const Route& route) { return is_fast(route); });
+  const bool is_urgent = is_active && !has_fast_route;
+  if (is_urgent && !was_urgent_) round_count_ = 0;
+  was_urgent_ = is_urgent;
+  if (!needs_standby() && !peer_.has_tried_direct_paths()) {
+    return timer_.schedule(node_.now + (is_active ? kReviewInterval : kRoutineSearchDelay));
+  }
+  if (has_fast_route && (!needs_standby() || list_common_relays().empty())) {
+    round_count_ = 0;
+    if (needs_quicker_route() && node_.now - query_time_ >= kImprovementInterval) {
+      query_time_ = node_.now;
+      send_queries(has_fast_route);
+    }
+    return;
+  }
+
+  const auto get_query_time = [&] {
+    const Duration interval =
+        (is_active ? 1 : 10) * kReviewInterval * (1 << std::min<std::uint64_t>(8, round_count_ / kRoundsPerDoubling));
+    return query_time_ + std::min(interval, is_urgent ? kMaxActiveQueryInterval : kMaxIdleQueryInterval);
+  };
+  if (get_query_time() <= node_.now) {
+    query_time_ = node_.now;
+    send_queries(has_fast_route);
+    round_count_ = round_count_ + 1;
+  }
+  timer_.schedule(get_query_time() + scale_duration(kReviewInterval, node_.jitter.draw_uniform() / 2));
+}
+
+// A search begins with one relay, unless the peer has had a route. The search for a standby begins one relay beyond the
+// routes that it protects, and widens. It avoids all their common relays, and later in every other round just one,
+// because some may have no alternative.
+void RouteSet::set_search_scope(RelayMessage& query, bool has_fast_route) {
+  std::size_t relay_count = 1;
+  for (const Route& route : routes_) {
+    if (!has_fast_route || is_fast(route)) relay_count = std::max(relay_count, route.link->get_hops().size() - 1);
+  }
+  const RelayList common_relays = list_common_relays();
+  const bool is_first_round = round_count_ == 0 && (routes_.empty() || !common_relays.empty());
+  if (relay_count == 1 && is_first_round) return;
+  const bool has_unicast = node_.now - peer_.get_unicast_time() < kTrafficLifetime || peer_.has_stranded_backlog();
+  query.max_relay_count = has_unicast ? kMaxRelayCount : kMaxIdleRelayCount;
+  if (has_fast_route) query.max_relay_count = std::min(query.max_relay_count, relay_count + 1 + round_count_ / 2);
+  query.query_id = static_cast<std::uint16_t>(node_.now.time_since_epoch() / 1ms);
+  query.sender_neighbors = neighbors_.make_neighbor_filter(query);
+  avoided_relays_ = common_relays;
+  if (!avoided_relays_.empty() && round_count_ >= kRoundsPerDoubling && round_count_ % 2 == 1) {
+    avoided_relays_ = {avoided_relays_[query.query_id % avoided_relays_.size()]};
+  }
+  query.avoided_relays = avoided_relays_;
+}
+
+void RouteSet::send_queries(bool has_fast_route) {
+  const bool is_active = has_traffic(kTrafficLifetime);
+  const bool is_urgent = is_active && !has_fast_route;
+  const bool has_route = std::ranges::any_of(routes_, [&](const Route& route) { return is_usable(route); });
+  const bool has_commands = has_offer(TrafficClass::kCommand, kTrafficLifetime);
+  const bool is_last_resort = !has_route && !peer_.is_reachable();
+  const bool has_backlog = !has_route && peer_.has_stranded_backlog();
+  RelayMessage query{
+      .kind = RelayMessage::Kind::kQuery,
+      .target = make_node_tag(peer_.get_settings().public_key),
+      .is_urgent = is_active || has_backlog,
+      .allows_serial = is_last_resort &&
+                       (has_commands || (has_offer(TrafficClass::kPosition, kTrafficLifetime) && round_count_ > 8)),
+      .allows_metered = is_urgent || has_backlog};
+  if (!query_budget_.allows_query(is_urgent, node_.now)) return;
+  set_search_scope(query, has_fast_route);
+  // Each further round costs commands that were flowing 100 ms.
+  const bool is_interrupted = is_last_resort && has_commands && round_count_ == 0 && peer_.get_connection() != nullptr;
+  const std::size_t fan_out =
+      is_interrupted ? kFirstQueryFanOut : (is_urgent || has_backlog ? kUrgentQueryFanOut : kQueryFanOut);
+  std::vector<PeerId> relays = neighbors_.list_neighbors(cursor_, fan_out);
+  // The link's budget may end the round after any query, so the first one must vary.
+  if (!relays.empty()) std::ranges::rotate(relays, relays.begin() + round_count_ % relays.size());
+  if (const auto recent = recent_relay_ ? node_.directory.find_peer(*recent_relay_) : std::nullopt;
+      recent && std::ranges::count(relays, *recent) == 0) {
+    relays.insert(relays.begin(), *recent);
+  }
+  for (const PeerId relay : relays) {
+    if (relay == peer_.get_id() || std::ranges::count(query.avoided_relays, node_.directory.get_tag(relay)) > 0) {
+      continue;
+    }
+    for (const Hop& hop : neighbors_.list_hops(relay, query)) {
+      if (!query_budget_.allows_query(is_urgent, node_.now)) return;
+      Link& link = *neighbors_.find_link(hop);
+      if (is_delayed_by_congestion(link)) continue;
+      OverheadBudget& budget = link.get_overhead_budget();
+      if ((!needs_standby() || budget.is_congested()) &&
+          !budget.try_acquire_turn(has_commands               ? OverheadPurpose::kCommand
+                                   : is_active || has_backlog ? OverheadPurpose::kRelayedData
+                                                              : OverheadPurpose::kRelayedIdle)) {
+        continue;
+      }
+      query_budget_.add_query(is_urgent, node_.now);
+      neighbors_.send_message(hop, query, {has_commands ? TrafficClass::kCommand : TrafficClass::kPosition});
+    }
+  }
+}
+
+// Peers that serve one prefix are usually behind the same relays. A standby therefore needs no searches and no probes
+// of its own: it keeps the routes that the traffic to the active peer shows to work.
+void RouteSet::mirror_routes(const RouteSet& active) {
+  if (need_start_ == kNever || has_traffic(kTrafficLifetime)) return;
+  mirrored_routes_.clear();
+  for (const Route& route : active.routes_) {
+    const PeerPath* path = active.peer_.find_path(*route.link);
+    if (path != nullptr && path->get_state(node_.now) != PathState::kDead && !route.link->is_serial() &&
+        !has_node(route.link->get_hops(), node_.directory.get_tag(peer_.get_id()))) {
+      mirrored_routes_.push_back(route.link->get_hops());
+    }
+  }
+  const auto is_current = [&](const Route& route) { return is_mirrored(route.link->get_hops()); };
+  if (std::ranges::any_of(routes_, [&](const Route& route) { return is_alive(route) && is_current(route); })) {
+    for (std::size_t index = routes_.size(); index-- > 0;) {
+      if (!is_current(routes_[index])) remove_route(routes_[index]);
+    }
+  }
+  mirror_time_ = node_.now;
+  for (const HopList& hops : mirrored_routes_) {
+    const auto is_copy = [&](const Route& route) { return has_same_relays(route.link->get_hops(), hops); };
+    if (std::ranges::any_of(routes_, is_copy) || !query_budget_.allows_query(false, node_.now)) continue;
+    query_budget_.add_query(false, node_.now);
+    const RelayMessage query{.kind = RelayMessage::Kind::kDirectedQuery,
+                             .onward_hops = HopList(hops.begin() + 1, hops.end() - 1),
+                             .target = node_.directory.get_tag(peer_.get_id()),
+                             .is_urgent = true,
+                             .allows_metered = true};
+    neighbors_.send_message(hops.front(), query, {TrafficClass::kPosition});
+  }
+}
+
+bool RouteSet::is_mirrored(const HopList& hops) const {
+  return std::ranges::any_of(mirrored_routes_, [&](const HopList& other) { return has_same_relays(hops, other); });
+}
+
+}  // namespace kestrel
