@@ -9,7 +9,7 @@ from audit.links import replay_events
 from audit.plan import POST, Plan
 from audit.record import MILLISECOND, SECOND, read_events, read_faults
 
-MAX_HOP_COUNT = 3
+MAX_HOP_COUNT = 8
 RELAY_SETTLE_TIME = 3 * SECOND
 MAX_BREAK_TIME = 500 * MILLISECOND  # What a route that breaks without warning may cost.
 

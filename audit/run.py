@@ -169,7 +169,7 @@ def main() -> int:
     parser.add_argument("--drones", type=int, default=12)
     parser.add_argument("--vehicles", type=int, default=40)
     parser.add_argument("--posts", type=int, default=2, help="with 2 or more, vehicles also upload to the role")
-    parser.add_argument("--scouts", type=int, default=4, help="nodes in a chain on the mesh, two for each hop")
+    parser.add_argument("--scouts", type=int, default=8, help="nodes in a chain on the mesh, two for each hop")
     parser.add_argument("--guests", type=int, default=2, help="nodes that join by certificate and are revoked")
     parser.add_argument("--outboxes", type=int, default=4, help="vehicles that exchange outbox files with post-1")
     parser.add_argument("--deadline-ms", type=int, help="replaces both deadlines of every class")
