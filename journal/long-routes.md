@@ -1,7 +1,6 @@
 # Routes of up to eight hops
 
-**Not in the daemon yet.** The code is the commit "Find routes of up to eight hops", which the next commit removes. It makes [more commands late](bugs/campaign-late-commands.md) on a mesh that
-groups fill, so it should be measured again with the [airtime budget](airtime-budget.md). About half of the engine tests and simulations ran on it.
+This records the first design, the commit "Find routes of up to eight hops". It was set aside until the [airtime budget](airtime-budget.md) existed, and [changed for moving nodes](moving-routes.md) then.
 
 ## Problem
 
