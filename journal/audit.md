@@ -373,6 +373,48 @@ The emulator's thread seemed saturated in `top`, which shows a process's total f
 At the same commit, the 24-hour soak passed with seed 4208, and each of the 17 fuzzers ran for a minute without a failure.
 The slowest, `faulty_peer`, reached only 2,261 inputs.
 
+## Outboxes, marks, the role, joins and routes
+
+The audit checked almost none of [the promises added since 0.2.0](../audit/added-promises.md#promises-since-protocol-version-3). An independent tester (a model) added
+outbox files with the loss of the receiver's inbox, the marks, redirects, uploads to the role `post`, guests that join and are revoked, and a chain of relays.
+
+| Question | Options | Decision |
+| --- | --- | --- |
+| Where do the new nodes run? | A second fleet with its own schedule; the same fleet | The same fleet, so that one record has every fault beside every feature. Each addition has a count on the command line. |
+| How does a route get many hops? | A fault that rearranges vehicles; nodes that are always in a chain | The chain. A fault would have to reserve several nodes, because the lab's cuts do not nest. |
+| Which of two posts' copies must be marked? | The one that is read second; all but one | All but one. A post can hold the unmarked original through a pause, and its reader then gets it last. |
+| When has a node learned a revocation? | After 5 s; when its own status shows it | Both. The first is a timing check, and the second a safety check that a slow host cannot fail. |
+| Does an age exceed the status's guaranteed age? | Compare with the statuses around the packet | Not checked. The status is sampled once a second, and a deadline can rise and fall in between. |
+
+**Every earlier kill on one machine was a reboot.** The first record had 287 marks after plain kills, which the manual rules out. The store was right: the lab gives each start
+a new time namespace, and the store takes a new monotonic clock for a new boot. So no earlier run on one machine tested the restart that opens the inbox at once. The daemon's wrapper now enters
+the previous namespace, and `reboot` is a fault of its own. The first attempt mounted another `boot_id` for a reboot, which changed nothing for the same reason.
+
+The next record had 519 unexplained marks, also the audit's: it moved each node to a new state directory and left the commit file, which is a wipe without a reboot.
+
+The ENOSPC of a rollback was probably a dense copy of a sparse store on a full disk. The snapshot now keeps its holes. That cause was not reproduced.
+
+All runs below had 6 to 17 nodes on a saturated host, so they say nothing about timing. Each had `P3.repeat_after_disk_loss`, except the two that found bugs with only wipes.
+
+| Run | Faults | Messages confirmed | Outbox files; offered again | Other safety violations |
+| --- | --- | --- | --- | --- |
+| Outboxes and redirects, 90 s, seed 103 | Kills, reboots, disk losses, cuts, clock steps | 2,798 | 220; 20 | 0 |
+| The same with `--overlap`, 130 s, seed 104 | All of that mode | 2,433 | 446; 23 | 0 |
+| Two guests, 100 s, seed 106 | Kills, reboots, disk losses, cuts | 4,594 | | 0. The slowest first packet of a join took 0.68 s. |
+| Guests and four scouts, 120 s, seed 107 | All | 13,097 | | One command took 164 ms on a route of two hops, at a load average of 116. It was not traced. |
+| Outboxes, 70 s, seed 108 | Read errors, full disks, wipes | 1,768 | 320; 186 | **3 `outbox.duplicate`** |
+| Two posts, 130 s, seed 105 | Kills, reboots, disk losses, cuts | 4,674 | 483; 120 | 0 |
+| The same with `--overlap`, 150 s, seed 109 | Those and full disks | 6,502 | 680; 123 | 0 |
+| Two posts and two guests, 150 s, seed 110 | Kills, reboots, disk losses, clock steps | 4,531 | 672; 228 | **11 `outbox.not_offered_again`** |
+| Outboxes, 50 s, seed 111 | Clock steps and wipes | 1,434 | 174; 104 | **6 `outbox.not_offered_again`** |
+| After both fixes, 90 s, seed 108 | Read errors, clock steps, wipes, kills | 3,439 | 684; 328 | 0 |
+| Eight scouts, 80 s, seed 113 | Kills, reboots, pauses, disk losses | 4,196 | 94; 69 | 0 |
+
+The two bugs are [a read error that repeated a kept file](bugs/read-error-repeats-kept-file.md) and [a clock step that deleted kept files](bugs/clock-step-deletes-kept-files.md).
+In the last run, missed commands rose with the route's length, from 1.5% at two hops to 18% at five. That needs an idle host before it counts.
+
+The short form in CI has the reboots, the marks and the redirect. It has no outboxes, scouts, guests or second post, which have too few runs to show that they pass reliably.
+
 ## Exceptions to the requirements
 
 The requirements allow a fade longer than the deadline, a partition longer than the lifetime, a link's capacity, data already sent when a rate
