@@ -394,7 +394,7 @@ The next record had 519 unexplained marks, also the audit's: it moved each node 
 
 The ENOSPC of a rollback was probably a dense copy of a sparse store on a full disk. The snapshot now keeps its holes. That cause was not reproduced.
 
-All runs below had 6 to 17 nodes on a saturated host, so they say nothing about timing. Each had `P3.repeat_after_disk_loss`, except the two that found bugs with only wipes.
+All runs below had 5 to 16 nodes on a saturated host, so they say nothing about timing. Each had `P3.repeat_after_disk_loss`, except the two that found bugs with only wipes.
 
 | Run | Faults | Messages confirmed | Outbox files; offered again | Other safety violations |
 | --- | --- | --- | --- | --- |
@@ -403,8 +403,8 @@ All runs below had 6 to 17 nodes on a saturated host, so they say nothing about 
 | Two guests, 100 s, seed 106 | Kills, reboots, disk losses, cuts | 4,594 | | 0. The slowest first packet of a join took 0.68 s. |
 | Guests and four scouts, 120 s, seed 107 | All | 13,097 | | One command took 164 ms on a route of two hops, at a load average of 116. It was not traced. |
 | Outboxes, 70 s, seed 108 | Read errors, full disks, wipes | 1,768 | 320; 186 | **3 `outbox.duplicate`** |
-| Two posts, 130 s, seed 105 | Kills, reboots, disk losses, cuts | 4,674 | 483; 120 | 0 |
-| The same with `--overlap`, 150 s, seed 109 | Those and full disks | 6,502 | 680; 123 | 0 |
+| Two posts, 130 s, seed 105 | Kills, reboots, disk losses, cuts, full disks | 4,674 | 483; 120 | 0 |
+| The same with `--overlap`, 150 s, seed 109 | The same | 6,502 | 680; 123 | 0 |
 | Two posts and two guests, 150 s, seed 110 | Kills, reboots, disk losses, clock steps | 4,531 | 672; 228 | **11 `outbox.not_offered_again`** |
 | Outboxes, 50 s, seed 111 | Clock steps and wipes | 1,434 | 174; 104 | **6 `outbox.not_offered_again`** |
 | After both fixes, 90 s, seed 108 | Read errors, clock steps, wipes, kills | 3,439 | 684; 328 | 0 |
