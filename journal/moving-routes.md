@@ -100,6 +100,7 @@ Under load more commands are late than before, when the distant pairs had no rou
 
 The five hops of [the first design](long-routes.md) met their bounds on ten fresh seeds with 99.5% of the commands on time, and once with real daemons, with 99.1% and a longest gap of 73 ms. The host stalled 30 times in that run.
 `relay-moving-crews` met its bounds on 20 of 20 seeds, and the first design on none.
+When the only relay between vehicles on metered LTE is absent for 1 s (`restart-relay-metered`), the longest gaps over 12 seeds are 1.4 s for commands and 1.2 s for voice.
 
 ## What remains
 
