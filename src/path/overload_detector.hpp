@@ -23,11 +23,16 @@ class OverloadDetector {
     const Interval interval = std::exchange(interval_, {send_time});
     if (interval.delivered_bytes < kMinDeliveredBytes) return std::nullopt;
     const double loss = interval.lost_count / interval.frame_count;
-    const double margin = kMinExcess + 3 * std::sqrt(usual_loss_ * (1 - usual_loss_) / interval.frame_count);
+    // A few frames without a loss are no proof of a lossless path, so the variance assumes one more lost frame.
+    const double usual_weight = 1 / (usual_frame_count_ + 1);
+    const double possible_loss = std::lerp(usual_loss_, 1.0, usual_weight);
+    const double variance = possible_loss * (1 - possible_loss) * (1 / interval.frame_count + usual_weight);
+    const double margin = kMinExcess + 3 * std::sqrt(variance);
     overload_count_ = loss > usual_loss_ + margin && !had_fades_ ? overload_count_ + 1 : 0;
     if (overload_count_ == 0 || overload_count_ > kMaxOverloadCount) {
       // Loss that a lower rate has not ended is the radio's.
       update_average(usual_loss_, loss, overload_count_ == 0 ? std::max(0.1, 1 / ++interval_count_) : 1);
+      usual_frame_count_ += interval.frame_count;
       had_fades_ = has_fades;
       return std::nullopt;
     }
@@ -61,6 +66,7 @@ class OverloadDetector {
   Interval interval_;
   double interval_count_ = 0;
   double usual_loss_ = 1;
+  double usual_frame_count_ = 0;  // That usual_loss_ is based on.
   int overload_count_ = 0;
   bool had_fades_ = false;  // An overload looks like a fade, so only those before it count.
 };

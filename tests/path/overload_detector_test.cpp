@@ -64,8 +64,7 @@ TEST_P(OverloadDetectorTest, DoesNotAverageOverIdleTime) {
   EXPECT_THAT(send_frames(1s, 0.4), testing::Each(testing::Gt(0.2)));
 }
 
-// An open bug; see tests/cases/overload-new-path-loss-slows-bulk.sh.
-TEST(OverloadDetectorStartTest, DISABLED_FirstIntervalWithoutALossDoesNotMakeTheRadiosLossAnOverload) {
+TEST(OverloadDetectorStartTest, FirstIntervalWithoutALossDoesNotMakeTheRadiosLossAnOverload) {
   OverloadDetector detector;
   TimePoint now{1h};
   for (int index = 0; index < 1000; ++index, now += 10ms) {
