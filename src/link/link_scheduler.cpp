@@ -40,7 +40,7 @@ TimePoint LinkScheduler::get_device_ready_time(TrafficClass traffic_class) const
         std::max({paced_time, reservation_end_, budget_.get_ready_time({FrameKind::kOriginal, traffic_class}, now_)});
   }
   if (!is_real_time(traffic_class)) {
-    paced_time = std::max(paced_time, std::min(lease_pacer_.get_ready_time(), lease_end_));
+    paced_time = std::max(paced_time, get_lease_ready_time());
   }
   const bool is_busy = traffic_class >= TrafficClass::kVideo && output_.is_link_busy(id_);
   return is_busy ? std::max(paced_time, now_ + kBusyPollInterval) : paced_time;

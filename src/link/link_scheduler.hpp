@@ -63,6 +63,8 @@ class LinkScheduler {
   // The lowest current lease limits the elastic traffic to all peers together.
   void handle_lease(PeerId allocator_peer, const std::optional<Lease>& lease);
   [[nodiscard]] bool has_lease() const { return now_ < lease_end_; }
+  // Returns when that lease allows the next elastic frame.
+  [[nodiscard]] TimePoint get_lease_ready_time() const { return std::min(lease_pacer_.get_ready_time(), lease_end_); }
   void charge_elastic_frame(std::size_t wire_size);
   [[nodiscard]] double get_elastic_rate() const { return elastic_bytes_.get_rate(now_); }
 

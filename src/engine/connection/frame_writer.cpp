@@ -252,6 +252,9 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
   if (frame.urgency && frame.sent.has_lower_tier()) ++path.link.statistics.load_frame_count;
   if (frame.sent.tier == Tier::kElastic) {
     path.link.charge_elastic_frame(wire_size);
+    if (Link& first_link = path.link.get_first_hop_link(); &first_link != &path.link) {
+      first_link.get_scheduler().charge_elastic_frame(wire_size);
+    }
     path.pace_elastic_frame(wire_size, state_.get_now());
     path.elastic_bytes.add_value(static_cast<double>(wire_size), state_.get_now());
   }
