@@ -126,6 +126,7 @@ std::size_t ChannelBuffers::read_channel_bytes(PeerId peer, MutableByteView outp
     queue.read_frame(writer);
   }
   channel.recent_read_bytes.add_value(static_cast<double>(writer.get_size()), now);
+  channel.carried_bytes.add_value(static_cast<double>(writer.get_size()), now);
   if (channel.get_output_bytes() < channel.refill_bytes) {
     channel.refill_bytes = 0;
     mark_pending(peer, channel, now);
@@ -230,6 +231,7 @@ ChannelSnapshot ChannelBuffers::get_snapshot(PeerId peer, TimePoint now) const {
           .output_bytes = channel.get_output_bytes(),
           .report_bytes = channel.reports.byte_count,
           .target_output_bytes = static_cast<std::size_t>(std::clamp(recent_bytes, kMinOutputBytes, kMaxOutputBytes)),
+          .carried_bytes = channel.carried_bytes.get_sum(now),
           .is_input_congested = now - channel.backlog_start_time > kCongestionDelay,
           .has_received_hello = channel.peer_generation != 0,
           .peer_clock = channel.peer_clock};

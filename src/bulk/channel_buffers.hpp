@@ -17,6 +17,9 @@
 
 namespace kestrel {
 
+// The longest wait of a post for the first measurement of the rate. A channel that stalls is never measured.
+inline constexpr Duration kMeasurementTimeout = 3s;
+
 struct ChannelSnapshot {
   std::uint64_t session = 0;  // Unique within the process, or 0 if no channel has opened.
   bool is_reachable = false;
@@ -26,6 +29,7 @@ struct ChannelSnapshot {
   std::size_t output_bytes = 0;
   std::size_t report_bytes = 0;         // The part of output_bytes that is acknowledgements and credit.
   std::size_t target_output_bytes = 0;  // What keeps the engine supplied until the next refill.
+  double carried_bytes = 0;             // What the engine has taken in about the last kMeasurementTimeout.
   bool is_input_congested = false;      // The store has not kept up with the channel.
   bool has_received_hello = false;
   PeerClockReading peer_clock;  // At the last input.
@@ -128,6 +132,7 @@ class ChannelBuffers final : public ChannelHandler {
     FrameQueue reports;
     std::size_t refill_bytes = 0;  // The peer becomes pending when output_bytes falls below this.
     DecayingSum recent_read_bytes{kOutputQueueTime};
+    DecayingSum carried_bytes{kMeasurementTimeout};
 
     bool is_reachable = false;
     // Of the period that starts at rate_period_start, and of the period before.

@@ -17,10 +17,8 @@ constexpr std::size_t kMaxGreetedPeerCount = 24;
 constexpr Duration kOutputStallTime = 2s;
 constexpr std::size_t kMinStalledOutputBytes = 16'384;
 constexpr std::size_t kStalledOutputFactor = 8;
-// A serial radio carries this much in half the default lifetime. A larger backlog waits for a measured rate, but no
-// longer than the timeout, since a channel that stalls is never measured.
+// A serial radio carries this much in half the default lifetime. A larger backlog waits for a measured rate.
 constexpr std::uint64_t kMaxUnmeasuredBacklogBytes = std::uint64_t{2} << 20;
-constexpr Duration kMeasurementTimeout = 3s;
 // The backlog is urgent if it needs more than this fraction of the time until its first expiry.
 constexpr double kMaxUnurgentTimeFraction = 0.5;
 constexpr Duration kRequiredRateInterval = 1s;
@@ -76,7 +74,9 @@ void PeerEndpoint::visit_outboxes(const std::function<void(Outbox&)>& visit) {
 bool PeerEndpoint::is_measuring_rate(bool counts_unqueued_messages) {
   if (is_role()) return route_.carrier != nullptr && route_.carrier->is_measuring_rate(counts_unqueued_messages);
   const ChannelSnapshot channel = get_channel();
-  const std::uint64_t backlog_bytes = get_total_cost(get_channel_backlog());
+  // A measurement needs a backlog that lasts, so what the channel has just carried may wait in addition.
+  const std::uint64_t backlog_bytes =
+      subtract_saturating(get_total_cost(get_channel_backlog()), static_cast<std::uint64_t>(channel.carried_bytes));
   const bool is_unmeasured = channel.is_reachable && (channel.recent_rate <= 0 || channel.is_contention_unconfirmed);
   if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes / 2) measurement_timeout_ = kNever;
   if (!is_unmeasured || backlog_bytes <= kMaxUnmeasuredBacklogBytes) return false;

@@ -101,6 +101,23 @@ TEST_F(BulkLifetimeTest, BurstThatWaitsForTheRateIsRefusedBeforeItExpires) {
   EXPECT_EQ(get_status(0).counters.outbox_expired_count, 0);
 }
 
+// A client whose posts take time cannot refill the channel at once, so the backlog must outlast a measurement.
+TEST_F(BulkLifetimeTest, WaitingPostsLetAFastChannelBeMeasured) {
+  constexpr double kRate = 8e6;
+  constexpr std::size_t kMessageBytes = 262'144;
+  network_.run_for(1s);
+  TestChannel& channel = network_.get_channel(0, 1);
+  channel.rate = kRate;
+  channel.delay = 100ms;
+  const std::uint64_t initial_bytes = channel.sent_bytes;
+  for (int tick = 0; tick < 250; ++tick) {
+    const bool is_deferred = network_.get_core(0).must_defer_post("node-1", network_.get_time(0)).value();
+    network_.run_for(20ms);
+    ASSERT_TRUE(is_deferred || try_post(kMessageBytes));
+  }
+  EXPECT_GT(static_cast<double>(channel.sent_bytes - initial_bytes), 0.95 * 5 * kRate);
+}
+
 TEST_F(BulkLifetimeTest, PostsStopWaitingForARateThatIsNeverMeasured) {
   network_.run_for(1s);
   network_.get_channel(0, 1).rate = 0;
