@@ -154,3 +154,37 @@ A `settle_s` of 1 does not reproduce the first.
 - Priorities apply only among the streams of one receiver, and two posts get unequal shares.
 - A lease that starts beside another receiver's bulk reads a low capacity, and takes several seconds to grow.
 - A sender that understates its rate is charged for what it declared.
+
+## Longer turns
+
+Twelve streams on a mesh that carries six broke about one group a second, each of which idles its share for about 0.4 s. Most lacked one shard, behind the backlog of their own keyframe.
+Turns of 0.35 s truncated three groups a second, so keyframes were more frequent than the demands said. Without bulk or the LTE cut, 12 seeds, standard error about 0.3:
+
+| Change | Frames | Longest freeze, s |
+| --- | --- | --- |
+| None | 45.5% | 4.7 |
+| Frames behind a backlog widen their window | 45.8% | 4.8 |
+| A quarter of the failure probability behind a backlog, with or without that | 43.7 to 44.0% | 4.7 |
+| One value for all frames of a group; tighter early rounds | 45.5%; 45.3% | 4.7 |
+| A preempted stream stops 120 ms ahead instead of 60 | 46.2% | 4.6 |
+| Turns of 0.7 s | 46.7% | 5.1 |
+| That, and no start beside another stream's keyframe | 47.1% | 6.5 |
+| Turns of 0.7 s that shrink once a stream has waited 1.2 s (chosen) | 46.1% | 4.3 |
+
+Long turns alone exceeded the 5 s freeze of `mesh-node-queues` on 3 of 12 seeds. The worst seeds of `fleet-no-lte` have episodes in which coinciding keyframes make a queue of 40 ms, several groups
+break, and their successors' keyframes coincide again. That, and the flood of repairs at the cut (about 1.4 points), are not fixed.
+
+## Relayed uploads
+
+`allocator-faults` missed its bound on 6 of 32 seeds. After the post's return, some upload had found a route of three hops. A route has a link of its own, without a lease, so
+3 Mbit/s crossed the mesh three times. Relayed uploads now wait for the lease of their first hop, and are charged to it. The first version only waited, and its new scenario
+`relay-leased-upload` showed that no relayed frame had ever been charged: 55% of frames before, 49% with the wait, and 99% with both (5 seeds).
+`allocator-faults` now meets every bound on 32 of 32 seeds, and has no floors.
+
+Its uploads still get little. A receiver of one stream measures a quarter of the mesh and reserves one stream's rate of that, and its lease grows only above 70% load.
+
+## A cell that uploads fill from the start
+
+On one seed of `air-shared-cell`, both streams froze for 8 s. Every measurement gave 20 Mbit/s, but a lease needed one in which two streams waited together, and streams that lose each keyframe
+seldom do. While the receiver suspects a shared cell and the measurements are steady, one stream beside uploads now suffices. That seed then met its bound, and the mean of six rose from 87.4 to 92.5%.
+A wrong guess came first: that the streams had left the allocation as too large for their paths. Counting those changed nothing.

@@ -11,3 +11,5 @@ That scenario's bulk is also under the floor on other seeds without the change, 
 **Fix.** The margin counts the variance of the usual loss too, with one assumed loss among the frames that it is based on. That fades as the path ages, without a limit on the number of intervals.
 
 **Test.** `OverloadDetectorStartTest`.
+
+**Result.** Together with [MISS77's fix](post-waits-for-its-own-measurement.md), `fault-store-full` misses its bound on 1 of 200 seeds instead of 8. The cause on seed 93 was not examined.

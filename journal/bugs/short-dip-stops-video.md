@@ -17,3 +17,5 @@ It cost half a point of video in `congestion-policer`. In one of those relayed r
 the pings of a stopped stream. In `video-short-dips` the longest freeze fell from 4.3 to 1.1 s, and frames rose from 75 to 94% (10 seeds). `load-sweep` did not change (3 seeds).
 
 **Test.** That scenario, and the case `overload-short-dip-stops-video`.
+
+**Real daemons.** That case passed twice on a saturated host, with longest gaps of 2.2 to 4.3 s. That is better than 6 to 11 s, and still later than the next keyframe.
