@@ -93,6 +93,9 @@ void warn_of_conflicts(const CommandContext& context, const AuthorityDirectory& 
 
 Result<> sign_member(const CommandContext& context, const CaOptions& options, AuthorityDirectory& directory) {
   Certificate fields{{options.name, decode_key(options.public_key).value_or(Key{}), {}, parse_role(options.role)}};
+  if (options.name == get_role_name(Role::kPost) && fields.member.role != Role::kPost) {
+    return make_error("a node named {:?} would get the uploads to that role; pass another --name", options.name);
+  }
   std::ranges::transform(options.prefixes, std::back_inserter(fields.member.prefixes), get_granted_prefix);
   if (const auto lifetime = parse_duration(options.lifetime)) fields.expiry_time = read_wall_time() + *lifetime;
   const Result<Certificate> certificate = directory.issue_certificate(std::move(fields));
@@ -114,7 +117,14 @@ Result<> publish_policy(const CommandContext& context, AuthorityDirectory& direc
 
 Result<> revoke_members(const CommandContext& context, const CaOptions& options, AuthorityDirectory& directory) {
   MembershipPolicy policy = directory.get_policy();
-  if (const auto key = decode_key(options.public_key)) policy.revoked_keys.insert(compute_key_id(*key));
+  if (const auto key = decode_key(options.public_key)) {
+    policy.revoked_keys.insert(compute_key_id(*key));
+    const auto has_key = [&](const Certificate& certificate) { return certificate.member.public_key == *key; };
+    if (std::ranges::none_of(directory.get_certificates(), has_key)) {
+      context.streams.error << "warning: this authority has signed no certificate for that --public-key; unless it is "
+                               "of a [[peer]] or of another authority's node, check it for a typing error\n";
+    }
+  }
   for (const std::string& name : options.names) {
     bool is_known = false;
     for (const Certificate& certificate : directory.get_certificates()) {

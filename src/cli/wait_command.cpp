@@ -50,6 +50,9 @@ Result<std::string> find_pending_condition(ApiClient& client, const Json& status
     disconnected_peers.push_back(name);
     connect_idle_peer(client, name);
   }
+  if (options.waits_for_all_peers && status.at("peers").empty() && !status.value("membership", Json()).is_null()) {
+    return "no peer has been found";
+  }
   if (!disconnected_peers.empty()) return "not connected: " + format_names(disconnected_peers);
   if (!options.waits_for_bulk) return "";
   if (!status.at("bulk").at("available")) return "the store is unavailable";

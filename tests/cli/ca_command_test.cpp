@@ -127,6 +127,18 @@ TEST_F(CaCommandTest, EachPolicyHasEveryRevocationSoFarAndASpareTakesTheName) {
   EXPECT_EQ(load_policy(run_ca("revoke", {"pilot-1"})).get_policies()[0]->version, 2);
 }
 
+TEST_F(CaCommandTest, RevocationOfAMistypedKeyWarns) {
+  sign_member(engine);
+  EXPECT_EQ(run_ca("revoke", {"--public-key", encode_key(engine.public_key)}).error, "");
+  EXPECT_THAT(run_ca("revoke", {"--public-key", encode_key(pilot.public_key)}).error,
+              HasSubstr("signed no certificate"));
+}
+
+TEST_F(CaCommandTest, OnlyAPostIsSignedUnderTheNameOfTheRole) {
+  EXPECT_THAT(sign_member(make_test_member("post", 8, Role::kGuest)).error, HasSubstr("uploads"));
+  EXPECT_EQ(sign_member(make_test_member("post", 8, Role::kPost)).exit_status, 0);
+}
+
 TEST_F(CaCommandTest, PolicyExistsBeforeAnyRevocation) {
   for (int run = 0; run < 2; ++run) EXPECT_EQ(load_policy(run_ca("policy")).get_policies()[0]->version, 1);
 }

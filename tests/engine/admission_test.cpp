@@ -88,6 +88,33 @@ TEST_F(AdmissionTest, PeerPatternsAreEnforced) {
   expect_refusal("lists the other");
 }
 
+TEST_F(AdmissionTest, NarrowedPeerPatternsSeparateAConnectedPair) {
+  network.start_engines();
+  ASSERT_LT(network.measure_first_delivery({2, 0}, 3s), 3s);
+  for (const std::size_t host : {0, 2}) {
+    Certificate fields = network.make_fields(host);
+    fields.peer_patterns = {"node-1"};
+    fields.serial = 2;
+    network.set_certificate(host, fields);
+    network.get_host(host).reload_settings();
+  }
+  network.run_for(3s);
+  EXPECT_EQ(network.measure_first_delivery({2, 0}, 15s), 15s);
+  EXPECT_EQ(network.measure_first_delivery({0, 2}, 15s), 15s);
+  EXPECT_TRUE(network.is_connected(0, 1) && network.is_connected(2, 1));
+}
+
+TEST_F(AdmissionTest, OtherAuthorityCannotTakeTheNameOfTheRole) {
+  const SigningKey other_key = make_signing_key(2);
+  const auto trust_store = std::make_shared<const TrustStore>(
+      std::vector<Authority>{{network.signing_key.get_public_key()}, {other_key.get_public_key()}});
+  for (const std::size_t host : {0, 1, 2}) network.get_settings(host).trust_store = trust_store;
+  Certificate fields = network.make_fields(2, Role::kGuest);
+  fields.member.name = "post";
+  network.set_certificate(2, fields, other_key);
+  expect_refusal("uploads");
+}
+
 TEST_F(AdmissionTest, LaterAuthorityCannotTakeAName) {
   const SigningKey other_key = make_signing_key(2);
   const auto trust_store = std::make_shared<const TrustStore>(

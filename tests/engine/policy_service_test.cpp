@@ -8,6 +8,9 @@
 namespace kestrel {
 namespace {
 
+constexpr std::array<std::uint8_t, 9> kQuadrotorHeartbeat = {0, 0, 0, 0, 2, 3, 0, 4, 3};
+constexpr std::array<std::uint8_t, 9> kGroundStationHeartbeat = {0, 0, 0, 0, 6, 8, 0, 4, 3};
+
 class MembershipTest : public testing::Test {
  protected:
   // Each node has a certificate, and a [[peer]] entry for each other one.
@@ -239,13 +242,69 @@ TEST_F(MembershipTest, GroupIsNoWayAroundTheRoles) {
             0);
 }
 
+TEST_F(MembershipTest, GatewayLendsItsRoleToItsLanAndToNoOtherNode) {
+  create_network({Role::kDrone, Role::kPost});
+  get_host(0).settings.peers[0].allowed_ips.push_back(*parse_prefix("0.0.0.0/0"));
+  get_host(0).settings.overlay_networks = {*parse_prefix("10.0.0.1/24")};
+  network->start_engines();
+  const auto deliver_from = [&](std::string_view source, std::uint16_t port) {
+    UdpTemplate header = TestFlow{1, 0}.make_template();
+    header.key.source = *parse_address(source);
+    header.key.destination_port = port;
+    return deliver_packet(1, header, network->make_payload(20));
+  };
+  EXPECT_FALSE(deliver_from("10.0.0.7", 14550));
+  EXPECT_TRUE(deliver_from("10.0.0.7", 40000));
+  EXPECT_TRUE(deliver_from("10.0.0.2", 14550));
+  EXPECT_TRUE(deliver_from("192.168.1.5", 14550));
+}
+
+// Every member has the key of the post's broadcasts, and so could forge them.
+TEST_F(MembershipTest, OnlyOwnCopiesOfAGroupPacketReachACommandFlow) {
+  create_network({Role::kDrone, Role::kPost, Role::kCrew, Role::kCrew});
+  network->enable_multicast(0);
+  network->start_engines();
+  UdpTemplate header = TestFlow{1, 0}.make_template();
+  header.key.destination = get_group_address();
+  header.key.destination_port = 14550;
+  // Returns the number that the drone refuses.
+  const auto send_heartbeats = [&](const std::array<std::uint8_t, 9>& heartbeat) {
+    const auto count_refusals = [&] {
+      return get_host(0).get_drop_count(TrafficClass::kPosition, DropReason::kUnauthorized) +
+             get_host(0).get_drop_count(TrafficClass::kCommand, DropReason::kUnauthorized);
+    };
+    ++header.key.source_port;
+    const auto previous_count = count_refusals();
+    for (std::uint8_t sequence = 0; sequence < 20; ++sequence) {
+      EXPECT_TRUE(deliver_packet(1, header, build_mavlink_frame(sequence, 1, 1, 0, 50, heartbeat)));
+    }
+    return count_refusals() - previous_count;
+  };
+  EXPECT_GT(send_heartbeats(kQuadrotorHeartbeat), 0);
+  EXPECT_EQ(send_heartbeats(kGroundStationHeartbeat), 0);
+}
+
+TEST_F(MembershipTest, AutopilotsMulticastTelemetryProtectsItsLocalPort) {
+  create_network({Role::kDrone, Role::kPost, Role::kCrew});
+  network->enable_multicast(0);
+  network->start_engines();
+  EXPECT_TRUE(deliver_to_port(2, 40000));
+  UdpTemplate header = TestFlow{0, 1, TrafficClass::kCommand, 40000}.make_template();
+  header.key.destination = get_group_address();
+  header.key.destination_port = 14550;
+  for (std::uint8_t sequence = 0; sequence < 3; ++sequence) {
+    deliver_packet(0, header, build_mavlink_frame(sequence, 1, 1, 0, 50, kQuadrotorHeartbeat));
+  }
+  EXPECT_FALSE(deliver_to_port(2, 40000));
+  EXPECT_TRUE(deliver_to_port(1, 40000));
+}
+
 TEST_F(MembershipTest, AutopilotsTelemetryProtectsItsLocalPort) {
   create_network({Role::kDrone, Role::kPost, Role::kCrew});
   network->start_engines();
   EXPECT_TRUE(deliver_to_port(2, 40000));
   UdpTemplate header = TestFlow{0, 1, TrafficClass::kCommand, 40000}.make_template();
   header.key.destination_port = 14550;
-  constexpr std::array<std::uint8_t, 9> kQuadrotorHeartbeat = {0, 0, 0, 0, 2, 3, 0, 4, 3};
   for (std::uint8_t sequence = 0; sequence < 3; ++sequence) {
     deliver_packet(0, header, build_mavlink_frame(sequence, 1, 1, 0, 50, kQuadrotorHeartbeat));
   }

@@ -134,6 +134,17 @@ class MembershipTest(unittest.TestCase):
         self.wait_for_refusal(PILOT)
         wait_until(lambda: self.obeys_command(POST), "the drone did not obey the post")
 
+    def test_wait_for_all_fails_until_a_peer_is_found(self):
+        self.fleet.run_command("kill", *ROLES)
+        self.start_guest()
+        command = ("kestrel", "wait", "--all", "--timeout", "0.3")
+        wait_until(
+            lambda: "no peer has been found" in self.run_on_node(GUEST, *command, check=False).stderr,
+            "kestrel wait --all did not wait for a peer",
+        )
+        self.start_nodes(POST)
+        self.run_on_node(GUEST, "kestrel", "wait", "--all", "--timeout", TIMEOUT_S)
+
     def test_revocation_reaches_a_node_that_was_away_or_wiped(self):
         self.start_guest()
         wait_until(lambda: self.answers_ping(GUEST, POST), "the guest did not reach the post")

@@ -1,6 +1,7 @@
 #include "engine/membership/command_guard.hpp"
 
 #include "engine/node/node.hpp"
+#include "traffic/mavlink.hpp"
 
 namespace kestrel {
 namespace {
@@ -14,6 +15,13 @@ void CommandGuard::update_settings() {
   const EngineSettings& settings = node_.settings;
   is_restricted_ = settings.trust_store && settings.trust_store->restricts_commands(settings.certificate->member);
   std::erase_if(refusals_, [&](const auto& entry) { return !node_.directory.get_entries().contains(entry.first); });
+}
+
+// A flow to a group accepts no RADIO_STATUS, but its socket still accepts commands.
+bool CommandGuard::is_telemetry(const PacketInfo& info, const Classification& classification) {
+  return classification.accepts_radio_status ||
+         (info.key.destination.is_multicast() && info.key.protocol == kProtocolUdp &&
+          has_mavlink_heartbeat(info.payload));
 }
 
 void CommandGuard::share_autopilot_port(std::uint16_t port) {
@@ -44,8 +52,23 @@ std::optional<CommandRefusal> CommandGuard::judge_source(const PeerSettings& sou
                                                             : std::nullopt;
 }
 
+// A gateway's wide prefix covers the other nodes too, and its kernel forwards their packets. They must not get its
+// role.
+bool CommandGuard::is_from_another_node(const PeerSettings& peer, const IpAddress& source) const {
+  return std::ranges::any_of(node_.settings.overlay_networks, [&](const IpPrefix& network) {
+    if (!network.contains_address(source)) return false;
+    bool has_own_prefix = false;
+    for (const IpPrefix& prefix : peer.allowed_ips) {
+      if (prefix.length <= network.length || !network.contains_address(prefix.address)) continue;
+      if (prefix.contains_address(source)) return false;
+      has_own_prefix = true;
+    }
+    return has_own_prefix;
+  });
+}
+
 bool CommandGuard::admit_command(const Peer* peer, const PacketInfo& info) {
-  if (peer == nullptr) return false;
+  if (peer == nullptr || is_from_another_node(peer->get_settings(), info.key.source)) return false;
   const std::optional<CommandRefusal> reason = judge_source(peer->get_settings());
   if (!reason) {
     refusals_.erase(peer->get_id());

@@ -13,11 +13,13 @@ class CommandGuard {
   void update_settings();
   // For each packet from the host. An autopilot may use any local port, and its telemetry shows which.
   void observe_host_packet(const PacketInfo& info, const Classification& classification) {
-    if (is_restricted_ && classification.accepts_radio_status) share_autopilot_port(info.key.source_port);
+    if (is_restricted_ && is_telemetry(info, classification)) share_autopilot_port(info.key.source_port);
   }
+  // Whether only some peers may send this packet.
+  [[nodiscard]] bool is_guarded(const PacketInfo& info) const { return is_restricted_ && reaches_command_flow(info); }
   // `peer` is null if another shard owns it.
   [[nodiscard]] bool admit_packet(const Peer* peer, const PacketInfo& info) {
-    return !is_restricted_ || !reaches_command_flow(info) || admit_command(peer, info);
+    return !is_guarded(info) || admit_command(peer, info);
   }
   // Returns why the peer's commands were refused in the last few seconds.
   [[nodiscard]] std::optional<CommandRefusal> find_refusal(PeerId peer) const;
@@ -28,9 +30,11 @@ class CommandGuard {
     TimePoint time;
   };
 
+  static bool is_telemetry(const PacketInfo& info, const Classification& classification);
   void share_autopilot_port(std::uint16_t port);
   [[nodiscard]] bool reaches_command_flow(const PacketInfo& info) const;
   [[nodiscard]] std::optional<CommandRefusal> judge_source(const PeerSettings& source) const;
+  [[nodiscard]] bool is_from_another_node(const PeerSettings& peer, const IpAddress& source) const;
   bool admit_command(const Peer* peer, const PacketInfo& info);
 
   NodeContext& node_;

@@ -390,6 +390,8 @@ std::optional<DropReason> Node::deliver_group_packet(const Delivery& delivery) {
       (!delivery.is_own_copy && context_.classifier.is_command(*info))) {
     return DropReason::kWrongSource;
   }
+  // Several datagrams can add up to a command.
+  if (!delivery.is_own_copy && command_guard_.is_guarded(*info)) return DropReason::kUnauthorized;
   return handle_ip_packet(delivery);
 }
 

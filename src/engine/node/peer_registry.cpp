@@ -58,6 +58,10 @@ Result<> PeerRegistry::check_addition(const Certificate& certificate) const {
     return make_error("neither the certificate of {:?} nor that of this node lists the other as a peer", member.name);
   }
   if (configured_certificates_.contains(member.public_key)) return {};
+  if (member.name == get_role_name(Role::kPost) && member.role != Role::kPost &&
+      certificate.authority_id != own.authority_id) {
+    return make_error("another authority's node named {:?} would get the uploads to that role", member.name);
+  }
   const auto named = keys_by_name_.find(member.name);
   bool is_replacement = false;
   for (const Key& key : {member.public_key, named != keys_by_name_.end() ? named->second : member.public_key}) {
@@ -74,6 +78,11 @@ Result<> PeerRegistry::check_addition(const Certificate& certificate) const {
                       settings_.max_certified_peer_count);
   }
   return {};
+}
+
+bool PeerRegistry::is_renewal(const Certificate& certificate) const {
+  const std::shared_ptr<const Certificate> other = find_certificate(certificate.member.public_key);
+  return other && other->authority_id == certificate.authority_id && is_preferred(certificate, *other);
 }
 
 std::shared_ptr<const Certificate> PeerRegistry::find_certificate(const Key& public_key) const {

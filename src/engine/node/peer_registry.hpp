@@ -22,6 +22,8 @@ class PeerRegistry {
 
   // Fails with the reason for which `certificate`, whose signature is valid, cannot be added.
   [[nodiscard]] Result<> check_addition(const Certificate& certificate) const;
+  // True if the registry has an earlier certificate of the same authority for the key of `certificate`.
+  [[nodiscard]] bool is_renewal(const Certificate& certificate) const;
   // Returns null for a [[peer]] and for an unknown key.
   [[nodiscard]] std::shared_ptr<const Certificate> find_certificate(const Key& public_key) const;
   // Also finds that of a [[peer]], which the node keeps only to pass it on.
