@@ -152,7 +152,8 @@ double add_division_flows(IncidentBuilder& builder, const Division& division, co
   const double rate_kbit = builder.draw_integer(20, 80);
   builder.add_table("flow", {{"class", "bulk"},
                              {"from", division.select_ground_nodes()},
-                             {"to", post},
+                             {"to", "post"},
+                             {"addressing", "anycast"},
                              {"pairs", sender_count},
                              {"zipf", 1.0},
                              {"message_bytes", 16'384},

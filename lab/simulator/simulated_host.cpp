@@ -205,10 +205,12 @@ bool SimulatedHost::run_bulk_operation(const std::function<void(BulkCore&, TimeP
 
 void SimulatedHost::keep_bulk_connections(TimePoint now) {
   backlog_report_time_ = now + kBacklogReportInterval;
-  for (const BulkPeerStatus& peer : bulk_core_->get_status().peers) {
-    const std::optional<PeerId> id = engine_->find_peer(peer.name);
+  ConnectionDemand demand;
+  demand.add_messages(bulk_core_->get_status());
+  for (const std::string& peer : demand.kept_peers) {
+    const std::optional<PeerId> id = engine_->find_peer(peer);
     if (!id) continue;
-    if (peer.usage.stored.count > 0) engine_->notify_channel_backlog(*id, now);
+    if (demand.waiting_peers.contains(peer)) engine_->notify_channel_backlog(*id, now);
     engine_->keep_connection(*id, now);
   }
 }
