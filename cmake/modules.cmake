@@ -33,7 +33,7 @@ endfunction()
 function(add_sharded_tests name filter)
   if(BUILD_TESTING)
     add_test(NAME ${name}.sharded COMMAND ${name}_test --gtest_brief=1 --gtest_filter=${filter})
-    set_tests_properties(${name}.sharded PROPERTIES LABELS ${name} TIMEOUT 1800
+    set_tests_properties(${name}.sharded PROPERTIES LABELS ${name} TIMEOUT 1800 COST 2
                          ENVIRONMENT "RC_PARAMS=seed=1;KESTREL_TEST_SHARD_COUNT=3")
   endif()
 endfunction()

@@ -2,7 +2,8 @@
 
 function(add_simulation_test name)
   add_test(NAME simulate.${name} COMMAND kestrel-lab compare ${ARGN})
-  set_tests_properties(simulate.${name} PROPERTIES LABELS simulation TIMEOUT 1800)
+  # COST starts these before the unit tests, which are short and fill the CPUs until the longest simulation ends.
+  set_tests_properties(simulate.${name} PROPERTIES LABELS simulation TIMEOUT 1800 COST 1)
 endfunction()
 
 set(simulation_list ${CMAKE_CURRENT_LIST_DIR}/simulations.txt)
