@@ -1,4 +1,4 @@
-# Cross-compiles for arm64 against the Debian packages that scripts/test-arm64 unpacks, and runs tests under qemu-user.
+# Cross-compiles for arm64 against the Debian packages that scripts/common.sh unpacks, and runs tests under qemu-user.
 get_filename_component(CMAKE_SYSROOT ${CMAKE_CURRENT_LIST_DIR}/../build/arm64-sysroot ABSOLUTE)
 set(CMAKE_SYSTEM_NAME Linux)
 set(CMAKE_SYSTEM_PROCESSOR aarch64)

@@ -7,6 +7,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/kestrel)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/kestrel)
 install(PROGRAMS ${PROJECT_SOURCE_DIR}/examples/adaptive_video.py DESTINATION share/doc/kestrel/examples)
 install(CODE "set(build_bin_directory [[${CMAKE_RUNTIME_OUTPUT_DIRECTORY}]])")
+install(CODE "set(emulator [[${CMAKE_CROSSCOMPILING_EMULATOR}]])")
 install(SCRIPT install_generated.cmake)
 
 set(CPACK_GENERATOR DEB)

@@ -17,8 +17,9 @@ function(install_command_output path)
   set(CMAKE_INSTALL_MANIFEST_FILES ${CMAKE_INSTALL_MANIFEST_FILES} PARENT_SCOPE)
 endfunction()
 
-install_command_output(share/bash-completion/completions/kestrel ${build_bin_directory}/kestrel completion bash)
-install_command_output(share/zsh/vendor-completions/_kestrel ${build_bin_directory}/kestrel completion zsh)
+set(kestrel ${emulator} ${build_bin_directory}/kestrel)
+install_command_output(share/bash-completion/completions/kestrel ${kestrel} completion bash)
+install_command_output(share/zsh/vendor-completions/_kestrel ${kestrel} completion zsh)
 
 file(GLOB man_pages ${CMAKE_CURRENT_LIST_DIR}/man/*)
 foreach(page IN LISTS man_pages)

@@ -39,6 +39,23 @@ install_node_packages() {
   cp "$source/package-lock.json" build/node/installed.json
 }
 
+readonly arm64_sysroot=$PWD/build/arm64-sysroot
+
+# Installs the cross compiler, and unpacks Debian's arm64 libraries in $arm64_sysroot. The host's libraries are not changed.
+install_arm64_sysroot() {
+  local libraries target link
+  install_packages build arm64
+  libraries=$(grep -E -- '^[a-z0-9].*-dev$' scripts/packages.txt | grep -vx -e dpkg-dev -e libipsec-mb-dev | paste -sd,)
+  [[ $(cat "$arm64_sysroot/packages" 2>/dev/null) != "$libraries" ]] || return 0
+  rm -rf "$arm64_sysroot"
+  mkdir -p "$arm64_sysroot"
+  mmdebstrap --quiet --variant=extract --architectures=arm64 --include="libstdc++-12-dev,$libraries" bookworm "$arm64_sysroot"
+  # An absolute symbolic link would resolve to a file of the host.
+  find "$arm64_sysroot" -type l -lname '/*' -printf '%l\0%p\0' |
+    while read -rd '' target && read -rd '' link; do ln -sfnr "$arm64_sysroot$target" "$link"; done
+  echo "$libraries" >"$arm64_sysroot/packages"
+}
+
 # Prints what the namespace lab requires and this process lacks, or nothing.
 get_missing_lab_requirement() {
   if ((EUID != 0)); then

@@ -37,3 +37,8 @@ add_system_test(test_files SendCommandTest)
 add_system_test(test_role RoleTest)
 add_system_test(test_recipes RecipeCoverageTest)
 add_system_test(test_recipes RecipeTest)
+# A sanitizer's runtime does not start without /proc.
+if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  add_system_test(test_archive ArchiveTest LABELS archive)
+  set_property(TEST system.ArchiveTest APPEND PROPERTY ENVIRONMENT "KESTREL_SYSROOT=${CMAKE_SYSROOT}")
+endif()
