@@ -88,6 +88,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [slow-clients.md](slow-clients.md) | How is memory bounded if no client may wait for another? |
 | [stopped-daemon.md](stopped-daemon.md) | Where does overlay traffic go while the daemon is stopped? |
 | [systemd-unit.md](systemd-unit.md) | Does the package work on a bare system? |
+| [archives.md](archives.md) | How does one build run on any distribution? |
 
 ## Testing
 
