@@ -54,6 +54,7 @@ class PeerReader {
         std::ranges::any_of(peer.allowed_ips, [](const IpPrefix& prefix) { return prefix.address.is_ipv6; })) {
       allowed_ips.report_error("has an IPv6 prefix; set node.mtu to at least {}", kMinIpv6Mtu);
     }
+    if (peer.role == Role::kPost || peer.role == Role::kPilot) check_own_address(allowed_ips, peer);
 
     const TomlValue paths = table.find_value("paths");
     const auto items = paths.list_items();
@@ -66,6 +67,23 @@ class PeerReader {
   }
 
  private:
+  // Without an address of its own, a gateway would lend its role to every node whose packets it forwards.
+  void check_own_address(const TomlValue& value, const PeerSettings& peer) const {
+    for (const IpPrefix& network : config_.node.addresses) {
+      const auto covers_network = [&](const IpPrefix& prefix) {
+        return prefix.length <= network.length && prefix.contains_address(network.address);
+      };
+      const auto is_inside_network = [&](const IpPrefix& prefix) {
+        return prefix.length > network.length && network.contains_address(prefix.address);
+      };
+      const bool is_subnet = network.length < (network.address.is_ipv6 ? 128 : 32);
+      if (is_subnet && std::ranges::any_of(peer.allowed_ips, covers_network) &&
+          std::ranges::none_of(peer.allowed_ips, is_inside_network)) {
+        value.report_error("covers other nodes, which would get this peer's role; add the peer's own overlay address");
+      }
+    }
+  }
+
   void read_public_key(const TomlValue& value, PeerSettings& peer) {
     const auto text = value.get_string();
     if (!text) return;

@@ -42,6 +42,13 @@ class ConfigTest : public testing::Test {
   TemporaryDirectory directory;
 };
 
+TEST_F(ConfigTest, AcceptsAGatewayPostThatNamesItsOwnAddress) {
+  const Result<Config> config = load_after_node(fmt::format(
+      "[[peer]]\nname = \"a\"\nrole = \"post\"\nallowed_ips = [\"0.0.0.0/0\", \"10.99.0.1\"]\npublic_key = \"{}\"",
+      make_key(1)));
+  EXPECT_TRUE(config) << config.error().message;
+}
+
 TEST_F(ConfigTest, AppliesDefaults) {
   const Config config = load_after_node(std::string(kUdpLink) + format_serial_link("radio")).value();
   EXPECT_EQ(config.node.interface, "kestrel0");
@@ -248,6 +255,8 @@ TEST_F(ConfigTest, ReportsLineKeyAndRemedy) {
        "give each node its own key"},
       {"[[peer]]\nname = \"a\"\npublic_key = \"" + make_key(1) + "\"\nallowed_ips = [\"10.99.0.1/16\"]",
        ":8: peer.allowed_ips: \"10.99.0.1/16\" has host bits set; write \"10.99.0.0/16\""},
+      {"[[peer]]\nname = \"a\"\nrole = \"post\"\nallowed_ips = \"0.0.0.0/0\"\npublic_key = \"" + make_key(1) + "\"",
+       ":8: peer.allowed_ips: covers other nodes, which would get this peer's role"},
       {"[[rule]]\nclass = \"bulk\"", ":6: rule.class: "},
       {"[[rule]]\nclass = \"Video\"", "did you mean \"video\"?"},
       {"[[rule]]\nclass = \"video\"\nports = \"20-10\"", ":7: rule.ports: "},
