@@ -17,11 +17,12 @@ class KeepBudget {
         usable_{status.f_bavail * status.f_frsize + kept.size, status.f_favail + kept.inode_count} {}
 
   // Whether the kept files may use `kept`, while another file needs `needed_bytes`.
-  // Guarded files may use the reserves until an inbox needs them.
+  // Guarded files leave free no more than one reserve, until an inbox needs the space.
   [[nodiscard]] bool can_keep(const DiskUsage& kept, bool is_guarded, std::uint64_t needed_bytes = 0) const {
     const std::uint64_t reserve_count = is_guarded && needed_bytes == 0 ? 0 : 2;
-    const std::uint64_t size_margin = std::max(std::min(kept.size, total_.size / 4), needed_bytes);
-    const std::uint64_t inode_margin = std::min(kept.inode_count, total_.inode_count / 4);
+    const DiskUsage max_margin = is_guarded ? reserve_ : DiskUsage{total_.size / 4, total_.inode_count / 4};
+    const std::uint64_t size_margin = std::max(std::min(kept.size, max_margin.size), needed_bytes);
+    const std::uint64_t inode_margin = std::min(kept.inode_count, max_margin.inode_count);
     // A file system that allocates inodes on demand reports none.
     return kept.size + size_margin + reserve_count * reserve_.size <= usable_.size &&
            (total_.inode_count == 0 ||

@@ -5,7 +5,7 @@
 // A file for the role is kept until it has left the post's inbox, whatever keep_duration is.
 //
 // A file is guarded if a writer's unfinished `open` of it cannot be ruled out. It then stays for kGuardDuration,
-// whatever keep_duration is, unless guarded files take half of the free space.
+// whatever keep_duration is, unless the disk is nearly full.
 #pragma once
 
 #include <bitset>

@@ -140,7 +140,8 @@ KeptFiles::Outcome KeptFiles::delete_file(const Entry& entry) {
   const auto is_unchanged = [&](const FileDescriptor& file, bool is_referenced) {
     return is_referenced || has_kept_contents(file, entry.file, context_.stop_token);
   };
-  const DeletionOptions options{entry.file.name, entry.file.has_other_link, !entry.segment.is_guarded};
+  const DeletionOptions options{entry.file.name, entry.file.has_other_link, !entry.segment.is_guarded,
+                                entry.segment.has_earlier_references};
   const Deletion deletion = try_delete_file(entry.directory, entry.get_name(), entry.status, options,
                                             context_.reference_tracker, is_unchanged);
   if (deletion == Deletion::kUntracked) {

@@ -225,6 +225,7 @@ Deletion try_delete_file(const FileDescriptor& directory, const std::string& nam
   if (!is_unchanged(file, is_referenced)) return Deletion::kChanged;
   if (is_referenced || fcntl(file.get_number(), F_GETLEASE) != F_RDLCK) return Deletion::kInUse;
   tracker.delete_entry(directory, name, file, options.original_name);
+  if (!is_tracked || options.has_earlier_references) tracker.count_unverified_deletion();
   return Deletion::kDeleted;
 }
 

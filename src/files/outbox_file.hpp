@@ -84,7 +84,8 @@ enum class Deletion : std::uint8_t { kDeleted, kInUse, kChanged, kUntracked };
 struct DeletionOptions {
   std::string original_name;  // For the report of a late write.
   bool has_other_link = false;
-  bool requires_tracking = false;  // A file whose references cannot be tracked stays, as kUntracked.
+  bool requires_tracking = false;       // A file whose references cannot be tracked stays, as kUntracked.
+  bool has_earlier_references = false;  // An earlier run tracked references that may still exist.
 };
 
 // Deletes the entry if it has another link, or if it has no writer, passes `is_unchanged`, and has no reference for

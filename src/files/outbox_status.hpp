@@ -39,10 +39,11 @@ struct OutboxStatus {
   std::string unaddressed_file;            // The path of one file among or below those entries, or empty.
   std::vector<PeerOutboxStatus> peers;     // Only those with files or problems.
   std::uint64_t kept_count = 0;
-  std::uint64_t kept_bytes = 0;        // Of the kept files that have no other link.
-  std::set<std::string> kept_peers;    // Those that have kept files.
-  std::uint64_t late_write_count = 0;  // Of the sent files that were written after their deletion.
-  std::string late_write_name;         // Of the last of them.
+  std::uint64_t kept_bytes = 0;                 // Of the kept files that have no other link.
+  std::set<std::string> kept_peers;             // Those that have kept files.
+  std::uint64_t late_write_count = 0;           // Of the sent files that were written after their deletion.
+  std::string late_write_name;                  // Of the last of them.
+  std::uint64_t unverified_deletion_count = 0;  // Of the sent files that a suspended writer may still have referenced.
 };
 
 }  // namespace kestrel

@@ -122,6 +122,7 @@ void OutboxWorker::publish_status() {
   OutboxStatus status{error_, unknown_names_, unaddressed_file_};
   status.late_write_count = late_write_count_;
   status.late_write_name = late_write_name_;
+  status.unverified_deletion_count = context_.reference_tracker.get_unverified_deletion_count();
   if (kept_files_) {
     const DiskUsage usage = kept_files_->get_usage();
     status.kept_count = usage.inode_count;

@@ -29,6 +29,9 @@ class ReferenceTracker {
                     const std::string& original_name);
   // Returns the original names of the deleted files that have been written since the last call.
   std::vector<std::string> take_late_writes();
+  // Call it for each file that was deleted although a reference could not be ruled out.
+  void count_unverified_deletion() { ++unverified_deletion_count_; }
+  [[nodiscard]] std::uint64_t get_unverified_deletion_count() const { return unverified_deletion_count_; }
 
   // Gives the entries in `directory`/kDirectoryName their names back, and deletes it. Throws FileError.
   static void remove_directory(const FileDescriptor& directory);
@@ -42,6 +45,7 @@ class ReferenceTracker {
   std::map<int, std::pair<dev_t, ino_t>> files_by_watch_;
   std::map<int, std::string> deleted_names_by_watch_;
   std::vector<std::string> written_names_;
+  std::uint64_t unverified_deletion_count_ = 0;
 };
 
 }  // namespace kestrel

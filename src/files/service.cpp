@@ -39,6 +39,7 @@ Json encode_file_status(OutboxStatus outbox, std::map<std::string, std::size_t> 
           {"kept_count", outbox.kept_count},
           {"kept_bytes", outbox.kept_bytes},
           {"late_write_count", outbox.late_write_count},
+          {"unverified_deletion_count", outbox.unverified_deletion_count},
           {"possible_repeats", possible_repeat_counts},
           {"peers", std::move(peers)}};
 }

@@ -51,6 +51,7 @@ TEST_P(LateWriterTest, BytesArriveAfterASuspensionOfAnyLength) {
     EXPECT_EQ(consume_files(), (FileContents{{"log", "first second"}})) << to_seconds(suspension);
     EXPECT_TRUE(fs::is_empty(source));
   }
+  EXPECT_EQ(context.reference_tracker.get_unverified_deletion_count(), 0U);
 }
 
 TEST_P(LateWriterTest, BytesOfEachOfSeveralWritersArrive) {
@@ -150,6 +151,21 @@ TEST_P(LateWriterTest, BytesArriveThroughAFileThatCannotBeLinked) {
     run_for(10s);
     expect_late_bytes(std::move(resolved));
   }
+}
+
+TEST_P(LateWriterTest, LargeFileThatCannotBeLinkedStaysUntilTheDiskIsNearlyFull) {
+  link_error_number = EPERM;
+  SmallDisk disk(source.parent_path(), 10'000'000);
+  write_test_file(source / "log", std::string(1'000'000, 'a'));
+  ASSERT_TRUE(run_until([&] { return fs::exists(received / "log"); }));
+  consume_files();
+  disk.other_bytes = 8'300'000;
+  run_for(10s);
+  EXPECT_TRUE(fs::exists(keep_directory));
+  EXPECT_EQ(context.reference_tracker.get_unverified_deletion_count(), 0U);
+  disk.other_bytes = 8'700'000;
+  ASSERT_TRUE(run_until([&] { return !fs::exists(keep_directory); }));
+  EXPECT_EQ(context.reference_tracker.get_unverified_deletion_count(), 1U);
 }
 
 TEST_P(LateWriterTest, BytesArriveAfterARestartDuringTheSuspension) {
