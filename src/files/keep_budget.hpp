@@ -29,6 +29,13 @@ class KeepBudget {
             kept.inode_count + inode_margin + reserve_count * reserve_.inode_count <= usable_.inode_count);
   }
 
+  // Whether a file that is on the file system, and is not kept yet, could stay if all others were evicted.
+  [[nodiscard]] bool can_admit(const DiskUsage& file, bool is_guarded) const {
+    KeepBudget budget = *this;
+    budget.usable_ += file;
+    return budget.can_keep(file, is_guarded);
+  }
+
   // Whether an inbox could take `size` bytes if no file were kept.
   [[nodiscard]] bool could_receive(std::uint64_t size) const { return size + reserve_.size <= usable_.size; }
 

@@ -198,7 +198,7 @@ void KeptFiles::admit_file(const ReleasedFile& source, Admission& admission) try
     admission.budgets.emplace(device, KeepBudget(read_file_system_status(directory), get_evictable_usage(device)));
   }
   const DiskUsage usage = file.has_other_link ? DiskUsage{} : DiskUsage{file.allocated_bytes, 1};
-  if (!source.is_lost() && !admission.budgets.at(device).can_keep(usage, admission.is_guarded)) {
+  if (!source.is_lost() && !admission.budgets.at(device).can_admit(usage, admission.is_guarded)) {
     throw FileError("free space is short");
   }
   if (!admission.keep_paths.contains(path)) {

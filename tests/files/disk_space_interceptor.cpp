@@ -23,7 +23,9 @@ extern "C" int fstatvfs(int descriptor, struct statvfs* status) noexcept {
   constexpr std::uint64_t kBlockBytes = 4096;
   std::uint64_t used_bytes = current_disk->other_bytes;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(current_disk->inbox)) {
-    if (entry.is_regular_file() && !entry.path().filename().native().starts_with('.')) used_bytes += entry.file_size();
+    const std::string name = entry.path().filename();
+    const bool is_counted = !name.starts_with('.') || name.starts_with(".kestrel-sent-");
+    if (entry.is_regular_file() && is_counted) used_bytes += entry.file_size();
   }
   *status = {.f_frsize = kBlockBytes,
              .f_blocks = current_disk->capacity_bytes / kBlockBytes,

@@ -6,8 +6,8 @@
 
 namespace kestrel {
 
-// While it exists, every file system has `capacity_bytes`, of which the unfinished and received files in `inbox` and
-// `other_bytes` are in use.
+// While it exists, every file system has `capacity_bytes`, of which the unfinished, received and staged files in
+// `inbox` and `other_bytes` are in use.
 struct SmallDisk {
   SmallDisk(std::filesystem::path inbox_directory, std::uint64_t capacity);
   SmallDisk(const SmallDisk&) = delete;

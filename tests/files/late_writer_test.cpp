@@ -155,11 +155,11 @@ TEST_P(LateWriterTest, BytesArriveThroughAFileThatCannotBeLinked) {
 
 TEST_P(LateWriterTest, LargeFileThatCannotBeLinkedStaysUntilTheDiskIsNearlyFull) {
   link_error_number = EPERM;
-  SmallDisk disk(source.parent_path(), 10'000'000);
   write_test_file(source / "log", std::string(1'000'000, 'a'));
   ASSERT_TRUE(run_until([&] { return fs::exists(received / "log"); }));
-  consume_files();
+  SmallDisk disk(source.parent_path(), 10'000'000);
   disk.other_bytes = 8'300'000;
+  consume_files();
   run_for(10s);
   EXPECT_TRUE(fs::exists(keep_directory));
   EXPECT_EQ(context.reference_tracker.get_unverified_deletion_count(), 0U);
