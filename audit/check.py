@@ -23,6 +23,7 @@ from audit.record import SECOND, Event, read_events, read_faults, read_packets
 from audit.routes import RouteTable, build_route_table
 
 EXAMPLE_COUNT = 5
+PAIRS_PER_TASK = 8  # Each task copies the route tables.
 # The count that shows that faults of a kind took effect, once there were MIN_FAULT_COUNT of them.
 EFFECT_COUNTS = {
     "disk_full": "bulk.post.507",
@@ -36,11 +37,12 @@ EFFECT_COUNTS = {
 MIN_FAULT_COUNT = 3
 
 
-def check_pair(plan: Plan, directory: Path, route_table: RouteTable, ends: tuple[str, str]) -> Findings:
+def check_pair(plan: Plan, directory: Path, route_tables: dict[str, RouteTable], ends: tuple[str, str]) -> Findings:
     """Checks all traffic from the first of ends to the second."""
     findings, pair = Findings(), load_pair(plan, directory, *ends)
-    if POST in ends:  # No fault leaves any other pair with only a route.
-        pair.routes, pair.route_breaks = route_table.get_routes(ends[ends[0] == POST]), route_table.breaks
+    if origin := next((node for node in route_tables if node in ends), None):
+        table = route_tables[origin]
+        pair.routes, pair.route_breaks = table.get_routes(ends[ends[0] == origin]), table.breaks
 
     def read_both_ends(name: str) -> tuple[list[Event], list[Event]]:
         return read_events(directory / f"{name}.sent"), [
@@ -81,10 +83,13 @@ def check_record(directory: Path) -> Findings:
     findings = check_fleet(plan, directory)
     findings.merge_findings(check_role_uploads(plan, directory))
     findings.merge_findings(check_policies(plan, directory))
-    check_ends = functools.partial(check_pair, plan, directory, build_route_table(plan, directory))
+    # Only the pairs with the post or with a group's sender can be left with nothing but a route.
+    origins = dict.fromkeys([POST, *(flow.sender for flow in plan.flows if flow.group_address)])
+    route_tables = {origin: build_route_table(plan, directory, origin) for origin in origins}
+    check_ends = functools.partial(check_pair, plan, directory, route_tables)
     pairs = [(name, peer) for name, node in plan.nodes.items() for peer in node.peers]
     with ProcessPoolExecutor(min(8, len(pairs), len(os.sched_getaffinity(0)))) as executor:
-        for result in executor.map(check_ends, pairs):
+        for result in executor.map(check_ends, pairs, chunksize=PAIRS_PER_TASK):
             findings.merge_findings(result)
     check_single_links(plan, findings)
     findings.counts.update(f"faults.{fault.kind}" for node in plan.nodes for fault in read_faults(directory, node))
@@ -97,6 +102,7 @@ def check_record(directory: Path) -> Findings:
     flow_counts |= {"forbidden.sent" for flow in plan.flows if flow.is_forbidden}
     flow_counts |= {"outbox.delivered" for transfer in plan.transfers if transfer.uses_outbox}
     flow_counts |= {"role.delivered" for stream in plan.streams if stream.receiver == POST_ROLE}
+    flow_counts |= {"role.delivered_after_post_loss"} if findings.counts["faults.destroy"] else set()
     effects = [name for kind, name in EFFECT_COUNTS.items() if findings.counts[f"faults.{kind}"] >= MIN_FAULT_COUNT]
     for name in ("bulk.delivered", "file.delivered", *sorted(flow_counts), *effects):
         if not findings.counts[name]:

@@ -16,6 +16,7 @@ from audit.record import MILLISECOND, SECOND, Event, Packet
 FAST_DELAY_RATIO = 0.75
 MAX_UNAMBIGUOUS_ROUND_TRIP_MS = 450
 MAX_MISS_RATIO = 0.001
+MAX_VOICE_MISS_RATIO = 0.03
 MAX_COMMAND_GAP = 500 * MILLISECOND
 MAX_BLACKOUTS = {"command": SECOND, "voice": SECOND, "position": 2 * SECOND, "video": 3 * SECOND}
 MIN_BLACKOUT_PACKET_COUNT = 8  # At 30% loss and without repair, a run this long has a probability of 0.00007.
@@ -26,8 +27,8 @@ SLOW_PATH_MARGIN_MS = 100
 MIN_SAMPLE_COUNT = 20
 
 
-def exceeds_miss_ratio(miss_count: int, packet_count: int) -> bool:
-    return miss_count > math.ceil(MAX_MISS_RATIO * packet_count)
+def exceeds_miss_ratio(miss_count: int, packet_count: int, max_ratio: float = MAX_MISS_RATIO) -> bool:
+    return miss_count > math.ceil(max_ratio * packet_count)
 
 
 class FlowChecker:
@@ -195,6 +196,17 @@ class FlowChecker:
         if self.flow.traffic_class == "command" and exceeds_miss_ratio(miss_count, packet_count):
             self.findings.add_violation("route.miss_ratio", f"{self.flow.name}: {miss_count} of {packet_count} missed")
 
+    def check_group_voice_ratio(self) -> None:
+        """Judges one listener's packets of one talker, on fast links and fast routes together."""
+        miss_count, packet_count = (
+            sum(self.findings.counts[f"{self.flow.category}.{condition}.{name}"] for condition in ("fast", "relayed"))
+            for name in ("missed", "sent")
+        )
+        if packet_count:
+            self.findings.update_maximum("multicast.voice.worst_miss_ratio", miss_count / packet_count)
+        if exceeds_miss_ratio(miss_count, packet_count, MAX_VOICE_MISS_RATIO):
+            self.findings.add_violation("group.miss_ratio", f"{self.flow.name}: {miss_count} of {packet_count} missed")
+
     def check_slow_link_delay(self, intervals: IntervalSet) -> None:
         """Compares the median age with the best link's delay, in each period without a fast link."""
         for packets in self.split_packets(intervals - self.fast_intervals):
@@ -234,6 +246,8 @@ class FlowChecker:
             self.check_fast_link_ratio()
             self.check_route_ratio()
             self.check_blackouts(delivering_intervals)
+            if category == "multicast.voice":
+                self.check_group_voice_ratio()
             if category == "command":
                 self.check_slow_link_delay(delivering_intervals)
                 self.check_reports(sender_statuses)

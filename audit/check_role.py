@@ -7,17 +7,16 @@ from pathlib import Path
 from audit.availability import Pair, find_fault_intervals, load_pair
 from audit.check_files import check_outbox
 from audit.check_stream import StreamChecker, find_capacity_intervals
+from audit.faults import DISK_KINDS
 from audit.findings import Findings
 from audit.intervals import unite_sets
+from audit.link_faults import CUT_KINDS
 from audit.plan import POST_ROLE, Plan, Stream
-from audit.record import SECOND, Event, Fault, read_events, read_faults
+from audit.record import SECOND, Fault, read_events, read_faults
 
 
 class RoleChecker(StreamChecker):
     """Its faults name every post as the role."""
-
-    def check_gap_report(self, previous: Event, delivery: Event) -> None:
-        """Another post may have the messages between the two."""
 
     def check_reader(self, post: str, faults: list[Fault]) -> None:
         """The loss of another post's disk excuses no repeat at this one."""
@@ -29,12 +28,17 @@ class RoleChecker(StreamChecker):
 
     def check_copies(self) -> None:
         """One post may hold the unmarked original while another gets a marked copy, so either can be read first."""
+        losses = [fault for fault in self.faults if fault.kind == "destroy"]
         for index, deliveries in self.deliveries.items():
             self.findings.counts["role.delivered"] += bool(deliveries)
             self.findings.counts["role.read_on_two_posts"] += len({event["node"] for event in deliveries}) > 1
             originals = {event["node"]: event for event in deliveries if not event["is_marked_as_repeat"]}
             if len(originals) > 1 and not self.may_have_two_ids(index):
                 self.add_violation("role.unmarked_repeat", deliveries[-1], f"{' and '.join(originals)} got it unmarked")
+            self.findings.counts["role.delivered_after_post_loss"] += any(
+                post["end"] < loss.start < delivery["end"]
+                for loss, post, delivery in itertools.product(losses, self.posts[index][:1], deliveries[:1])
+            )
         readers = [self.deliveries[index][0]["node"] for index in self.delivered_indexes]
         self.findings.counts["role.post_changes"] += sum(a != b for a, b in itertools.pairwise(readers))
 
@@ -53,7 +57,7 @@ def check_role_stream(plan: Plan, directory: Path, stream: Stream) -> Findings:
     checker.check_confirmations()
     checker.check_copies()
     # A sender stays for 30 s with a post that answers and stores nothing, and with one that has only a slow link.
-    delays = find_fault_intervals(post_faults, lambda fault: not fault.is_downtime)
+    delays = find_fault_intervals(post_faults, lambda fault: fault.kind in (*DISK_KINDS, *CUT_KINDS))
     checker.check_progress(unite_sets(map(find_capacity_intervals, pairs)) - delays, ("stored", "delivered"))
     checker.findings.counts["bulk.delivered"] = checker.findings.counts["role.delivered"]
     return checker.findings

@@ -239,6 +239,11 @@ class StreamChecker:
             is_acknowledged = False
             highest_index = max(highest_index, index)
 
+    def is_lifetime_unknown(self, post: Event, state: Event) -> bool:
+        """state has the mark, for which audit.check_marks requires a reboot, and a wall clock stepped since post."""
+        steps = (fault for fault in self.faults if fault.kind == "clock_step")
+        return bool(state["is_unverified"]) and any(step.overlaps(post["start"], state["end"]) for step in steps)
+
     def check_states(self, index: int) -> None:
         first_post, last_confirmation = self.posts[index][0], self.confirmations[index][-1]
         for event in self.states[index]:
@@ -249,7 +254,7 @@ class StreamChecker:
                     for node in (self.stream.sender, self.stream.receiver)
                 )
                 is_early = event["end"] < first_post["start"] + self.lifetime - LIFETIME_TOLERANCE
-                if is_early and not is_forgotten and not event["is_unverified"]:
+                if is_early and not is_forgotten and not self.is_lifetime_unknown(first_post, event):
                     self.add_violation("P3.early_expiry", event, "it expired within its lifetime")
             elif event["state"] == "stored":
                 retries = [retry for retry in self.retries[index] if retry["start"] < event["start"]]
@@ -258,7 +263,7 @@ class StreamChecker:
                 )
                 # A retry must wait for the receiver's answer if the first copy may have arrived.
                 is_overdue &= not (retries and any(item["state"] == "may_have_arrived" for item in self.states[index]))
-                is_overdue &= not event["is_unverified"]  # audit.check_marks requires a reboot for that mark.
+                is_overdue &= not self.is_lifetime_unknown(first_post, event)
                 if is_overdue and not self.find_disk_losses(self.stream.receiver, first_post, event):
                     self.add_violation("P3.overdue", event, "it is neither delivered nor expired after its lifetime")
             elif event["state"] == "damaged":

@@ -19,8 +19,10 @@ from typing import IO, NamedTuple
 from audit.bulk_client import get_overload_path
 from audit.fleet import NodeOperator, run_command
 from audit.inbox import copy_inbox, replace_inbox
+from audit.intervals import MAX_TIME
 from audit.link_faults import CUT_KINDS, LINK_KINDS, NARROW_RATE_KBIT, LinkInjector, Trace, run_client, run_lab
-from audit.plan import CLASSES, POST, Plan, find_allocating_node, is_post
+from audit.loop_disk import drop_unsynced_writes
+from audit.plan import CLASSES, POST, POST_ROLE, Plan, find_allocating_node, is_post
 from audit.record import AuditError, Fault, append_fault
 from audit.redirect import redirect_messages
 
@@ -29,13 +31,16 @@ DISK_KINDS = ("disk_full", "read_errors")
 OVERLOAD_KINDS = tuple(f"overload_{name}" for name in CLASSES)
 POST_KINDS = ("allocator_death", *DAEMON_KINDS, *DISK_KINDS, "clock_step", *CUT_KINDS)
 FAULT_KINDS = tuple(dict.fromkeys(POST_KINDS + LINK_KINDS + OVERLOAD_KINDS + ("redirect",)))
-SHORT_KINDS = (*DAEMON_KINDS, *DISK_KINDS, "partition")  # The others show nothing unless they last for seconds.
+TMPFS_KINDS = ("wipe", "rollback", "disk_full")  # They need a file system that frees space at once.
+# The others show nothing unless they last for seconds.
+SHORT_KINDS = (*DAEMON_KINDS, *DISK_KINDS, "partition", "power_loss")
 CLOCK_STEPS_S = (300, 7200, 3 * 86400)  # Each exceeds the minute that TimestampConverter requires.
 POLL_INTERVAL_S = 0.25
 RELEASE_TIMEOUT_S = 10
 POST_FAULT_PERIOD = 10
 REBOOT_PROBABILITY = 0.5  # Of a wipe or rollback.
 MIN_DISK_FAULT_S = 2  # Added to the duration of a full disk, and to the age of a snapshot.
+POST_CHANGE_TIME_S = 5  # Exceeds the 3 s after which a sender changes to another post.
 DISK_LOSS_TIME_S = 10  # From the start of a round of overlapping faults.
 
 
@@ -72,7 +77,7 @@ def is_applicable(kind: str, node: str, plan: Plan) -> bool:
     if kind == "redirect":
         return any(stream.is_redirected and stream.sender == node for stream in plan.streams)
     if node.startswith("scout-") or (is_post(node) and node != POST):
-        return kind in (*DAEMON_KINDS, *DISK_KINDS, "clock_step")
+        return kind in (*DAEMON_KINDS, *DISK_KINDS, "clock_step", "power_loss")
     return not node.startswith("guest-")
 
 
@@ -243,6 +248,30 @@ class FaultInjector:
         with self.stop_daemon(kind, node):
             self.wait_or_abort(duration_s)
 
+    def cut_power(self, node: str, duration_s: float, generator: random.Random) -> None:
+        """A partition precedes half of them, so that only node's disk has its latest posts and acknowledgements."""
+        with contextlib.ExitStack() as stack:
+            if is_applicable("partition", node, self.plan) and generator.random() < 0.5:
+                stack.enter_context(self.record_fault("partition", node))
+                stack.enter_context(self.links.cut_other_media(node))
+                self.wait_or_abort(MIN_DISK_FAULT_S)
+            with self.stop_daemon("power_loss", node):
+                drop_unsynced_writes(self.disks[node].mount_point)
+                self.wait_or_abort(duration_s)
+
+    def destroy_last_post(self) -> None:
+        """Stops the other posts until the uploads to the role go to the last one, and then removes it permanently."""
+        *other_posts, post = self.plan.list_readers(POST_ROLE)
+        with contextlib.ExitStack() as stack:
+            for other_post in other_posts:
+                stack.enter_context(self.stop_daemon("kill", other_post))
+            time.sleep(POST_CHANGE_TIME_S)
+        time.sleep(POST_CHANGE_TIME_S)
+        append_fault(self.record_directory, Fault("destroy", post, time.monotonic_ns(), MAX_TIME))
+        kill_daemon(post, self.state_directories[post])
+        replace_inbox(self.plan, post, self.record_directory)
+        time.sleep(POST_CHANGE_TIME_S)
+
     def fill_disk(self, node: str, duration_s: float) -> None:
         """Fills the file system, and keeps taking the space that the daemon frees."""
         with self.disks[node].open_filler():
@@ -289,6 +318,8 @@ class FaultInjector:
     def inject_fault(self, kind: str, node: str, duration_s: float, seed: int) -> None:
         if kind in ("kill", "allocator_death", "reboot"):
             self.restart_daemon(kind, node, duration_s)
+        elif kind == "power_loss":
+            self.cut_power(node, duration_s, random.Random(seed))
         elif kind in ("wipe", "rollback"):
             lose_disk = self.wipe_disk if kind == "wipe" else self.roll_back_disk
             lose_disk(node, duration_s, random.Random(seed).random() < REBOOT_PROBABILITY)
@@ -327,7 +358,7 @@ class FaultInjector:
         """Starts a fault every interval_s on a node that has none, and returns when all have ended."""
         generator = random.Random(seed)
         end_time = time.monotonic() + duration_s
-        post_kinds = collections.deque(kind for kind in kinds if kind in POST_KINDS)
+        post_kinds = collections.deque(kind for kind in kinds if kind in (*POST_KINDS, "power_loss"))
         other_kinds = collections.deque(kind for kind in kinds if kind != "allocator_death")
         generator.shuffle(other_kinds)
         # The queue and the nodes of each turn. A further post has faults as often as post-1.

@@ -9,7 +9,7 @@ from audit.record import MILLISECOND, SECOND, Fault
 TIMING_KINDS = (
     *("P1.miss_ratio", "P1.single_link", "P1.gap", "P1.slow_path", "P1.unreported", "flow.blackout"),
     *("P3.overdue", "P3.stalled", "P3.unavailable", "P4.suppressed", "target.memory"),
-    *("route.miss_ratio", "join.slow", "revocation.slow"),
+    *("route.miss_ratio", "group.miss_ratio", "join.slow", "revocation.slow"),
 )
 # The manual states these as exceptions, and the requirements do not allow them.
 DOCUMENTED_KINDS = ("P3.repeat_after_disk_loss",)

@@ -185,7 +185,8 @@ def build_plan(nodes: dict[str, Node], deadlines_ms: dict[str, tuple[int, int]],
     """Builds the traffic between posts, drones, vehicles, scouts and guests, and makes the ends of each flow peers."""
     generator = random.Random(seed)
     drones, vehicles = (select_group(nodes, group) for group in ("drone", "vehicle"))
-    members = [POST, *vehicles[:MAX_GROUP_VEHICLE_COUNT]]
+    scouts = select_group(nodes, "scout")[SCOUT_RANGE - 1 :: SCOUT_RANGE]  # One at each distance.
+    members = [POST, *vehicles[:MAX_GROUP_VEHICLE_COUNT], *scouts]
     plan = Plan(nodes)
     ports = {name: itertools.count(port) for name, port in CLASS_PORTS.items()}
 
@@ -215,7 +216,7 @@ def build_plan(nodes: dict[str, Node], deadlines_ms: dict[str, tuple[int, int]],
     for sender in members:
         receivers = [member for member in members if member != sender]
         add_flow("position", sender, receivers, 1, 200, group_address=GROUP_ADDRESSES["position"])
-        if sender in members[:2]:
+        if sender in members[:2] + scouts[-1:]:
             add_flow("voice", sender, receivers, 50, 60, group_address=GROUP_ADDRESSES["voice"])
     for sender in drones + vehicles:
         add_flow("position", sender, [POST], 1, 200)

@@ -26,7 +26,7 @@ class AuditError(Exception):
 class Fault:
     """A fault whose whole effect lies between start and end."""
 
-    kind: str  # A kind of audit.faults.FAULT_KINDS, power_loss, or revoked.
+    kind: str  # A kind of audit.faults.FAULT_KINDS, power_loss, destroy, or revoked.
     node: str
     start: int
     end: int
@@ -48,7 +48,7 @@ class Fault:
 
     @property
     def is_downtime(self) -> bool:
-        return self.is_restart or self.kind in ("pause", "revoked")
+        return self.is_restart or self.kind in ("pause", "destroy", "revoked")
 
     def overlaps(self, start: int, end: int) -> bool:
         return self.start <= end and start <= self.end

@@ -1,4 +1,4 @@
-"""When running peers connected each node to the post over a shared medium, for each number of hops."""
+"""When running peers connected each node to one origin over a shared medium, for each number of hops."""
 
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 from audit.availability import find_fault_intervals, find_working_intervals
 from audit.intervals import MAX_TIME, IntervalSet, unite_sets
 from audit.links import replay_events
-from audit.plan import POST, Plan
+from audit.plan import Plan
 from audit.record import MILLISECOND, SECOND, read_events, read_faults
 
 MAX_HOP_COUNT = 8
@@ -25,7 +25,7 @@ class RouteTable:
         return [(count * self.hop_delay_ms, reach[node]) for count, reach in enumerate(self.reach_by_length, 2)]
 
 
-def build_route_table(plan: Plan, directory: Path) -> RouteTable:
+def build_route_table(plan: Plan, directory: Path, origin: str) -> RouteTable:
     medium = next((medium for medium in plan.media if medium["type"] == "shared"), None)
     if medium is None:
         return RouteTable()
@@ -41,20 +41,22 @@ def build_route_table(plan: Plan, directory: Path) -> RouteTable:
 
     def find_hop_intervals(relay: str, node: str) -> IntervalSet:
         intervals = working[relay, node] & working[node, relay]
-        return (intervals if relay == POST else intervals - downtimes[relay]).trim_intervals(RELAY_SETTLE_TIME, SECOND)
+        return (intervals if relay == origin else intervals - downtimes[relay]).trim_intervals(
+            RELAY_SETTLE_TIME, SECOND
+        )
 
     hops = {
-        ends: find_hop_intervals(*ends) for ends in working if ends[1] != POST and plan.nodes[ends[0]].role != "guest"
+        ends: find_hop_intervals(*ends) for ends in working if ends[1] != origin and plan.nodes[ends[0]].role != "guest"
     }
     break_times = [start for intervals in downtimes.values() for start, _ in intervals]
     break_times += [event["start"] for event in events if event["action"] in ("down", "block")]
     table = RouteTable(
-        replay_events(medium, [], POST, "").states[0].delay_ms,
+        replay_events(medium, [], origin, "").states[0].delay_ms,
         breaks=IntervalSet(
             (time - 100 * MILLISECOND, time + MAX_BREAK_TIME) for time in break_times if time < MAX_TIME
         ),
     )
-    direct = reach = {node: hops.get((POST, node), IntervalSet()) for node in plan.nodes}
+    direct = reach = {node: hops.get((origin, node), IntervalSet()) for node in plan.nodes}
     for _ in range(MAX_HOP_COUNT - 1):
         relayed = {
             name: unite_sets(reach[peer] & hops[peer, name] for peer in node.peers if (peer, name) in hops)

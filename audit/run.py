@@ -16,10 +16,11 @@ from typing import Any
 from audit.bulk_client import wait_until_drained
 from audit.check import add_verdict_option, report_record
 from audit.client import check_clients, start_client
-from audit.faults import FAULT_KINDS, FaultInjector, kill_daemon
+from audit.faults import FAULT_KINDS, TMPFS_KINDS, FaultInjector, kill_daemon
 from audit.fleet import NodeOperator, build_read_error_library, create_fleet, format_table, run_command
 from audit.guests import GuestOperator
 from audit.link_faults import parse_trace, run_lab
+from audit.loop_disk import create_loop_disk
 from audit.plan import DEFAULT_DEADLINES_MS, POST, Node, Plan, add_operator_traffic, build_plan, is_post, save_plan
 from audit.record import AuditError, request_stop
 
@@ -69,13 +70,20 @@ def convert_config(node: str, configs: dict[str, Any], state_directory: Path) ->
     }
 
 
-def mount_disks(counts: dict[str, int], directory: Path) -> None:
-    """Must precede `kestrel-lab up`, whose mount namespace does not see later mounts."""
+def mount_disks(counts: dict[str, int], directory: Path, has_power_loss: bool) -> None:
+    """Must precede `kestrel-lab up`, whose mount namespace sees later mounts only below a shared one."""
+    (directory / "disks").mkdir()
+    run_command("mount", "--make-shared", "-t", "tmpfs", "tmpfs", directory / "disks")
     for node in (f"{group}-{number}" for group, count in counts.items() for number in range(1, count + 1)):
         disk = directory / "disks" / node
-        disk.mkdir(parents=True)
-        run_command("mount", "-t", "tmpfs", "-o", "size=512m" if is_post(node) else "size=96m", "tmpfs", disk)
+        disk.mkdir()
+        size_mib = 512 if is_post(node) else 96
+        if has_power_loss and not node.startswith("guest-"):
+            create_loop_disk(disk, size_mib)
+        else:
+            run_command("mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", disk)
         (disk / "state").mkdir(mode=0o700)
+        run_command("sync", "--file-system", disk)
 
 
 def format_scenario(path: Path, counts: dict[str, int]) -> str:
@@ -89,9 +97,9 @@ def format_scenario(path: Path, counts: dict[str, int]) -> str:
 
 
 def start_fleet(arguments: argparse.Namespace, directory: Path) -> tuple[Plan, FaultInjector]:
-    """Starts the lab, and restarts each daemon with its state on its own tmpfs."""
+    """Starts the lab, and restarts each daemon with its state on its own file system."""
     counts = {group: count for group in GROUPS if (count := getattr(arguments, f"{group}s"))}
-    mount_disks(counts, directory)
+    mount_disks(counts, directory, arguments.power_loss)
     (directory / "scenario.toml").write_text(format_scenario(arguments.scenario, counts))
     run_lab(
         *("up", str(directory / "scenario.toml"), "--quiet", f"--seed={arguments.seed}"),
@@ -152,7 +160,12 @@ def record_fleet(arguments: argparse.Namespace, directory: Path) -> None:
                 raise AuditError(f"no daemon uses {state_directory}, so faults of its disk would have no effect")
         supervise = functools.partial(check_clients, clients, directory)
         inject_faults = injector.inject_overlapping_faults if arguments.overlap else injector.inject_faults
-        inject_faults(arguments.faults, arguments.duration, arguments.fault_interval, arguments.seed, supervise)
+        kinds = arguments.faults
+        if arguments.power_loss:
+            kinds = ["power_loss" if kind in TMPFS_KINDS else kind for kind in kinds]
+        inject_faults(kinds, arguments.duration, arguments.fault_interval, arguments.seed, supervise)
+        if arguments.posts > 1:
+            injector.destroy_last_post()
         time.sleep(3)
         request_stop(directory)
         wait_until_drained(plan, list(plan.nodes), directory, arguments.drain_timeout, supervise)
@@ -179,7 +192,13 @@ def main() -> int:
     parser.add_argument("--duration", type=float, default=1800, help="seconds of faults")
     parser.add_argument("--fault-interval", type=float, default=1.5, help="seconds between the starts of faults")
     parser.add_argument("--faults", nargs="*", choices=FAULT_KINDS, default=FAULT_KINDS)
-    parser.add_argument(
+    modes = parser.add_mutually_exclusive_group()
+    modes.add_argument(
+        "--power-loss",
+        action="store_true",
+        help=f"use ext4 on loop devices, and replace each of {', '.join(TMPFS_KINDS)} with a power loss",
+    )
+    modes.add_argument(
         "--overlap",
         action="store_true",
         help="inject rounds of overlapping faults on both ends of each stream, --fault-interval apart",

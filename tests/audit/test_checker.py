@@ -569,7 +569,7 @@ class NetworkTest(RecordTest):
         self.received["multicast.voice"] = packets[:101] + packets[100:]
         self.assert_violations("P2.duplicate")
         self.received["multicast.voice"] = packets[:101]
-        self.assert_violations("flow.blackout")
+        self.assert_violations("flow.blackout", "group.miss_ratio")
 
 
 class FileTest(RecordTest):

@@ -1,5 +1,6 @@
 """Faults have their stated effect when they overlap, and a failure of the audit itself ends the run at once."""
 
+import os
 import random
 import shutil
 import subprocess
@@ -11,6 +12,7 @@ from unittest import mock
 
 from audit.client import check_clients
 from audit.faults import FAULT_GROUPS, FAULT_KINDS, Disk, FaultInjector, draw_round
+from audit.loop_disk import create_loop_disk, drop_unsynced_writes
 from audit.plan import Node, Plan
 from audit.record import AuditError
 
@@ -75,6 +77,23 @@ class DiskTest(unittest.TestCase):
             self.assertEqual(self.replace_store(768 << 10), 0)
             self.assertEqual(self.replace_store(256 << 10), 0)
         self.assertEqual(self.replace_store(256 << 10), 768 << 10)
+
+
+class LoopDiskTest(unittest.TestCase):
+    def test_power_loss_keeps_only_synced_writes(self) -> None:
+        mount_point = Path(self.enterContext(tempfile.TemporaryDirectory())) / "disk"
+        mount_point.mkdir()
+        try:
+            create_loop_disk(mount_point, 16)
+        except (AuditError, FileNotFoundError) as error:
+            self.skipTest(f"a loop disk requires root and mkfs.ext4: {error}")
+        self.addCleanup(subprocess.run, ["umount", mount_point], check=True)
+        with (mount_point / "store").open("wb", buffering=0) as file:
+            file.write(b"synced")
+            os.fsync(file.fileno())
+            file.write(b" and unsynced")
+        drop_unsynced_writes(mount_point)
+        self.assertEqual((mount_point / "store").read_bytes(), b"synced")
 
 
 class RoundTest(unittest.TestCase):

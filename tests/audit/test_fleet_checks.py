@@ -1,4 +1,4 @@
-"""Plants violations of routes, joins and revocations."""
+"""Plants violations of routes, groups, joins and revocations."""
 
 import itertools
 
@@ -39,6 +39,40 @@ class RouteTest(test_checker.RecordTest):
         self.plan.nodes[RELAY] = Node("10.99.0.4")
         self.add_fault("kill", RELAY, 10, 12)
         self.assert_violations()
+
+
+class GroupTest(test_checker.RecordTest):
+    """A scout and the sender talk to a group. Neither is a post, and only a relay connects them."""
+
+    def setUp(self):
+        super().setUp()
+        self.plan.media = [MEDIA[0] | {"delay_ms": 5}]
+        self.plan.nodes |= {"scout-1": Node("10.99.0.3", [RELAY]), RELAY: Node("10.99.0.4", ["scout-1", SENDER])}
+        self.plan.nodes[SENDER].peers.append(RELAY)
+        for port, ends in enumerate(itertools.permutations((SENDER, "scout-1")), 22001):
+            self.plan.add_flow(Flow("voice", *ends, port, 50, 60, 150, 800, "239.192.41.1"))
+        self.add_link_event(-10, "block", "mesh", peer="scout-1")
+        self.packets = self.received["multicast.voice"] = list(self.received["voice"])
+
+    def test_listener_misses_over_three_percent(self):
+        del self.packets[::40]
+        self.assert_violations()
+        del self.packets[::100]
+        self.assert_violations("group.miss_ratio")
+
+    def test_blackout_unless_relay_is_stopped(self):
+        del self.packets[200:260]
+        self.assert_violations("flow.blackout", "group.miss_ratio")
+        self.add_fault("kill", RELAY, 4, 5)
+        self.assert_violations()
+
+    def test_late_packet_on_fast_route(self):
+        self.set_age("multicast.voice", [999], 151)
+        self.assert_violations("P2.late")
+
+    def test_packet_arrives_over_two_branches(self):
+        self.packets.insert(100, self.packets[100])
+        self.assert_violations("P2.duplicate")
 
 
 class MembershipTest(test_checker.RecordTest):

@@ -36,13 +36,15 @@ class MarkTest(test_checker.RecordTest):
         self.deliveries[1] = build_delivery(1, 1.1, marks=[])
         self.assert_violations("mark.missing")
 
-    def test_wrong_lifetime_needs_mark_and_reboot(self):
+    def test_wrong_lifetime_needs_mark_reboot_and_clock_step(self):
         for state, time_s, kind in (("expired", 7, "P3.early_expiry"), ("stored", 8 + LIFETIME_S, "P3.overdue")):
             with self.subTest(state):
                 self.faults.clear()
                 self.remove_message(5, [self.build_state(5, state, time_s, True), self.build_state(5, "expired", 19)])
-                self.assert_violations("mark.unexplained")
+                self.assert_violations("mark.unexplained", kind)
                 self.add_fault("reboot", SENDER, 6, 6.5)
+                self.assert_violations(kind)
+                self.add_fault("clock_step", SENDER, 5.5, 5.6)
                 self.assert_violations()
                 self.states[5][0]["is_unverified"] = False
                 self.assert_violations(kind)
@@ -55,6 +57,16 @@ class MarkTest(test_checker.RecordTest):
         self.assert_violations()
         self.faults[0].has_reboot = False
         self.assert_violations("P3.unreported_gap")
+
+
+class PowerLossTest(test_checker.RecordTest):
+    def test_excuses_no_loss_and_no_repeat(self):
+        self.add_fault("power_loss", SENDER, 3.5, 3.6)
+        self.add_fault("power_loss", RECEIVER, 6, 7)
+        self.assert_violations()
+        self.remove_message(3, [])
+        self.deliveries[5] += build_repeat(5, 8)
+        self.assert_violations("P3.lost", "P3.expired_count", "P3.duplicate")
 
 
 class RedirectTest(test_checker.RecordTest):
@@ -160,6 +172,24 @@ class RoleTest(OutboxRecordTest):
         self.deliveries[5] = build_repeat(5, 8, node=SECOND_POST)
         self.assert_violations()
 
+    def test_permanent_loss_of_post_excuses_no_message_or_file(self):
+        self.add_fault("destroy", SECOND_POST, 5.05, 1000)
+        self.assert_violations()
+        self.remove_message(5, [self.build_state(5, "delivered", 5.02)])
+        self.reads[0]["operation"] = "erase"
+        self.assert_violations("P3.lost", "outbox.lost", "record.empty")
+
+    def test_permanent_loss_of_post_without_upload_shows_nothing(self):
+        self.add_fault("destroy", SECOND_POST, 9, 1000)
+        self.assert_violations("record.empty")
+
+    def test_reader_is_told_of_gap(self):
+        self.add_fault("wipe", SENDER, 3.5, 3.6)
+        self.remove_message(3, [])
+        self.assert_violations("P3.unreported_gap")
+        self.deliveries[3] = build_delivery(3, 3.1, node=SECOND_POST)
+        self.assert_violations()
+
     def test_only_one_copy_lacks_mark(self):
         self.deliveries[5] += build_delivery(5, 8, node=SECOND_POST)
         self.assert_violations("role.unmarked_repeat")
@@ -177,6 +207,8 @@ class RoleTest(OutboxRecordTest):
         self.plan.nodes[SENDER].lifetime_s = 600
         self.add_fault("kill", RECEIVER, 5.05, 20)
         self.states[5] = [self.build_state(5, "delivered", time_s) for time_s in (6, 19)]
+        self.assert_violations("P3.stalled")
+        self.add_fault("reload", SECOND_POST, 12, 13)
         self.assert_violations("P3.stalled")
         self.add_fault("kill", SECOND_POST, 10, 20)
         self.assert_violations()
