@@ -415,6 +415,56 @@ In the last run, missed commands rose with the route's length, from 1.5% at two 
 
 The short form in CI has the reboots, the marks and the redirect. It has no outboxes, scouts, guests or second post, which have too few runs to show that they pass reliably.
 
+## Tracing the record of 64 daemons
+
+07dc61c, seed 9004, Wi-Fi links, 167 faults in 140 s, on an otherwise idle host. No confirmed message or file was lost, and **the record fails** on 4,326 late packets and on timing.
+An independent tester (a model) traced it from the data, and reduced each cause to a simulated case.
+
+**The host is not the cause.** Its CPUs were at least 69% idle in ten samples. The radio and the satellite share the emulator's thread with the mesh, and during the episodes that were examined, commands took their usual
+16 to 30 ms and 302 ms on them. Only 1 of 682 commands missed on the radio alone, against 2,324 of 21,290 on the mesh alone.
+
+| Violations | Where | Cause |
+| --- | --- | --- |
+| 1,944 late voice packets | 1,927 while one end's LTE was stalled, which happens every 8 s | WRONG134. The mesh was the only fast link, and the sender's queue on it was long. |
+| 231 late commands | 198 from pilots to their drones, 25 to guests, 8 from the post | WRONG133 and MISS85. A pilot's commands share its queue on the mesh with its upload. |
+| 17 late positions and video packets | Each beside a stalled or cut LTE link | Probably WRONG134. They were not traced singly. |
+| 34 gaps, and 32 missed ratios | Pairs with only the mesh: guests, pilots, and nodes whose other links were cut. Also three nodes on an overloaded LTE link. | MISS84 and MISS85. The overloads were not traced. |
+| 138 blackouts of group traffic | 101 of one vehicle's voice, which also uploaded | MISS86 |
+| 3 blackouts, and 3 `P1.slow_path` | The post had only its satellite. | HANG102 |
+| 15 other blackouts, and 3 `P4.suppressed` | Guests, relayed nodes, and listeners without LTE | By their links and times, MISS84 and MISS85 |
+| 2 `P3.stalled` | One vehicle, behind a foreign queue and then behind a relay | Not traced |
+| 1 `P1.unreported` | A pilot's status, 0.45 s after its drone's restart, and under 0.25 s before the first delivery | The check counts the losses while the drone was stopped. It was left as it is. |
+| 2,134 late packets, 99 blackouts, 25 `P4.suppressed`, 4 `P3.stalled`, 1 `P1.unreported` | Scouts | Their routes start in the post's queue. They were traced separately. |
+
+[All but HANG102 have one root](bugs/uploads-saturate-wifi.md): the fleet's own uploads keep the mesh saturated.
+
+## A second reading of the excuses
+
+Four checks had been loosened for the manual's exceptions. With the three changes below, the record of 64 daemons has no further violation.
+
+| Excuse | Verdict |
+| --- | --- |
+| An early or overdue expiry with `lifetime_unverified`, after any reboot of the sender | Too wide. The manual's two histories need a wrong wall clock, so the check now requires a step of one too. |
+| `Kestrel-Gap-Unverified` in place of `Kestrel-Gap` after a rollback with a reboot | As strict as the brief, which allows the loss of a sender's disk. Rollbacks had no such check before. |
+| No check of gaps and expired counts in uploads to the role | Unnecessary, because the check already skips messages that another post delivered. It applies again. |
+| No stall of an upload to the role during any fault of a running post | Too wide. A reload or a clock step no longer excuses one. |
+
+Two excuses are still wider than the requirements. Any node's stop excuses 500 ms of missed commands on every route, because the record does not show which relays a route used. After a pair's first reboot or disk
+loss, no `Kestrel-Possible-Repeat` is unexplained, so the audit would accept a daemon that marked every later message. It would still find each repeat.
+
+## Groups over hops, the loss of a post, and power loss
+
+| Addition | Decision | Shown to fail by |
+| --- | --- | --- |
+| One scout at each distance shares the groups, and the farthest talks. Each listener must get 97% of each talker's voice. | Routes are now computed from each sender of a group, and not only from the post. | Planted records, and 07dc61c: a scout three hops from two vehicles exchanged none of about 2,200 voice packets with each. |
+| The last post is destroyed with its inbox. | It happens after the last fault, so that the other flows keep their ends. The first post is stopped for 5 s before it, which moves the uploads to the victim. | Planted records. In two runs, all seven streams were at the victim, and resumed at the other post 5.4 to 7.6 s later, with 4 to 13 marked messages each. |
+| `--power-loss` | The stores are on ext4 on loop devices, which are shut down without a flush of the journal. | Daemons whose `fsync` and `fdatasync` do nothing: 638 of 3,001 messages lost and 33 repeated, in 37 power losses. |
+
+The real daemons of 07dc61c passed the same schedule, with 47 power losses and 3,065 messages on 7 nodes.
+
+**The first control passed**, which looked like a power loss without effect. The lab replaces `LD_PRELOAD`, so the daemons had synced as usual. Mounting the image again also failed once with EIO,
+probably because another process's mount namespace kept the old file system alive. Each power loss now mounts a copy of the image.
+
 ## Exceptions to the requirements
 
 The requirements allow a fade longer than the deadline, a partition longer than the lifetime, a link's capacity, data already sent when a rate

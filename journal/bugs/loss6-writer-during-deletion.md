@@ -53,3 +53,19 @@ its bytes, and the daemon says so when that happens, unless it has restarted sin
 **Not built.** Holding a descriptor of the deleted file keeps the late bytes, and the space too. Reading each task's state from `/proc` would show that none is inside a system call, but `ProtectProc` hides them.
 
 **Tests of the fourth fix.** The last three of `LateWriterTest`, and the case `files-suspended-writer-on-short-disk`.
+
+**Second verdict** of an independent checker (a model): the limit did not cover what the daemon did.
+
+- Nothing requires the deletion when guarded files take half of the free space. In `files-suspended-writer-of-large-file`, a writer that was suspended for 4 s lost its line while 18 of 56 MiB were free.
+- The alert came only when the bytes were lost, and not at all after a restart. No answer said that a file was deleted unchecked.
+- The argument did not say why the hour requires a deletion.
+
+**Fifth fix.** Guarded files are evicted only when the free space is below the inbox's reserve, or the inbox needs it. The status counts each unchecked deletion in `unverified_deletion_count`.
+The first attempt still failed the case, because the budget compared a new file with the free space, although its blocks are already allocated.
+
+**Why the hour requires the deletion.** The manual has promised since 0.2.0 that the outbox deletes a confirmed file, and `keep_sent_s` says when. Another user's read-only file is the common case for the packaged daemon.
+Without the deletion, that promise would fail for nearly every file, and every vehicle's disk would stay at its reserve.
+
+**The checker accepts this limit.** The daemon cannot tell the two histories apart, the one without a writer requires the deletion, and the status says what the daemon did not know. The
+cases `files-suspended-writer-of-*` and `files-suspended-writer-on-short-disk` pass. The count starts again with the daemon. For a file that the daemon may write, as on FAT, it could still hold a descriptor, free the
+blocks, and send what a late writer adds. That was not built.

@@ -16,3 +16,8 @@
 If the two nodes of SEC20 reload one after the other, the second drops the first before that has fetched its certificate. No packet passes, but the first lists the second as lost until it becomes idle.
 
 **Judged to be limits.** A drone cannot tell a revoked post or pilot from a valid one before it has the policy, and refusing all pilots while a peer claims to have a newer policy would let that peer stop the flight.
+
+**Second reading** by another tester (a model), of the code and the tests. Each fix closes the fault in its row, and each test asserts the refusal beside a permitted control. SEC21 had two remainders:
+
+- A gateway whose prefixes name no address of its own in the overlay's subnet, such as `allowed_ips = ["0.0.0.0/0"]` alone, still lent its role, because the drone cannot tell which source is the gateway's. Such a `[[peer]]` table of a post or a pilot is now an error.
+- These refusals are counted, and raise no alert.

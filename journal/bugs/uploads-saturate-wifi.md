@@ -1,0 +1,19 @@
+# Uploads that saturate a Wi-Fi mesh (MISS84 to MISS86, WRONG133, WRONG134)
+
+**Open. Found by** an independent tester (a model), in [a record of 64 daemons](../audit.md#tracing-the-record-of-64-daemons).
+
+**Cause.** Wi-Fi gives each waiting sender the same airtime. While N uploads keep the mesh saturated, the post gets one part in N + 1, and with it must send commands, voice and
+acknowledgements to all N, at 0.19 ms for each packet. Its own queue then stands at 100 to 400 ms in the simulator. The uploads do not yield to it.
+
+| ID | Case | At 07dc61c, seed 1 |
+| --- | --- | --- |
+| MISS84 | `wifi-uploads-starve-post` | 50% of commands are on time on the worst pair. Without the uploads all are, within 7 ms. |
+| WRONG133 | The same | 2,387 commands are late, by up to 167 ms, and 330 samples of the status say that P1 holds. The receivers seem to take the queue for a slower link. |
+| WRONG134 | `wifi-voice-late-after-lte-stall` | When a listener's LTE also stalls, its voice gets `max_deadline_ms`: 103 packets are late, and up to 445 ms old. |
+| MISS85 | `wifi-uploads-beside-pilot` | A pilot that uploads gets 17% of its drone's video on time, and 7% of the commands in each direction are missed. |
+| MISS86 | `wifi-group-talker-uploads` | The worst pair gets 90% of the group voice, although both ends have LTE. |
+
+The real fleet was worse than these cases: its daemons declared a path on the mesh dead 1,570 times in 200 s, which no case does once.
+
+**Wrong guess.** A simulation of the whole fleet with equal uploads missed only 10 of 21,000 commands, which suggested a fault of the host or the emulator. It had healthy LTE
+for most uploads, so few senders waited on the mesh. The number of waiting senders matters, and not the load.
