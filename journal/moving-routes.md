@@ -58,7 +58,7 @@ The lost uploads were the simulator's fault. It never reported a backlog to the 
 
 ## A hop's queue
 
-A new route has no idle sample, so it took the queues of its hops for its delay and jitter, and its deadline grew. Each hop now adds to the frame by how much it exceeded its own verified delay.
+*(Replaced: [hop-delays.md](hop-delays.md).)* A new route has no idle sample, so it took the queues of its hops for its delay and jitter, and its deadline grew. Each hop now adds to the frame by how much it exceeded its own verified delay.
 The destination subtracts that sum from a route's first delay and from its jitter, and such a frame verifies no rise. A probe still can, so a hop that is really slower does not stop the route.
 
 | Late commands | Before | After |

@@ -35,14 +35,15 @@ bool DeadlinePolicy::is_certainly_slow(const PathDelay& path) const {
          (path.is_confirmed && path.reference - bounds_.delay > deadline_ - get_repair_window());
 }
 
-Duration DeadlinePolicy::get_max_reference(Duration verified_delay) const {
+Duration DeadlinePolicy::get_max_reference(Duration verified_delay, Duration max_round_trip) const {
   // Each direction is taken to have at least a third of the lowest round trip.
   const Duration third = bounds_.get_round_trip() / 3;
-  const bool is_slow = verified_delay - bounds_.delay + third > deadline_ - get_repair_window();
+  const bool is_slow =
+      std::min(verified_delay - bounds_.delay + third, max_round_trip / 3) > deadline_ - get_repair_window();
   if (!is_slow && is_one_hop_) return verified_delay;
   // On a slow path, only max_deadline is left to exceed.
-  return std::max(verified_delay,
-                  bounds_.delay - 2 * third + (is_slow ? max_deadline_ : deadline_) - get_repair_window());
+  return std::max(verified_delay, std::min(bounds_.delay, verified_delay) - 2 * third +
+                                      (is_slow ? max_deadline_ : deadline_) - get_repair_window());
 }
 
 const PathDelay* DeadlinePolicy::find_reference_path(std::span<const PathDelay> live_paths) const {
@@ -66,7 +67,8 @@ AgeLimit DeadlinePolicy::compute_class_limit(std::span<const PathDelay> live_pat
   };
   if (path == nullptr || std::ranges::none_of(live_paths, confirms_delay)) return make_limit(nullptr, 0us, false);
   const bool is_long =
-      bounds_.get_round_trip() > std::max(kMaxFastRoundTrip, 2 * (deadline_ - get_repair_window())) &&
+      std::min(bounds_.get_round_trip(), path->max_round_trip) >
+          std::max(kMaxFastRoundTrip, 2 * (deadline_ - get_repair_window())) &&
       std::ranges::none_of(live_paths, [&](const PathDelay& other) { return other.reference > path->reference; });
   if (is_long || is_certainly_slow(*path)) {
     return make_limit(path, kExtendedWindowFactor * deadline_ + (path->reference - bounds_.delay), true);

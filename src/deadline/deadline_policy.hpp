@@ -9,6 +9,7 @@
 
 #include "base/identifiers.hpp"
 #include "deadline/clock_offset_estimator.hpp"
+#include "deadline/route_delay.hpp"
 
 namespace kestrel {
 
@@ -20,6 +21,8 @@ struct PathDelay {
   bool is_confirmed = false;
   bool is_serial = false;
   std::uint8_t path_id = 0;  // Only set for an inbound path.
+  // Of a route, by its hops. Its ends may have measured every frame behind a queue.
+  Duration max_round_trip = Duration::max();
 };
 
 struct AgeLimit {
@@ -56,7 +59,7 @@ class DeadlinePolicy {
   // True if `path` is not fast whatever the clock offset is.
   [[nodiscard]] bool is_certainly_slow(const PathDelay& path) const;
   // Returns the highest reference that makes no packet late on a path that certainly has only `verified_delay`.
-  [[nodiscard]] Duration get_max_reference(Duration verified_delay) const;
+  [[nodiscard]] Duration get_max_reference(Duration verified_delay, Duration max_round_trip = Duration::max()) const;
 
   // `live_paths` are those that work in the packet's direction. `allowance` is its stream's KeyframeAllowance.
   [[nodiscard]] AgeLimit compute_limit(std::span<const PathDelay> live_paths, Duration allowance = {}) const;

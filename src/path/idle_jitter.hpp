@@ -14,6 +14,7 @@ class IdleJitter {
 
   // Call after each delay sample of a path of the link.
   void review_path(DelayEstimator& delay) {
+    if (!delay.needs_samples()) minimum_ = std::min(minimum_.value_or(Duration::max()), delay.get_jitter());
     if (!is_loaded_) {
       if (delay.get_sample_count() == kMinSampleCount) {
         ++(delay.get_jitter() < kMaxNegligibleJitter ? steady_count_ : jittery_count_);
@@ -23,11 +24,15 @@ class IdleJitter {
     }
   }
 
+  // Returns the lowest jitter that any path has measured, or 0 before the first.
+  [[nodiscard]] Duration get_minimum() const { return minimum_.value_or(0us); }
+
  private:
   static constexpr int kMinSampleCount = 4;
   // A cellular link has more, and its paths may differ widely.
   static constexpr Duration kMaxNegligibleJitter = 2ms;
 
+  std::optional<Duration> minimum_;
   int steady_count_ = 0;
   int jittery_count_ = 0;
   bool is_loaded_ = false;

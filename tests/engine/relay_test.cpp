@@ -3,7 +3,6 @@
 
 #include "engine/relay/relay_message.hpp"
 #include "field_network.hpp"
-#include "lone_connection.hpp"
 
 namespace kestrel {
 namespace {
@@ -213,20 +212,53 @@ TEST(RelayTest, DeliversNothingLateWhenAHopHoldsFrames) {
   }
 }
 
-// A route takes 50 ms, and every other frame 25 ms more. That would make it slow, unless its hops report a queue.
-TEST(RelayTest, TheQueuesOfItsHopsDoNotExtendTheDeadlineOfARoute) {
-  for (const bool is_reported : {false, true}) {
-    LoneConnection connection;
-    InboundPath& inbound = *(connection.state.inbound_paths[0] = std::make_unique<InboundPath>());
-    inbound.unqueued_reference = std::make_unique<ReferenceDelay>();
-    for (std::uint64_t number = 1; number <= 100; ++number) {
-      const TimePoint now = connection.node.now += 50ms;
-      const Duration raw_delay = number % 2 == 0 ? 75ms : 50ms;
-      inbound.verified.add_frame({.packet_number = number, .raw_delay = raw_delay}, inbound.reference, now);
-      inbound.reference.add_sample(raw_delay, false, now);
-      inbound.unqueued_reference->add_sample(is_reported ? 50ms : raw_delay, false, now);
-    }
-    EXPECT_EQ(connection.state.get_guaranteed_age(TrafficClass::kCommand).value() < 100ms, is_reported);
+// Returns a delay that rises from `min_delay` by a third within each 300 ms, and drains again.
+Duration get_varying_delay(const FieldNetwork& network, Duration min_delay) {
+  const Duration phase = network.hosts[0].get_now().time_since_epoch() % 600ms;
+  return min_delay + scale_duration(min_delay, to_seconds(abs(phase - 300ms)) / 0.9);
+}
+
+// The last node starts while the first hop has a queue, so the two ends never see the route without it.
+TEST(RelayTest, AQueueFromBeforeARoutesFirstFrameExtendsNoDeadline) {
+  for (const Duration queue_delay : {90ms, 500ms}) {
+    FieldNetwork network(3);
+    network.get_delay = connect_chain;
+    network.start_nodes();
+    network.hosts[2].engine.reset();
+    // link1 stays fast, and shows the relay that its neighbor is near. It carries no frame of the route's size.
+    network.get_delay = [&](const Datagram& datagram) {
+      if (datagram.link == 1)
+        return delay_if(datagram.source + datagram.destination == 1 && datagram.bytes.size() < 64);
+      return delay_if(connect_chain(datagram).has_value(),
+                      datagram.source == 0 ? get_varying_delay(network, queue_delay) : 10ms);
+    };
+    network.run_for(3s);
+    network.start_node(2);
+    network.send_stream(0, FieldNetwork::get_address(2), kCommandPort, 400);
+    network.expect_arrivals(2, 0, 80ms);
+    network.get_delay = connect_chain;
+    network.send_stream(0, FieldNetwork::get_address(2), kCommandPort, 100);
+    network.expect_arrivals(2, 50, 80ms);
+  }
+}
+
+// No deadline is missed at the relay, which must verify the longer delay nonetheless.
+TEST(RelayTest, FollowsALongerDelayOfAnyHop) {
+  for (const std::size_t slow_node : {0, 1, 2}) {
+    FieldNetwork network(4);
+    SeededRandom random(slow_node);
+    network.get_delay = connect_chain;
+    network.start_nodes();
+    network.send_stream(0, FieldNetwork::get_address(3), kCommandPort, 100);
+    const TimePoint start_time = network.hosts[0].get_now();
+    network.get_delay = [&](const Datagram& datagram) {
+      const Duration rise = std::min<Duration>((network.hosts[0].get_now() - start_time) / 10, 100ms);
+      return delay_if(connect_chain(datagram).has_value(),
+                      10ms + (datagram.source == slow_node ? rise + scale_duration(8ms, random.draw_uniform()) : 0us));
+    };
+    network.send_stream(0, FieldNetwork::get_address(3), kCommandPort, 100);
+    network.send_stream(0, FieldNetwork::get_address(3), kCommandPort, 100);
+    network.expect_arrivals(3, 98, 230ms);
   }
 }
 
@@ -279,11 +311,12 @@ TEST(RelayMessageTest, RoundTripsAFrame) {
   EXPECT_THAT(decoded.frame, ElementsAre(1, 2, 3));
 
   RelayMessage delayed = decoded;
-  add_queue_delay(delayed, 20ms);
+  delayed.delay = {.excess_delay = -90ms, .idle_delay = 300ms};
+  add_wait(delayed, 20ms);
   const Bytes delayed_bytes = encode_relay_message(delayed);
-  EXPECT_EQ(delayed_bytes.size(), bytes.size() + kQueueDelaySize);
+  EXPECT_EQ(delayed_bytes.size(), bytes.size() + kMaxRouteDelaySize);
   delayed = decode_relay_message(delayed_bytes).value();
-  EXPECT_EQ(delayed.queue_delay, 20ms);
+  EXPECT_EQ(delayed.delay, (RouteDelay{.excess_delay = -70ms, .idle_delay = 300ms}));
   EXPECT_EQ(delayed.remaining_time, 16ms);
   EXPECT_THAT(delayed.frame, ElementsAre(1, 2, 3));
 }

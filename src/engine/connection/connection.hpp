@@ -17,7 +17,7 @@ struct ReceivedFrame {
   ByteView bytes;
   TimePoint receive_time;
   bool is_on_alternate_port = false;
-  Duration relay_queue_delay{};  // What the hops of a route have reported.
+  RouteDelay route_delay;  // Of a relayed frame.
 };
 
 class Connection final : private FrameWriter::Piggyback {

@@ -265,9 +265,8 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
     *frame.ack_allowance += kAckTimerSlack + path.link.get_traits().ack_interval + path.link.get_turn_wait();
   }
   FrameUrgency urgency = frame.urgency.value_or(FrameUrgency{});
-  urgency.is_probe = path.delay_probe.get_end_time() > state_.get_now();
-  if (urgency.is_probe) path.hold_link(state_.get_now());
-  frame.sent.is_in_outage = !urgency.is_probe && may_be_dropped_by_hop(path, state_.get_now());
+  if (path.delay_probe.get_end_time() > state_.get_now()) path.hold_link(state_.get_now());
+  frame.sent.is_in_outage = may_be_dropped_by_hop(path, state_.get_now());
   // A relay schedules acknowledgements and probes as commands.
   if (!frame.urgency && !path.link.is_relayed()) {
     urgency.traffic_class = frame.relayed_class.value_or(path.model.log.get_control_class(state_.get_now()));

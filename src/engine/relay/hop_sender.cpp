@@ -7,7 +7,6 @@ namespace {
 
 constexpr std::size_t kMaxRecordOverhead = 3;
 constexpr int kUnpacedQueueId = -1;
-constexpr int kProbeQueueId = -2;
 constexpr std::size_t kMaxQueueBytes = std::size_t{1} << 20;
 constexpr Duration kMaxWait = 250ms;
 constexpr Duration kAckInterval = 200ms;
@@ -42,9 +41,7 @@ void HopSender::offer_message(const PeerPath& path, Bytes message, FrameUrgency 
   const Duration max_queue_delay =
       scale_duration(kMaxLinkQueueDelays[to_index(get_tier(urgency.traffic_class))], path.model.get_delay_scale());
   // The probes of a failed path must pass, so that a route returns as soon as its hop does.
-  const bool is_probe = urgency.is_probe || (!path.is_alive() && urgency.traffic_class == TrafficClass::kCommand);
-  // The queue that a route's delay probe looks for may be on this hop, and hold this node's other frames too.
-  if (urgency.is_probe && !path.link.is_serial()) path.hold_link(now);
+  const bool is_probe = !path.is_alive() && urgency.traffic_class == TrafficClass::kCommand;
   if (!is_probe && !path.link.is_serial() && path.model.estimate_queue_delay(now) > max_queue_delay) {
     return state_.node.count_relay_drop(RelayDrop::kLinkQueue);
   }
@@ -60,16 +57,15 @@ void HopSender::offer_message(const PeerPath& path, Bytes message, FrameUrgency 
   // On a radio, this node's own commands come before everything that it relays.
   const TrafficClass link_class =
       path.link.is_serial() ? std::max(urgency.traffic_class, TrafficClass::kVoice) : urgency.traffic_class;
-  Queue& queue = queues_[path.link.is_paced()
-                             ? std::pair<TrafficClass, int>(link_class, path.id)
-                             : std::pair(TrafficClass::kCommand, urgency.is_probe ? kProbeQueueId : kUnpacedQueueId)];
+  Queue& queue = queues_[path.link.is_paced() ? std::pair<TrafficClass, int>(link_class, path.id)
+                                              : std::pair(TrafficClass::kCommand, kUnpacedQueueId)];
   const double max_bytes = std::min<double>(kMaxQueueBytes, path.link.get_rate() * to_seconds(kMaxWait));
   if (static_cast<double>(queue.byte_count) > max_bytes) return state_.node.count_relay_drop(RelayDrop::kQueueFull);
   queue.byte_count += message.size();
   queue.entries.push_back(
       {std::move(message), path.id, urgency.traffic_class,
        std::min(urgency.deadline, now + (urgency.traffic_class == TrafficClass::kCommand ? kMaxCommandWait : kMaxWait)),
-       urgency.is_probe, now});
+       now});
 }
 
 PeerPath* HopSender::find_path(const Entry& entry) const {
@@ -96,7 +92,7 @@ void HopSender::send_entry(PeerPath& path, const Entry& entry) {
   const Duration wait = state_.get_now() - entry.offer_time;
   if (auto message =
           wait >= kMinExcess && !path.link.is_serial() ? decode_relay_message(entry.message) : std::nullopt) {
-    add_queue_delay(*message, wait);
+    add_wait(*message, wait);
     delayed_message = encode_relay_message(*message);
     if (delayed_message.size() > get_max_message_size(path)) return state_.node.count_relay_drop(RelayDrop::kNoPath);
   }
@@ -117,8 +113,7 @@ void HopSender::serve_queue(TrafficClass link_class, Queue& queue) {
   for (; !queue.entries.empty(); queue.entries.pop_front()) {
     const Entry& entry = queue.entries.front();
     if (PeerPath* path = entry.expiry_time >= state_.get_now() ? find_path(entry) : nullptr) {
-      if (const TimePoint hold_end = path->get_hold_end(state_.get_now());
-          !entry.is_probe && hold_end > state_.get_now()) {
+      if (const TimePoint hold_end = path->get_hold_end(state_.get_now()); hold_end > state_.get_now()) {
         return state_.schedule_wakeup(hold_end);
       }
       if (path->link.get_ready_time(link_class) > state_.get_now()) {

@@ -26,7 +26,6 @@ class HopSender {
     std::uint8_t path_id = 0;
     TrafficClass traffic_class{};
     TimePoint expiry_time;
-    bool is_probe = false;
     TimePoint offer_time;
   };
   struct Queue {
@@ -43,7 +42,7 @@ class HopSender {
   ConnectionState& state_;
   FrameWriter& writer_;
   // Keyed by the class in which the link serves the queue, and the path id. The records for all unpaced links share the
-  // same queue, which keeps their order. Delay probes pass it while it is held.
+  // same queue, which keeps their order.
   std::map<std::pair<TrafficClass, int>, Queue> queues_;
   DecayingSum radio_bytes_{1s};  // Relayed on serial paths, frame overhead included.
 };

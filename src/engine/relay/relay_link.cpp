@@ -58,7 +58,7 @@ std::size_t RelayLink::get_overhead(const Endpoint& /*endpoint*/) const {
 bool RelayLink::update_properties(const RouteProperties& properties) {
   if ((properties.serial_rate_kbit > 0) != is_serial()) return false;
   properties_ = properties;
-  const std::size_t header_size = get_relay_header_size(hops_.size() - 1) + kQueueDelaySize;
+  const std::size_t header_size = get_relay_header_size(hops_.size() - 1) + (is_serial() ? 0 : kMaxRouteDelaySize);
   max_frame_size_ = std::max(properties.max_message_size, header_size + kMinFrameSize) - header_size;
   if (is_serial()) max_frame_size_ = std::min(max_frame_size_, kMaxSerialFrameSize);
   refresh_settings();

@@ -13,7 +13,7 @@ enum Flag : std::uint8_t {
   kMetered = 0x04,
   kRenewsRoute = 0x08,
   kUrgent = 0x10,
-  kHasQueueDelay = 0x10,  // In a frame, which is never kUrgent.
+  kHasDelay = 0x10,  // In a frame, which is never kUrgent.
   kAllowsSerial = 0x20,
   kAllowsMetered = 0x40,
   kTrainPing = 0x80,
@@ -27,7 +27,8 @@ static_assert(kMaxRelayCount == (1 << kCountBits) - 1);
 constexpr std::size_t kMaxQuerySize = 1 + (1 + kMaxRelayCount) * sizeof(NodeTag) + NeighborFilter::kMaxNodeCount;
 constexpr double kRateUnitKbit = 2;
 constexpr Duration kRemainingTimeUnit = 8ms;
-constexpr Duration kQueueDelayUnit = 2ms;
+constexpr Duration kDelayUnit = 500us;
+constexpr std::int64_t kMaxDelayCode = (1 << 14) - 1;  // Two bytes of a varint.
 constexpr std::int64_t kNoDeadline = UINT8_MAX;
 
 void write_tag(ByteWriter& writer, NodeTag tag) {
@@ -59,6 +60,20 @@ void write_properties(ByteWriter& writer, const RouteProperties& properties) {
   writer.write_byte(properties.serial_rate_kbit > 0 ? static_cast<std::uint8_t>(rate_code) : 0);
 }
 
+// The lowest bit of the excess delay is its sign.
+void write_delay(ByteWriter& writer, const RouteDelay& delay) {
+  const auto count_units = [](Duration value) { return (value + kDelayUnit / 2) / kDelayUnit; };
+  const std::int64_t magnitude = std::min(count_units(abs(delay.excess_delay)), kMaxDelayCode / 2);
+  writer.write_varint(2 * magnitude + (delay.excess_delay < 0us ? 1 : 0));
+  writer.write_varint(std::min(count_units(delay.idle_delay), kMaxDelayCode));
+}
+
+RouteDelay read_delay(ByteReader& reader) {
+  const auto excess_code = static_cast<std::int64_t>(reader.read_varint(kMaxDelayCode));
+  return {.excess_delay = (excess_code % 2 == 0 ? 1 : -1) * (excess_code / 2) * kDelayUnit,
+          .idle_delay = static_cast<std::int64_t>(reader.read_varint(kMaxDelayCode)) * kDelayUnit};
+}
+
 void write_hops(ByteWriter& writer, const HopList& hops) {
   for (const Hop& hop : hops) {
     write_tag(writer, hop.node);
@@ -88,16 +103,15 @@ bool has_valid_route(const RelayMessage& message) {
 
 Bytes encode_relay_message(const RelayMessage& message) {
   Bytes bytes(get_relay_header_size(kMaxRelayCount) + message.extensions.get_sized_list_size() +
-              (message.kind == Kind::kFrame ? kQueueDelaySize : kMaxQuerySize) + message.frame.size());
+              (message.kind == Kind::kFrame ? kMaxRouteDelaySize : kMaxQuerySize) + message.frame.size());
   ByteWriter writer(bytes);
   const RouteProperties& properties = message.properties;
-  const std::int64_t queue_delay_code = (message.queue_delay + kQueueDelayUnit / 2) / kQueueDelayUnit;
   const bool is_frame = message.kind == Kind::kFrame;
+  const bool has_delay = is_frame && message.delay != RouteDelay{};
   writer.write_byte(static_cast<std::uint8_t>(message.kind) | (properties.is_metered ? kMetered : 0) |
                     (message.renews_route ? kRenewsRoute : 0) | (!is_frame && message.is_urgent ? kUrgent : 0) |
-                    (is_frame && queue_delay_code > 0 ? kHasQueueDelay : 0) |
-                    (message.allows_serial ? kAllowsSerial : 0) | (message.allows_metered ? kAllowsMetered : 0) |
-                    (message.is_train_ping ? kTrainPing : 0));
+                    (has_delay ? kHasDelay : 0) | (message.allows_serial ? kAllowsSerial : 0) |
+                    (message.allows_metered ? kAllowsMetered : 0) | (message.is_train_ping ? kTrainPing : 0));
   const std::size_t extensions_flag = message.extensions.is_empty() ? 0 : kHasExtensionsFlag;
   if (message.kind == Kind::kQuery) {
     writer.write_byte(extensions_flag | message.max_relay_count << kCountBits | message.return_hops.size());
@@ -115,7 +129,7 @@ Bytes encode_relay_message(const RelayMessage& message) {
       writer.write_byte(message.remaining_time
                             ? std::clamp<std::int64_t>(*message.remaining_time / kRemainingTimeUnit + 1, 0, kNoDeadline)
                             : kNoDeadline);
-      if (queue_delay_code > 0) writer.write_byte(std::min<std::int64_t>(queue_delay_code, UINT8_MAX));
+      if (has_delay) write_delay(writer, message.delay);
       writer.write_bytes(message.frame);
       break;
     case Kind::kQuery:
@@ -139,9 +153,9 @@ bool is_forwarded_query(ByteView message) {
          (message[1] & kMaxRelayCount) > 0;
 }
 
-void add_queue_delay(RelayMessage& message, Duration delay) {
-  message.queue_delay += delay;
-  if (message.remaining_time) *message.remaining_time -= delay;
+void add_wait(RelayMessage& message, Duration wait) {
+  message.delay.excess_delay += wait;
+  if (message.remaining_time) *message.remaining_time -= wait;
 }
 
 std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
@@ -172,7 +186,7 @@ std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
       if (const std::uint8_t code = reader.read_byte(); code != kNoDeadline) {
         message.remaining_time = code * kRemainingTimeUnit;
       }
-      if ((flags & kHasQueueDelay) != 0) message.queue_delay = reader.read_byte() * kQueueDelayUnit;
+      if ((flags & kHasDelay) != 0) message.delay = read_delay(reader);
       message.frame = reader.read_remaining_bytes();
       break;
     case Kind::kQuery:

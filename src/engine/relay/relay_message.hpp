@@ -9,6 +9,7 @@
 #include "base/bytes.hpp"
 #include "base/identifiers.hpp"
 #include "base/time.hpp"
+#include "deadline/route_delay.hpp"
 #include "engine/relay/neighbor_filter.hpp"
 #include "wire/extensions.hpp"
 
@@ -54,7 +55,7 @@ struct RelayMessage {
   bool renews_route = false;               // The origin has no adequate direct path.
   bool is_train_ping = false;              // It measures jitter, so it shares no hop's frame with the previous ping.
   std::optional<Duration> remaining_time;  // Until the frame's data is late.
-  Duration queue_delay{};                  // For how long it has waited on its hops so far.
+  RouteDelay delay;                        // Of its hops so far. Unused on a route with a serial hop.
   ByteView frame;
 
   // Queries only. A directed one has only `target` and the flags.
@@ -72,18 +73,18 @@ struct RelayMessage {
   ExtensionList extensions;  // A relay forwards those that it does not know.
 };
 
-// A kFrame message grows by this much once it has waited.
-inline constexpr std::size_t kQueueDelaySize = 1;
+// A kFrame message grows by at most this much on its way.
+inline constexpr std::size_t kMaxRouteDelaySize = 4;
 
-// Returns the size of a kFrame message without its frame, queue delay and extensions.
+// Returns the size of a kFrame message without its frame, delay and extensions.
 constexpr std::size_t get_relay_header_size(std::size_t relay_count) { return 5 + relay_count * (sizeof(NodeTag) + 1); }
 
 Bytes encode_relay_message(const RelayMessage& message);
 // `message` is encoded.
 bool is_train_ping(ByteView message);
 bool is_forwarded_query(ByteView message);
-// Adds `delay` to the queue delay of a kFrame message, and subtracts it from the remaining time.
-void add_queue_delay(RelayMessage& message, Duration delay);
+// Adds `wait` to the excess delay of a kFrame message, and subtracts it from the remaining time.
+void add_wait(RelayMessage& message, Duration wait);
 // Returns nothing if `bytes` is malformed, or its route has too many or too few relays.
 std::optional<RelayMessage> decode_relay_message(ByteView bytes);
 

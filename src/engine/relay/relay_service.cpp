@@ -1,6 +1,7 @@
 #include "engine/relay/relay_service.hpp"
 
 #include "crypto/keys.hpp"
+#include "engine/relay/hop_delay.hpp"
 
 namespace kestrel {
 namespace {
@@ -19,13 +20,13 @@ bool has_repeated_node(const RelayMessage& message) {
   return std::ranges::any_of(hops, [&](const Hop& hop) { return std::ranges::count(hops, hop.node, &Hop::node) > 1; });
 }
 
-// Returns by how much the frame that is being handled exceeded the verified delay of its hop.
-Duration get_queue_delay(const Peer& sender, std::uint8_t return_path_id) {
-  const ConnectionState& state = sender.get_connection()->get_state();
+// Returns the path of the frame that is being handled, or null if it is serial.
+InboundPath* find_inbound_path(const ConnectionState& state, std::uint8_t return_path_id) {
   const auto inbound = std::ranges::find_if(state.inbound_paths, [&](const auto& path) {
-    return path && path->reverse == state.find_path(return_path_id) && path->receive_time == state.get_now();
+    return path && !path->is_serial && path->reverse == state.find_path(return_path_id) &&
+           path->receive_time == state.get_now();
   });
-  return inbound != state.inbound_paths.end() ? (*inbound)->queue.delay : 0us;
+  return inbound != state.inbound_paths.end() ? inbound->get() : nullptr;
 }
 
 // A queue fails routes, and searches would lengthen it. So a congested link forwards only the queries of commands that
@@ -80,11 +81,13 @@ void RelayService::queue_record(const Peer& sender, std::uint8_t return_path_id,
                                 TimePoint receive_time) {
   const NodeTag tag = make_node_tag(sender.get_settings().public_key);
   if (neighbors_.find_peer(tag) != &sender) return;
-  pending_records_.push_back({{tag, return_path_id},
-                              record.traffic_class,
-                              {record.bytes.begin(), record.bytes.end()},
-                              receive_time,
-                              get_queue_delay(sender, return_path_id)});
+  PendingRecord& pending = pending_records_.emplace_back(
+      PendingRecord{{tag, return_path_id}, record.traffic_class, copy_bytes(record.bytes), receive_time});
+  const ConnectionState& state = sender.get_connection()->get_state();
+  if (InboundPath* inbound = find_inbound_path(state, return_path_id)) {
+    pending.queue_delay = inbound->queue.delay;
+    pending.hop_delay = measure_hop_delay(state, *inbound, receive_time, record.traffic_class);
+  }
 }
 
 void RelayService::process_records() {
@@ -99,9 +102,9 @@ void RelayService::process_record(const PendingRecord& record) {
   if (return_path == nullptr) return;
   neighbors_.add_properties(record.return_hop, message->properties);
   if (message->kind == Kind::kOffer) message->cost += get_hop_cost(*return_path);
-  if (message->kind == Kind::kFrame) add_queue_delay(*message, record.queue_delay);
+  message->delay += record.hop_delay;
   if (message->remaining_time) {
-    *message->remaining_time -= return_path->model.delay.get_min_round_trip().value_or(0us) / 2;
+    *message->remaining_time -= record.queue_delay + return_path->model.delay.get_min_round_trip().value_or(0us) / 2;
   }
 
   if (message->kind == Kind::kDirectedQuery && message->onward_hops.empty()) {
@@ -115,6 +118,7 @@ void RelayService::process_record(const PendingRecord& record) {
   } else if (node_.settings.relays_traffic && message->kind == Kind::kQuery) {
     admit_query(std::move(*message), record.traffic_class);
   } else if (node_.settings.relays_traffic) {
+    add_wait(*message, node_.now - record.receive_time);
     forward_message(std::move(*message), record.traffic_class);
   }
 }
@@ -243,7 +247,9 @@ void RelayService::forward_message(RelayMessage message, TrafficClass traffic_cl
   message.onward_hops.erase(message.onward_hops.begin());
   // A frame that is already late may still hold reports, so it leaves unless it has to wait.
   const TimePoint deadline = message.remaining_time ? node_.now + std::max(*message.remaining_time, 1000us) : kNever;
-  if (neighbors_.find_link(hop) == nullptr) return node_.count_relay_drop(RelayDrop::kNoPath);
+  const Link* link = neighbors_.find_link(hop);
+  if (link == nullptr) return node_.count_relay_drop(RelayDrop::kNoPath);
+  if (link->is_serial() || message.properties.serial_rate_kbit > 0) message.delay = {};
   neighbors_.send_message(hop, message, {traffic_class, deadline});
 }
 
@@ -263,7 +269,7 @@ void RelayService::deliver_message(const RelayMessage& message, TrafficClass tra
   RouteSet& routes = states_[to_index(*origin)]->routes;
   if (message.kind == Kind::kOffer) return routes.handle_offer(message.return_hops, message);
   if (RelayLink* link = routes.handle_frame(message.return_hops, message)) {
-    handle_frame_({*link, {}, message.frame, receive_time, false, message.queue_delay}, *origin);
+    handle_frame_({*link, {}, message.frame, receive_time, false, message.delay}, *origin);
   }
 }
 

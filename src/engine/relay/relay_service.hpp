@@ -36,7 +36,8 @@ class RelayService {
     TrafficClass traffic_class{};
     Bytes bytes;
     TimePoint receive_time;
-    Duration queue_delay{};
+    Duration queue_delay{};  // On the hop that it has just taken.
+    RouteDelay hop_delay;
   };
   struct PeerState {
     PeerState(NodeContext& node, const NeighborTable& neighbors, QueryBudget& query_budget,

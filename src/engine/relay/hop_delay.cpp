@@ -1,0 +1,45 @@
+#include "engine/relay/hop_delay.hpp"
+
+namespace kestrel {
+namespace {
+
+// Short queues look like jitter, and those of several hops add up to a deadline. Where many nodes share a medium they
+// can last, so only as much counts as the calmest path on the link has shown.
+Duration get_idle_raw_delay(const InboundPath& inbound, TimePoint now) {
+  const ReferenceDelay& reference = inbound.reference;
+  Duration jitter = reference.get_lasting_jitter();
+  if (const PeerPath* path = inbound.reverse;
+      path != nullptr && path->is_on_link() && path->get_budget().get_load().has_many_nodes()) {
+    jitter = std::min(jitter, path->link.idle_jitter.get_minimum());
+  }
+  return inbound.verified.get_value(reference, now) - std::max(0us, reference.get_verified_jitter() - jitter);
+}
+
+}  // namespace
+
+RouteDelay measure_hop_delay(const ConnectionState& state, InboundPath& inbound, TimePoint receive_time,
+                             TrafficClass traffic_class) {
+  const TimePoint now = state.get_now();
+  const Duration raw_delay = inbound.reference.get_value(now) + inbound.excess_delay;
+  const Duration own_delay = get_idle_raw_delay(inbound, now);
+  const std::optional<OffsetBounds> bounds = state.clock.get_inbound_bounds(now);
+  if (!bounds) return {.excess_delay = raw_delay - own_delay};
+  const DeadlinePolicy policy = state.make_policy(TrafficClass::kCommand, *bounds);
+  Duration idle_delay = own_delay;
+  for (const PathDelay& path : state.list_inbound_delays(policy, receive_time - raw_delay, now)) {
+    const InboundPath& other = *state.inbound_paths[path.path_id];
+    if (other.is_serial || other.route_delay) continue;
+    idle_delay = std::min({idle_delay, path.reference, get_idle_raw_delay(other, now)});
+  }
+  if (is_real_time(traffic_class) &&
+      raw_delay - own_delay > state.make_policy(traffic_class, *bounds).get_repair_window()) {
+    inbound.late_relay_start = std::min(inbound.late_relay_start, now);
+    inbound.late_relay_time = now;
+  } else if (raw_delay - own_delay <= policy.get_repair_window()) {
+    inbound.late_relay_start = kNever;
+  }
+  return {.excess_delay = raw_delay - idle_delay,
+          .idle_delay = std::max(0us, idle_delay - bounds->delay + bounds->get_round_trip() / 2)};
+}
+
+}  // namespace kestrel
