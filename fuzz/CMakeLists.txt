@@ -23,6 +23,7 @@ target_link_libraries(bulk_channel_fuzzer PRIVATE kestrel_storage)
 target_link_libraries(bulk_store_fuzzer PRIVATE kestrel_storage)
 target_compile_definitions(bulk_store_fuzzer PRIVATE KESTREL_BULK_TEST_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/bulk")
 target_include_directories(link_trace_fuzzer PRIVATE ${PROJECT_BINARY_DIR}/layers/lab)
+target_link_libraries(node_summary_fuzzer PRIVATE kestrel_fleet)
 target_link_libraries(host_packet_fuzzer PRIVATE kestrel_platform)
 
 if(KESTREL_FUZZ)

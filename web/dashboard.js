@@ -13,6 +13,7 @@ import {
   createStreamPanel,
 } from "./panels.js";
 import { createPlots } from "./plots.js";
+import { createReportedStreamPanel } from "./summaries.js";
 import { createTimeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -49,6 +50,7 @@ function renderStatus() {
       nameFilter: getElement("name-filter").value,
       showsProblemsOnly: getElement("problems-only").checked,
     }),
+    "fleet-video": createReportedStreamPanel(selectedPeers),
     plots: createPlots(history, Object.keys(status.classes), peer?.name ?? null),
     events: eventLog ? createTimeline(eventLog, status, peer?.name ?? null) : [],
     streams: [createStreamPanel(selectedPeers), createIncomingVideoPanel(selectedPeers)],

@@ -90,6 +90,9 @@ export function createSubjects({ peers, links }) {
 
 export const createNote = (...children) => createElement("p", { class: "note" }, children);
 
+export const createRemainderNote = (items, maxCount) =>
+  items.length > maxCount && createNote(`and ${items.length - maxCount} more`);
+
 export function createLabel(state, text) {
   return createElement("span", { class: `label ${state}` }, text);
 }

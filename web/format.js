@@ -1,4 +1,6 @@
-// Numbers as text.
+// Numbers as text, and the order of names.
+
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 function formatScaled(value, units) {
   let index = 0;

@@ -1,7 +1,8 @@
 // The health of each peer on each link.
 
 import { createElement, createNote, createPeerLink } from "./dom.js";
-import { formatMilliseconds } from "./format.js";
+import { compareNames, formatMilliseconds } from "./format.js";
+import { listCommandLinks } from "./summaries.js";
 
 const LOSSY_RATIO = 0.1;
 const MAX_CURRENT_AGE_MS = 5000; // An older measurement is marked.
@@ -12,7 +13,6 @@ const TABLE_GAP_PX = 12;
 const CELL_WIDTH_PX = 52;
 const STATE_ORDER = ["alive", "suspect", "dead"];
 const SEVERITY_ORDER = ["failing", "warning", "holding"];
-const collator = new Intl.Collator("en", { numeric: true });
 
 // `alert` is the most severe one that names the peer, if any does.
 export function getPeerState(peer, alert) {
@@ -27,7 +27,7 @@ export function getPeerState(peer, alert) {
   if (peer.incoming_video === "stopped") return ["warning", "video stopped"];
   if (peer.incoming_video === "degraded") return ["warning", "video freezes"];
   if (peer.streams.some((stream) => stream.shed_reason)) return ["warning", "shedding video"];
-  return alert ? [alert.severity, alert.topic === "link" ? "dead path" : "alert"] : ["holding", "ok"];
+  return alert ? [alert.severity, alert.topic === "link" ? "link problem" : "alert"] : ["holding", "ok"];
 }
 
 function createCell(paths) {
@@ -59,6 +59,8 @@ export function createGrid(status, { width, nameFilter, showsProblemsOnly }) {
   const columnsByLink = new Map(status.links.map((link) => [link.name, link.type === "udp" ? link.name : link.type]));
   const getColumn = (path) => columnsByLink.get(path.link) ?? "relay";
   const columns = [...new Set(status.peers.flatMap((peer) => peer.paths.map(getColumn)))];
+  const showsCommands = status.peers.some((peer) => listCommandLinks(peer).length > 0);
+  const titles = showsCommands ? [...columns, "cmds"] : columns;
 
   const alertsByPeer = new Map(status.alerts.flatMap((alert) => alert.peers.map((name) => [name, alert])).reverse());
   const getState = (peer) => getPeerState(peer, alertsByPeer.get(peer.name));
@@ -66,25 +68,27 @@ export function createGrid(status, { width, nameFilter, showsProblemsOnly }) {
   const peers = status.peers
     .filter((peer) => peer.name.toLowerCase().includes(nameFilter.trim().toLowerCase()))
     .filter((peer) => !showsProblemsOnly || getState(peer)[0] !== "holding")
-    .sort((left, right) => getRank(left) - getRank(right) || collator.compare(left.name, right.name));
+    .sort((left, right) => getRank(left) - getRank(right) || compareNames(left.name, right.name));
   if (peers.length === 0) return createNote("No peer to show.");
 
   const createRow = (peer) => {
     const [state, description] = getState(peer);
+    const commandLinks = listCommandLinks(peer).join(", ");
     return createElement(
       "tr",
       { class: state },
       createElement("th", { scope: "row", title: description }, createPeerLink(peer.name)),
       columns.map((column) => createCell(peer.paths.filter((path) => getColumn(path) === column))),
+      showsCommands && createElement("td", { class: "command-link", title: commandLinks }, commandLinks),
     );
   };
   const createHeading = () =>
     createElement(
       "tr",
       {},
-      ["", ...columns].map((column) => createElement("th", { title: column }, column)),
+      ["", ...titles].map((column) => createElement("th", { title: column }, column)),
     );
-  const tableWidth = getNameWidth(status.peers, width) + TABLE_GAP_PX + CELL_WIDTH_PX * columns.length;
+  const tableWidth = getNameWidth(status.peers, width) + TABLE_GAP_PX + CELL_WIDTH_PX * titles.length;
   const tableCount = Math.max(1, Math.floor(width / tableWidth));
   const rowCount = Math.ceil(peers.length / tableCount);
   return Array.from({ length: Math.ceil(peers.length / rowCount) }, (_, index) =>

@@ -1,8 +1,17 @@
 // The panels that show one status document as it is.
 
-import { createElement, createLabel, createNote, createPeerLink, createSubjects, createTable } from "./dom.js";
+import {
+  createElement,
+  createLabel,
+  createNote,
+  createPeerLink,
+  createRemainderNote,
+  createSubjects,
+  createTable,
+} from "./dom.js";
 import { formatBytes, formatCount, formatMilliseconds, formatPercent, formatRate, formatTime } from "./format.js";
 import { getPeerState } from "./grid.js";
+import { createSummaryPanel } from "./summaries.js";
 
 const MAX_LISTED_ALERTS = 8;
 const MAX_LISTED_ROWS = 12;
@@ -21,9 +30,6 @@ const PATH_TITLES = [
 ];
 const PATH_LABELS = { alive: "holding", suspect: "warning", dead: "failing" };
 const PROTECTION_LABELS = { parity: "holding", failover: "enforced", none: "warning" };
-
-const createRemainderNote = (items, maxCount) =>
-  items.length > maxCount && createNote(`and ${items.length - maxCount} more`);
 
 export function createPromises(promises) {
   return promises.map((promise) =>
@@ -115,6 +121,7 @@ export function createPeerPanel(peer, status) {
       PATH_TITLES,
       peer.paths.map(createRow),
     ),
+    createSummaryPanel(peer),
   ];
 }
 

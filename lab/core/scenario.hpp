@@ -255,6 +255,7 @@ struct Scenario {
   Duration warmup = 2s;
   bool controls_congestion = true;
   bool uses_certificates = false;  // The nodes have no configured peer.
+  bool sends_summaries = false;    // In the simulator too. The [[peer]] tables then name the posts.
   std::optional<Duration> clock_error;
   bool excuses_long_round_trips = false;
   std::array<ClassSettings, kClassCount> classes = EngineSettings().classes;

@@ -566,6 +566,7 @@ Scenario read_scenario(TableReader root, const std::string& file_name) {
   scenario.warmup = read_seconds(root, "warmup_s", scenario.warmup);
   scenario.controls_congestion = root.read_flag("congestion_control", true);
   scenario.uses_certificates = root.read_flag("certificates");
+  scenario.sends_summaries = root.read_flag("summaries");
   if (const Duration error = read_seconds(root, "clock_error_s", 0s); error > 0s) scenario.clock_error = error;
   scenario.excuses_long_round_trips = root.read_flag("excuse_long_round_trips");
   read_classes(root.read_table("class"), scenario);

@@ -247,6 +247,8 @@ Topology build_topology(Scenario scenario) {
   Topology topology{std::move(scenario)};
   for (NodeIndex node = 0; node < topology.scenario.nodes.size(); ++node) {
     topology.nodes.push_back(plan_node(topology.scenario, node));
+    topology.nodes.back().is_post =
+        topology.scenario.sends_summaries && topology.scenario.nodes[node].role == Role::kPost;
   }
   for (std::size_t index = 0; index < topology.scenario.flows.size(); ++index) add_streams(topology, index);
   assign_peers(topology);

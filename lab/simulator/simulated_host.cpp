@@ -49,7 +49,9 @@ void SimulatedHost::start_daemon(bool wipes_state) {
     saved_policies_.clear();
     policy_standing_ = PolicyStanding::kUnknown;
   }
-  backlog_report_time_ = read_clock();
+  backlog_report_time_ = sample_time_ = read_clock();
+  fleet_monitor_ = {};
+  summary_builder_ = {};
   start_bulk_core();
   engine_ = std::make_unique<Engine>(make_settings(), static_cast<EngineOutput&>(*this),
                                      &bulk_core_->get_channel_handler(), random_, read_clock());
@@ -215,6 +217,15 @@ void SimulatedHost::keep_bulk_connections(TimePoint now) {
   }
 }
 
+void SimulatedHost::publish_summaries(TimePoint now) {
+  FleetSample sample{.engine = engine_->get_node_status(), .time = now};
+  for (const PeerId peer : engine_->list_peers()) sample.engine.peers.push_back(*engine_->get_peer_status(peer, now));
+  sample_time_ = now + get_sample_interval(sample);
+  for (SummaryUpdate& update : summary_builder_.add_sample(sample.engine, fleet_monitor_.add_sample(sample), now)) {
+    engine_->publish_summary(*engine_->find_peer(update.peer), std::move(update.summary), update.change, now);
+  }
+}
+
 void SimulatedHost::process_timeouts() {
   if (!is_running()) return;
   const TimePoint now = read_clock();
@@ -228,6 +239,7 @@ void SimulatedHost::process_timeouts() {
   for (const PeerId peer : readable_channels_) engine_->notify_channel_readable(peer, now);
   readable_channels_.clear();
   if (now >= backlog_report_time_) keep_bulk_connections(now);
+  if (topology_.scenario.sends_summaries && now >= sample_time_) publish_summaries(now);
   engine_->process_timeouts(now);
   if (now >= endpoint_save_time_) {
     endpoint_save_time_ = now + kEndpointSaveInterval;

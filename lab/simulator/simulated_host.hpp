@@ -5,6 +5,8 @@
 
 #include "bulk/core.hpp"
 #include "engine/engine.hpp"
+#include "fleet/fleet_monitor.hpp"
+#include "fleet/summary_builder.hpp"
 #include "lab/ipv4.hpp"
 #include "lab/random.hpp"
 #include "lab/topology.hpp"
@@ -87,6 +89,7 @@ class SimulatedHost final : private EngineOutput {
 
   void start_bulk_core();
   void keep_bulk_connections(TimePoint now);
+  void publish_summaries(TimePoint now);
   [[nodiscard]] EngineSettings make_settings() const;
   void publish_peers();
   void reload_settings();
@@ -121,6 +124,9 @@ class SimulatedHost final : private EngineOutput {
   PolicyStanding policy_standing_ = PolicyStanding::kUnknown;
   std::vector<RegistryChange> registry_changes_;
   TimePoint endpoint_save_time_;
+  FleetMonitor fleet_monitor_;
+  SummaryBuilder summary_builder_;
+  TimePoint sample_time_;
   std::unique_ptr<BulkCore> bulk_core_;
   std::unique_ptr<Engine> engine_;
 };

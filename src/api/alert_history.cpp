@@ -60,6 +60,17 @@ std::vector<Event> AlertHistory::add_sample(const std::vector<Problem>& problems
   return events;
 }
 
+std::vector<Event> AlertHistory::describe_past_problems(const std::vector<PastProblem>& problems) const {
+  EventBatch batch;
+  for (const PastProblem& past : problems) {
+    const EventTime end_time = wall_time_ - std::chrono::round<EventTime::duration>(past.end_age);
+    batch.add_event(EventKind::kRaised, past.problem, end_time - std::chrono::round<EventTime::duration>(past.duration),
+                    {});
+    batch.add_event(EventKind::kCleared, past.problem, end_time, past.duration);
+  }
+  return batch.take_events();
+}
+
 std::vector<Event> AlertHistory::collect_events(Duration end_delay) {
   const auto to_wall_time = [&](TimePoint time) {
     return wall_time_ - std::chrono::round<EventTime::duration>(now_ - time);

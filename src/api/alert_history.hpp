@@ -17,6 +17,9 @@ class AlertHistory {
   // Returns the new events. Equal problems of several peers that start or end together are one.
   std::vector<Event> add_sample(const std::vector<Problem>& problems, TimePoint now, EventTime wall_time);
 
+  // Returns the start and the end of each. Call it after add_sample, whose time their ages count from.
+  [[nodiscard]] std::vector<Event> describe_past_problems(const std::vector<PastProblem>& problems) const;
+
   // Returns the ends that are still within kEndDelay. Call it after the last sample.
   std::vector<Event> flush_events() { return collect_events(0us); }
 

@@ -216,6 +216,54 @@ void write_streams(MetricWriter& writer, const std::vector<PeerStatus>& peers) {
              select_max(&StreamStatus::shed_ratio));
 }
 
+// Applications choose the streams, so a peer's are aggregated.
+void write_summaries(MetricWriter& writer, const std::vector<NodeView>& nodes) {
+  writer.add_family("reported_age_seconds", "Age of the peer's last summary.", "peer", nodes,
+                    [](const NodeView& node) { return node.summary ? std::optional(node.summary_age) : std::nullopt; });
+  const auto add_family = [&](std::string_view name, std::string_view help, auto add_samples) {
+    writer.start_family(name, help);
+    for (const NodeView& node : nodes) {
+      if (node.is_summary_current) add_samples(node.name, *node.summary);
+    }
+  };
+  add_family("reported_link_state", "Of the peer's own link: 0 alive, 1 unused, 2 silent, 3 down.",
+             [&](const std::string& name, const NodeSummary& summary) {
+               for (const ReportedLink& link : summary.links) {
+                 writer.add_sample({{"peer", name}, {"link", link.name}}, to_index(link.state));
+               }
+             });
+  add_family("reported_command_sources", "Nodes whose commands reach the peer mostly on this link of the peer.",
+             [&](const std::string& name, const NodeSummary& summary) {
+               std::map<std::string_view, std::size_t> counts;
+               for (const ReportedCommands& commands : summary.commands) {
+                 if (!commands.link.empty()) ++counts[commands.link];
+               }
+               for (const auto& [link, count] : counts) writer.add_sample({{"peer", name}, {"link", link}}, count);
+             });
+  add_family("reported_failing_command_peers", "Nodes for which the peer's commands miss their deadline.",
+             [&](const std::string& name, const NodeSummary& summary) {
+               writer.add_sample({{"peer", name}},
+                                 std::ranges::count_if(summary.commands, &ReportedCommands::is_failing));
+             });
+  add_family("reported_streams", "Streams that the peer sends, by state and by the cause of shedding.",
+             [&](const std::string& name, const NodeSummary& summary) {
+               std::map<std::pair<std::string_view, std::string_view>, std::size_t> counts;
+               for (const ReportedStream& stream : summary.streams) {
+                 ++counts[{kVideoStateNames[to_index(stream.state)], kStreamCauseNames[to_index(stream.cause)]}];
+               }
+               for (const auto& [key, count] : counts) {
+                 writer.add_sample({{"peer", name}, {"state", key.first}, {"cause", key.second}}, count);
+               }
+             });
+  add_family("reported_incoming_video_state", "Of the worst stream to the peer: 0 flowing, 1 degraded, 2 stopped.",
+             [&](const std::string& name, const NodeSummary& summary) {
+               if (summary.incoming_streams.empty()) return;
+               const auto worst =
+                   std::ranges::max_element(summary.incoming_streams, {}, &ReportedIncomingStream::state);
+               writer.add_sample({{"peer", name}}, to_index(worst->state));
+             });
+}
+
 void write_host_drops(MetricWriter& writer, const FleetStatus& fleet) {
   writer.start_family("host_dropped_packets_total", "Packets that were lost between the engine and the host.");
   for (std::size_t reason = 0; reason < kHostDropNames.size(); ++reason) {
@@ -278,6 +326,7 @@ std::string format_metrics(const Snapshot& snapshot) {
   write_host_drops(writer, *snapshot.fleet);
   write_paths(writer, snapshot.engine.peers);
   write_streams(writer, snapshot.engine.peers);
+  write_summaries(writer, snapshot.fleet->nodes);
   write_bulk(writer, snapshot.bulk);
   return writer.take_text();
 }

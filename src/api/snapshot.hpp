@@ -58,6 +58,8 @@ class Snapshot {
 // docs/api.md describes the fields.
 std::string format_status_json(const Snapshot& snapshot);
 Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer);
+// Null for a peer that has sent none.
+Json encode_peer_summary(const Snapshot& snapshot, const PeerStatus& peer);
 Json encode_bulk_usage(const BulkUsage& usage);
 // Null on a node without a certificate.
 Json encode_membership(const EngineStatus& engine);
@@ -69,7 +71,7 @@ std::vector<Problem> list_problems(const Snapshot& snapshot);
 // The same, most severe first. Equal problems of several nodes are one entry.
 Json encode_alerts(const Snapshot& snapshot);
 
-// The Prometheus text format. Every label value is a configured name or an enumerator.
+// The Prometheus text format. Every label value is an enumerator, or the name of a node or of a node's link.
 std::string format_metrics(const Snapshot& snapshot);
 
 }  // namespace kestrel

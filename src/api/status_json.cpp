@@ -1,5 +1,4 @@
 #include <cmath>
-#include <set>
 
 #include "api/event.hpp"
 #include "api/snapshot.hpp"
@@ -116,16 +115,9 @@ Json encode_list(const std::vector<Item>& items, Encoder encode_item) {
 }
 
 Json encode_links(const EngineStatus& engine) {
-  std::set<std::string_view> live_links;
-  std::set<std::string_view> measured_links;
-  for (const PeerStatus& peer : engine.peers) {
-    for (const PathStatus& path : peer.paths) {
-      if (path.state != PathState::kDead) live_links.insert(path.link_name);
-      if (path.answer_age) measured_links.insert(path.link_name);
-    }
-  }
+  const std::vector<LinkHealth> states = list_link_healths(engine);
   return encode_list(engine.links, [&](const LinkStatus& link) {
-    return encode_link(link, link.is_up && measured_links.contains(link.name) && !live_links.contains(link.name));
+    return encode_link(link, states[&link - engine.links.data()] == LinkHealth::kSilent);
   });
 }
 
@@ -200,6 +192,8 @@ Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer) {
   result["incoming_streams"] = encode_list(peer.incoming_streams, encode_incoming_stream);
   const std::optional<VideoState> video_state = judge_incoming_video(peer);
   result["incoming_video"] = video_state ? Json(kVideoStateNames[to_index(*video_state)]) : Json();
+  result["command_link"] = encode_optional_text(peer.command_link);
+  result["summary"] = encode_peer_summary(snapshot, peer);
   return result;
 }
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/text.hpp"
+#include "cli/summary_view.hpp"
 
 namespace kestrel {
 namespace {
@@ -61,8 +61,9 @@ Cell get_peer_state(const Json& peer) {
   const auto has_failed = [&](const Json& path) {
     return path.at("state") == "dead" && !path.at("answer_age_ms").is_null() && !path.at("relayed");
   };
-  return std::ranges::any_of(peer.at("paths"), has_failed) ? Cell("dead path", Style::kWarning)
-                                                           : Cell("ok", Style::kGood);
+  if (std::ranges::any_of(peer.at("paths"), has_failed)) return {"dead path", Style::kWarning};
+  const std::string_view problem = find_reported_problem(peer);
+  return problem.empty() ? Cell("ok", Style::kGood) : Cell(problem, Style::kWarning);
 }
 
 Cell get_path_state(const Json& path) {
@@ -156,12 +157,16 @@ Cell make_grid_cell(const Json& peer, const LinkColumns& columns, const std::str
 
 Rows list_peers(const Json& peers, const LinkColumns* columns) {
   Names titles = {"PEER", "STATE", "DEADLINE", "COMMAND MISS", "USABLE VIDEO"};
+  const bool shows_command_links =
+      columns && std::ranges::any_of(peers, [](const Json& peer) { return format_command_links(peer) != "-"; });
+  if (shows_command_links) titles.emplace_back("GETS COMMANDS ON");
   const Names column_names = columns ? columns->list_names() : Names();
   titles.insert(titles.end(), column_names.begin(), column_names.end());
   std::multimap<Style, Row, std::greater<>> rows_by_severity;
   for (const Json& peer : peers) {
     Row& row = rows_by_severity.emplace(get_peer_state(peer).style, make_peer_row(peer))->second;
     if (!columns) continue;
+    if (shows_command_links) row.emplace_back(format_command_links(peer));
     for (const std::string& column : column_names) row.push_back(make_grid_cell(peer, *columns, column));
   }
   Rows rows;
@@ -236,7 +241,7 @@ Rows list_incoming_streams(const Json& peers) {
   }
   // A node that only sends video needs no such hint.
   if (rows.empty() && list_streams(peers).empty()) {
-    return {{"No video has arrived. If a peer is sending some, run `kestrel status` there."}};
+    return {{"No video has arrived. A stream that no table lists is not in the video class on its sender."}};
   }
   return add_heading({"VIDEO FROM", "TO", "STATE", "RECEIVED", "COMPLETE FRAMES", "LAST FRAME"}, std::move(rows));
 }
@@ -384,12 +389,14 @@ std::string format_node_status(const Json& status, const StatusViewOptions& opti
   const Json& peers = status.at("peers");
   const LinkColumns columns(status);
   const bool shows_paths = options.shows_paths || peers.size() <= kMaxDetailedPeerCount;
-  return join_tables({list_summary(status), list_alerts(status.at("alerts")), list_membership(status),
-                      list_peers(peers, shows_paths ? nullptr : &columns),
-                      shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_streams(peers),
-                      list_incoming_streams(peers), list_classes(status.at("classes"), Json()),
-                      list_links(status.at("links"), columns), list_store(status)},
-                     options.uses_color);
+  return join_tables(
+      {list_summary(status), list_alerts(status.at("alerts")), list_membership(status),
+       list_peers(peers, shows_paths ? nullptr : &columns),
+       shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_streams(peers),
+       list_incoming_streams(peers), list_reported_streams(peers), list_reported_incoming_streams(peers),
+       list_reported_commands(peers, shows_paths), list_reported_links(peers, shows_paths),
+       list_classes(status.at("classes"), Json()), list_links(status.at("links"), columns), list_store(status)},
+      options.uses_color);
 }
 
 std::string format_peer_status(const Json& peer, bool uses_color) {
@@ -400,12 +407,20 @@ std::string format_peer_status(const Json& peer, bool uses_color) {
     notes.push_back({Cell("clock_error_ms is ignored: the two wall clocks differ by more. Check their time sources.",
                           Style::kWarning)});
   }
+  if (!peer.at("command_link").is_null()) {
+    notes.push_back({"Its commands arrive on " + get_text(peer, "command_link") + "."});
+  }
+  if (const Json& summary = peer.at("summary"); !summary.is_null() && summary.at("omitted_count") > 0) {
+    notes.push_back({format_count(summary.at("omitted_count"), "item") + " did not fit its summary."});
+  }
   if (!peer.at("command_warning").is_null()) {
     notes.push_back({Cell("P1 cannot hold: " + get_text(peer, "command_warning"), Style::kFailing)});
   }
-  return join_tables({list_peers(peers, nullptr), notes, list_paths(peers), list_streams(peers),
-                      list_incoming_streams(peers), list_classes(peer.at("classes"), peer)},
-                     uses_color);
+  return join_tables(
+      {list_peers(peers, nullptr), notes, list_paths(peers), list_streams(peers), list_incoming_streams(peers),
+       list_reported_streams(peers), list_reported_incoming_streams(peers), list_reported_commands(peers, true),
+       list_reported_links(peers, true), list_classes(peer.at("classes"), peer)},
+      uses_color);
 }
 
 }  // namespace kestrel

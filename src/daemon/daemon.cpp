@@ -89,7 +89,8 @@ class Daemon {
   DataPlane data_plane_;
   LinkManager link_manager_;
   LanManager lan_manager_{loop_, std::bind_front(&DataPlane::set_lan_device, &data_plane_)};
-  FleetService fleet_{std::bind_front(&DataPlane::request_fleet_sample, &data_plane_), config_.node.state_directory};
+  FleetService fleet_{std::bind_front(&DataPlane::request_fleet_sample, &data_plane_),
+                      std::bind_front(&DataPlane::publish_summary, &data_plane_), config_.node.state_directory};
   DnsResolver dns_resolver_;
   DnsAddresses dns_addresses_;
   std::shared_ptr<const Config> published_config_;

@@ -113,6 +113,12 @@ void DataPlane::request_fleet_sample(std::function<void(FleetSample)> callback) 
   collect_status(0, std::make_shared<StatusRequest>(std::move(callback)));
 }
 
+void DataPlane::publish_summary(const SummaryUpdate& update) {
+  post_to_peer(update.peer, [update](Engine& engine, std::optional<PeerId> peer) {
+    if (peer) engine.publish_summary(*peer, update.summary, update.change, read_clock());
+  });
+}
+
 void DataPlane::request_status(std::function<void(EngineStatus)> callback) {
   request_fleet_sample([callback = std::move(callback)](FleetSample sample) { callback(std::move(sample.engine)); });
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/shard.hpp"
+#include "fleet/summary_builder.hpp"
 
 namespace kestrel {
 
@@ -34,6 +35,7 @@ class DataPlane final : public NodeBackend {
   void look_up_peer(const std::string& name, std::function<void()> handle_end);
   void keep_connections(const std::set<std::string>& peer_names);
   void request_fleet_sample(std::function<void(FleetSample)> callback);
+  void publish_summary(const SummaryUpdate& update);
   // Calls `callback` once every shard from `first_shard` on has run a task.
   void check_progress(const EventLoop::Callback& callback, std::size_t first_shard = 0);
 

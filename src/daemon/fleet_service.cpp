@@ -7,13 +7,6 @@
 #include "platform/clock.hpp"
 
 namespace kestrel {
-namespace {
-
-// A sample costs the data plane a few microseconds for each peer, so a gateway takes them less often.
-constexpr Duration kMinSampleInterval = 500ms;
-constexpr Duration kSampleIntervalPerPeer = 1ms;
-
-}  // namespace
 
 void FleetService::start(BulkService& bulk, ProblemSource list_other_problems) {
   bulk_ = &bulk;
@@ -48,9 +41,11 @@ void FleetService::request_sample() {
 }
 
 void FleetService::handle_sample(FleetSample sample) {
-  const auto peer_count = static_cast<Duration::rep>(sample.engine.peers.size());
-  sample_time_ = sample.time + std::max(kMinSampleInterval, peer_count * kSampleIntervalPerPeer);
+  sample_time_ = sample.time + get_sample_interval(sample);
   const auto new_status = std::make_shared<FleetStatus>(monitor_.add_sample(sample));
+  for (const SummaryUpdate& update : summaries_.add_sample(sample.engine, *new_status, sample.time)) {
+    publish_summary_(update);
+  }
 
   Snapshot snapshot(std::move(sample.engine), new_status);
   snapshot.bulk = bulk_->get_status();
@@ -59,6 +54,7 @@ void FleetService::handle_sample(FleetSample sample) {
   for (const Event& event : history_.add_sample(list_problems(snapshot), read_clock(), read_event_time())) {
     events_->add_event(event);
   }
+  for (const Event& event : history_.describe_past_problems(new_status->past_problems)) events_->add_event(event);
   const auto now = std::chrono::steady_clock::now();
   for (const auto& [key, duration] : history_.list_durations()) new_status->problem_start_times[key] = now - duration;
 

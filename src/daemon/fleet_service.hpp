@@ -1,4 +1,5 @@
-// Runs the FleetMonitor and logs the changes of the alerts, on a thread of its own so that the samples delay no packet.
+// Runs the FleetMonitor, publishes the summaries and logs the changes of the alerts, on a thread of its own so that the
+// samples delay no packet.
 #pragma once
 
 #include <mutex>
@@ -9,6 +10,7 @@
 #include "api/event_log.hpp"
 #include "api/server.hpp"
 #include "fleet/fleet_monitor.hpp"
+#include "fleet/summary_builder.hpp"
 #include "platform/event_loop.hpp"
 
 namespace kestrel {
@@ -17,11 +19,15 @@ class FleetService final : public FleetBackend {
  public:
   // It must not block. Its callback may run on any thread, and sets the sample's time.
   using SampleRequester = std::function<void(std::function<void(FleetSample)>)>;
-
+  // It must not block.
+  using SummaryPublisher = std::function<void(const SummaryUpdate&)>;
   using ProblemSource = std::function<std::vector<Problem>()>;
 
-  FleetService(SampleRequester request_sample, const std::filesystem::path& state_directory)
-      : request_sample_(std::move(request_sample)), event_path_(state_directory / "events.jsonl") {}
+  FleetService(SampleRequester request_sample, SummaryPublisher publish_summary,
+               const std::filesystem::path& state_directory)
+      : request_sample_(std::move(request_sample)),
+        publish_summary_(std::move(publish_summary)),
+        event_path_(state_directory / "events.jsonl") {}
   ~FleetService() override { stop(); }
 
   // `list_other_problems` must not block. It and `bulk` are used until stop returns.
@@ -39,6 +45,7 @@ class FleetService final : public FleetBackend {
   void handle_sample(FleetSample sample);
 
   SampleRequester request_sample_;
+  SummaryPublisher publish_summary_;
   BulkService* bulk_ = nullptr;
   ProblemSource list_other_problems_;
   std::filesystem::path event_path_;
@@ -46,6 +53,7 @@ class FleetService final : public FleetBackend {
   std::optional<EventLog> events_;
   EventLoop loop_;
   FleetMonitor monitor_;
+  SummaryBuilder summaries_;
   AlertHistory history_;
   TimePoint sample_time_ = kDistantPast;
   bool is_stopping_ = false;

@@ -108,6 +108,13 @@ bool Engine::send_ping(PeerId peer, TrafficClass traffic_class, std::optional<Li
   return target != nullptr && send_ping_request(node_->get_context(), *target, traffic_class, link, request_id);
 }
 
+void Engine::publish_summary(PeerId peer, Bytes summary, SummaryChange change, TimePoint now) {
+  node_->advance_time(now);
+  if (const Peer* target = node_->find_peer(peer)) {
+    node_->get_summary_service().publish_summary(*target, std::move(summary), change);
+  }
+}
+
 void Engine::handle_host_load(const HostLoad& load, TimePoint now) {
   node_->advance_time(now);
   node_->handle_host_load(load);

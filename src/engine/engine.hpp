@@ -166,6 +166,11 @@ class Engine {
   bool send_ping(PeerId peer, TrafficClass traffic_class, std::optional<LinkId> link, std::uint64_t request_id,
                  TimePoint now);
 
+  // Replaces the summary for `peer`, of up to kMaxSummarySize bytes. It is sent after a change and on each new
+  // connection, at a rate that suits the links and the peer's number of such senders, and appears in that peer's
+  // PeerStatus::summary. A larger `change` is sent sooner. It starts no connection.
+  void publish_summary(PeerId peer, Bytes summary, SummaryChange change, TimePoint now);
+
   // While the driver cannot keep up with its sockets, the engine refuses video streams and slows elastic traffic.
   void handle_host_load(const HostLoad& load, TimePoint now);
 

@@ -123,6 +123,16 @@ inline constexpr std::array<std::string_view, 3> kWallClockUseNames = {"unused",
 
 enum class CommandRefusal : std::uint8_t { kNotPermitted, kUnconfirmedPolicy };
 
+// How a summary differs from the last one that had a change. See Engine::publish_summary.
+enum class SummaryChange : std::uint8_t { kNone, kFigures, kState, kUrgent };
+inline constexpr std::size_t kMaxSummarySize = 1200;
+
+struct ReceivedSummary {
+  std::shared_ptr<const Bytes> bytes;  // Never null. The same pointer until another summary arrives.
+  Duration age{};                      // Since the peer published it, at most.
+  bool is_of_this_connection = false;  // Otherwise the peer has restarted since, or the connection was released.
+};
+
 struct PeerStatus {
   std::string name;
   bool is_connected = false;                              // A session exists and some path is alive.
@@ -146,6 +156,8 @@ struct PeerStatus {
   std::optional<Role> role;
   bool has_newest_policies = true;
   std::optional<CommandRefusal> command_refusal;  // Of the peer's recent commands to this node.
+  std::string command_link;                       // On which most of those arrive first. Empty without any.
+  std::optional<ReceivedSummary> summary;
 };
 
 struct LinkStatus {

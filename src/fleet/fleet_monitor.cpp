@@ -7,6 +7,9 @@
 namespace kestrel {
 namespace {
 
+// A sample costs the data plane a few microseconds for each peer, so a gateway takes them less often.
+constexpr Duration kMinSampleInterval = 500ms;
+constexpr Duration kSampleIntervalPerPeer = 1ms;
 constexpr Duration kDropAlertTime = 10s;
 constexpr Duration kCommandDropAlertTime = 1400ms;  // P1 follows delivery within 2 s.
 
@@ -27,6 +30,10 @@ Contact classify_contact(const PeerStatus& peer, Duration unanswered_time) {
 
 }  // namespace
 
+Duration get_sample_interval(const FleetSample& sample) {
+  return std::max(kMinSampleInterval, kSampleIntervalPerPeer * std::ssize(sample.engine.peers));
+}
+
 FleetStatus FleetMonitor::add_sample(const FleetSample& sample) {
   FleetStatus status;
   auto old_peers = std::exchange(peers_, {});
@@ -39,6 +46,9 @@ FleetStatus FleetMonitor::add_sample(const FleetSample& sample) {
                             classify_contact(peer, sample.time - monitors.disconnect_time),
                             monitors.commands.add_sample(peer, sample.command_deadline, sample.time),
                             monitors.streams.list_outgoing_streams()});
+    monitors.offered_commands.add_sample(peer.classes[to_index(TrafficClass::kCommand)].offered_packets, sample.time);
+    status.nodes.back().has_recent_commands = sample.time - monitors.offered_commands.time < kDropAlertTime;
+    monitors.summaries.add_sample(peer, sample.time, status.nodes.back(), status.past_problems);
   }
   status.host_drops = sample.host_drops;
   for (std::size_t index = 0; index < host_drops_.size(); ++index) {

@@ -1,7 +1,7 @@
 // Derives each peer's state and the node's problems from samples of the engine's status. It reads no clock.
 #pragma once
 
-#include "fleet/problem_tracker.hpp"
+#include "fleet/summary_monitor.hpp"
 
 namespace kestrel {
 
@@ -13,15 +13,19 @@ struct FleetSample {
   TimePoint time;
 };
 
+// Returns the time from `sample` to the next one.
+Duration get_sample_interval(const FleetSample& sample);
+
 class FleetMonitor {
  public:
-  // Call it about twice a second.
   FleetStatus add_sample(const FleetSample& sample);
 
  private:
   struct PeerMonitors {
     CommandMonitor commands;
     StreamMonitor streams;
+    SummaryMonitor summaries;
+    CounterActivity offered_commands;
     TimePoint disconnect_time = kNever;
   };
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "fleet/stream_monitor.hpp"
+#include "fleet/summary_monitor.hpp"
 
 namespace kestrel {
 namespace {
@@ -63,20 +63,30 @@ std::string_view get_incoming_stream_remedy(const PeerStatus& peer, const Incomi
   if (judge_incoming_stream(stream) == VideoState::kDegraded || has_recent_packets(stream)) {
     return "lower its encoder's bit rate, or give the stream a higher priority";
   }
-  return "its links work, so check its camera and encoder; `kestrel status` there says whether it sheds the stream";
+  return "its links work, so check its camera and encoder";
 }
 
-void report_incoming_streams(const PeerStatus& peer, ProblemTracker& tracker) {
+void report_incoming_streams(const PeerStatus& peer, const NodeView& node, ProblemTracker& tracker) {
   for (const IncomingStreamStatus& stream : peer.incoming_streams) {
     const VideoState state = judge_incoming_stream(stream);
     if (state == VideoState::kFlowing) continue;
     const char* message = state == VideoState::kDegraded ? "video from it is often frozen, because frames are missing"
                           : has_recent_packets(stream)   ? "video from it has stopped: only incomplete frames arrive"
                                                          : "video from it has stopped";
-    tracker.report_problem(
-        {Topic::kVideo, peer.name, "from " + stream.destination, Severity::kWarning, message,
-         peer.is_connected ? get_incoming_stream_remedy(peer, stream) : kLostPeerRemedy, "", "", stream.frame_age},
-        state == VideoState::kStopped ? kStoppedStreamTiming : kDegradedStreamTiming);
+    Problem problem{.topic = Topic::kVideo,
+                    .node = peer.name,
+                    .subject = "from " + stream.destination,
+                    .message = message,
+                    .remedy = peer.is_connected ? get_incoming_stream_remedy(peer, stream) : kLostPeerRemedy,
+                    .min_duration = stream.frame_age};
+    const ReportedStream* reported = node.find_reported_stream(stream.destination);
+    if (reported != nullptr && reported->cause != StreamCause::kNone) {
+      const StreamAdvice advice = get_stream_advice(reported->cause);
+      problem.message += fmt::format("; it reports that {}", advice.reason);
+      problem.remedy = advice.remedy;
+    }
+    tracker.report_problem(std::move(problem),
+                           state == VideoState::kStopped ? kStoppedStreamTiming : kDegradedStreamTiming);
   }
 }
 
@@ -143,11 +153,14 @@ Problem describe_lost_contact(const std::string& peer_name, Contact contact) {
 
 void report_problems(const EngineStatus& engine, const FleetStatus& status, ProblemTracker& tracker) {
   const LinkLabels labels = list_link_labels(engine.links);
-  for (const PeerStatus& peer : engine.peers) {
+  for (std::size_t index = 0; index < engine.peers.size(); ++index) {
+    const PeerStatus& peer = engine.peers[index];
+    const NodeView& node = status.nodes[index];
     report_dead_paths(peer, labels, tracker);
-    report_incoming_streams(peer, tracker);
+    report_incoming_streams(peer, node, tracker);
+    report_outgoing_streams(node, tracker);
+    report_summary_problems(peer, node, tracker);
   }
-  for (const NodeView& node : status.nodes) report_outgoing_streams(node, tracker);
   report_host_drops(status, tracker);
 }
 

@@ -3,7 +3,7 @@
 
 #include "base/host_drops.hpp"
 #include "fleet/command_monitor.hpp"
-#include "fleet/stream_monitor.hpp"
+#include "fleet/node_summary.hpp"
 
 namespace kestrel {
 
@@ -31,6 +31,13 @@ struct Problem {
   [[nodiscard]] ProblemKey get_key() const { return {topic, node, link, subject.empty() ? message : subject}; }
 };
 
+// A problem that had ended before this node learned of it.
+struct PastProblem {
+  Problem problem;
+  Duration duration{};
+  Duration end_age{};
+};
+
 // kUnanswered lasts until the peer's packets show whether one direction has failed, or both.
 enum class Contact : std::uint8_t {
   kConnected,
@@ -49,13 +56,27 @@ struct NodeView {
   std::string name;
   bool is_connected = false;
   Contact contact = Contact::kConnected;
-  CommandVerdict commands;             // From this node to that one.
-  std::vector<StreamSummary> streams;  // The same.
+  CommandVerdict commands;                     // From this node to that one.
+  std::vector<StreamSummary> streams;          // The same.
+  bool has_recent_commands = false;            // The same.
+  std::shared_ptr<const NodeSummary> summary;  // The last from that node, or null.
+  Duration summary_age{};
+  bool is_summary_current = false;  // The node is connected, and has not restarted since, so it can report a change.
+
+  // Returns what the current summary says of the stream to this node's `destination`, or null.
+  [[nodiscard]] const ReportedStream* find_reported_stream(std::string_view destination) const {
+    if (!is_summary_current) return nullptr;
+    const auto stream = std::ranges::find_if(summary->streams, [&](const ReportedStream& item) {
+      return item.peer.empty() && item.destination == destination;
+    });
+    return stream == summary->streams.end() ? nullptr : &*stream;
+  }
 };
 
 struct FleetStatus {
-  std::vector<NodeView> nodes;  // The peers.
+  std::vector<NodeView> nodes;  // The peers, in the order of the sample.
   std::vector<Problem> problems;
+  std::vector<PastProblem> past_problems;  // Those that are new in this sample.
   // Of every problem of the node, and not only of those above.
   std::map<ProblemKey, std::chrono::steady_clock::time_point> problem_start_times;
   HostDropCounts host_drops{};

@@ -25,8 +25,9 @@ StreamCause get_stream_cause(const StreamStatus& stream) {
 }  // namespace
 
 StreamAdvice get_stream_advice(StreamCause cause) {
-  constexpr std::array<StreamAdvice, to_index(StreamCause::kNotArriving) + 1> kAdvice = {{
+  constexpr std::array<StreamAdvice, kStreamCauseNames.size()> kAdvice = {{
       {},
+      {"it has a cause that this release does not know", "upgrade Kestrel on this node"},
       {"its encoder sends nothing", "check the camera and the encoder on that node; the links are not the cause"},
       {"no live link is fast enough for video",
        "restore a mesh or LTE link, or move the node nearer to a relay; a serial radio never carries video"},
@@ -62,7 +63,7 @@ void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
   const ClassCounters& counters = peer.classes[to_index(TrafficClass::kVideo)];
   offered_.add_sample(counters.offered_packets, now);
   acknowledged_.add_sample(counters.acknowledged_packets, now);
-  for (auto& [destination, stream] : outgoing_streams_) stream.summary.cause = StreamCause::kNone;
+  for (auto& [destination, stream] : outgoing_streams_) stream.summary = {destination};
   for (const StreamStatus& status : peer.streams) {
     const std::string destination = status.flow.substr(status.flow.rfind(' ') + 1);
     const bool is_known = outgoing_streams_.contains(destination);
@@ -79,6 +80,8 @@ void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
     }
     stream.offer_time = offered_.time;
     stream.summary.cause = std::max(stream.summary.cause, get_stream_cause(status));
+    stream.summary.offered_rate_kbit += status.offered_rate_kbit;
+    stream.summary.shed_ratio = std::max(stream.summary.shed_ratio, status.shed_ratio);
   }
   std::vector<StreamSpan*> spans;
   for (auto& [destination, stream] : outgoing_streams_) {
@@ -91,6 +94,7 @@ void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
     summary.is_stopped = !has_input || !peer.is_connected || now - acknowledged_.time >= kStopTimeout;
     if (!has_input) {
       summary.cause = StreamCause::kNoInput;
+      summary.offered_rate_kbit = 0;
     } else if (!peer.is_connected) {
       summary.cause = StreamCause::kUnreachable;
     } else if (summary.is_stopped && summary.cause == StreamCause::kNone) {

@@ -9,9 +9,11 @@
 
 namespace kestrel {
 
-// Why a picture is missing. get_stream_advice gives the text and the remedy of each.
+// Why a picture is missing. get_stream_advice gives the text and the remedy of each. Summaries carry these
+// numbers, so add a new one at the end.
 enum class StreamCause : std::uint8_t {
   kNone,
+  kUnknown,  // To this release.
   kNoInput,
   kNoLink,
   kCongested,
@@ -21,11 +23,16 @@ enum class StreamCause : std::uint8_t {
   kUnreachable,
   kNotArriving,
 };
+inline constexpr std::array<std::string_view, 10> kStreamCauseNames = {
+    "none",     "unknown",        "no_input",    "no_link",     "congested",
+    "too_slow", "lower_priority", "late_frames", "unreachable", "not_arriving"};
 
 struct StreamSummary {
   std::string destination;  // "address:port"
   StreamCause cause = StreamCause::kNone;
   bool is_stopped = false;  // Nothing arrives. With a cause but without this, some frames do.
+  double offered_rate_kbit = 0;
+  double shed_ratio = 0;
 };
 
 struct StreamAdvice {

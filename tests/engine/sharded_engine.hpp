@@ -80,6 +80,9 @@ class ShardedEngine {
                  TimePoint now) {
     return get_owner(peer).send_ping(peer, traffic_class, link, request_id, now);
   }
+  void publish_summary(PeerId peer, Bytes summary, SummaryChange change, TimePoint now) {
+    get_owner(peer).publish_summary(peer, std::move(summary), change, now);
+  }
 
   void process_timeouts(TimePoint now, const TimeoutOptions& options = {}) {
     do {

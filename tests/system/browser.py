@@ -31,9 +31,13 @@ def find_free_port():
         return listener.getsockname()[1]
 
 
-def fetch_json(url):
+def fetch_text(url):
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=TIMEOUT_S) as response:
-        return json.load(response)
+        return response.read().decode()
+
+
+def fetch_json(url):
+    return json.loads(fetch_text(url))
 
 
 class Browser(webdriver.Chrome):

@@ -117,6 +117,39 @@ class LayoutTest(BrowserTest):
         self.browser.find_element(By.ID, "problems-only").click()
         self.assertEqual(self.browser.list_texts(PEER_NAMES), ["engine-777"])
 
+    def add_summaries(self, text, stopped_name):
+        """Gives each peer a summary in which every free text is `text`."""
+        item = {"peer": text, "destination": text, "state": "flowing", "state_age_ms": 9000}
+        figures = {"offered_rate_kbit": 4000, "usable_rate_kbit": 900, "shed_ratio": 0, "reception": None}
+        for peer in self.status["peers"]:
+            stream = item | figures | {"cause": None, "reason": None, "remedy": None}
+            if peer["name"] == stopped_name:
+                stream |= {"state": "stopped", "cause": "no_link", "reason": "no live link", "remedy": "restore one"}
+            peer["summary"] = {"age_ms": 4000, "current": True, "omitted_count": 0, "streams": [stream]} | {
+                "links": [{"name": text, "state": "alive", "state_age_ms": 9000}],
+                "commands": [{"peer": text, "link": text, "failing": False, "state_age_ms": 9000}],
+                "incoming_streams": [item | {"frame_rate": 30}],
+            }
+        self.browser.wait_for_text("#fleet-video tbody tr", "restore one")
+
+    def test_stopped_stream_comes_first_of_1000(self):
+        self.open_fleet([f"engine-{number}" for number in range(1, 1001)])
+        self.add_summaries("mesh", "engine-777")
+        self.assertEqual(self.browser.list_texts("#fleet-video td:first-child")[:2], ["engine-777", "engine-1"])
+        self.browser.wait_for_text("#grid .command-link", "mesh")
+
+    def test_summary_text_stays_text_and_an_old_summary_is_marked(self):
+        markup = "<img src=x onerror=alert(1)>"
+        self.open_fleet(["a"])
+        self.add_summaries(markup, "a")
+        self.browser.open_page(self.server.url + "#peer=a")
+        for selector in ("#peer td", "#fleet-video td", "#grid td"):
+            self.browser.wait_for_text(selector, markup)
+        self.assertEqual(self.browser.list_texts("main img"), [])
+        self.status["peers"][0]["summary"]["current"] = False
+        self.assertIn("may be outdated", self.browser.wait_for_text("#fleet-video tbody tr", "was stopped"))
+        self.assertEqual(self.browser.list_texts("#grid .command-link"), [])
+
     def test_long_names_are_whole(self):
         names = [f"strike_team_engine-{number}" for number in range(1, 13)] + ["W" * 63]
         for size in (DESKTOP_SIZE, PHONE_SIZE):

@@ -10,6 +10,9 @@ constexpr Duration kMaxBoundaryInterval = 1s;
 // One long outage must not count against the stream for long after its end.
 constexpr Duration kMaxCountedInterval = 1s;
 constexpr Duration kReviewInterval = 100ms;
+constexpr Duration kCommandLinkLifetime = 10s;
+// Two links of similar delay take turns at being first.
+constexpr double kCommandLinkHysteresis = 2;
 
 }  // namespace
 
@@ -17,6 +20,21 @@ void DeliveryMeter::add_delay(TrafficClass traffic_class, Duration delay) {
   DelayTotals& totals = delays_[to_index(traffic_class)];
   ++totals.packet_count;
   totals.delay_sum += std::max(0us, delay);
+}
+
+void DeliveryMeter::add_command(LinkId link, TimePoint now) {
+  if (now - std::exchange(command_time_, now) >= kCommandLinkLifetime) command_counts_.clear();
+  auto entry = std::ranges::find(command_counts_, link, &std::pair<LinkId, DecayingSum>::first);
+  if (entry == command_counts_.end()) entry = command_counts_.emplace(entry, link, DecayingSum(kTimeConstant / 2));
+  entry->second.add_value(1, now);
+  if (entry != command_counts_.begin() &&
+      entry->second.get_sum(now) > kCommandLinkHysteresis * command_counts_.front().second.get_sum(now)) {
+    std::swap(*entry, command_counts_.front());
+  }
+}
+
+std::optional<LinkId> DeliveryMeter::find_command_link(TimePoint now) const {
+  return now - command_time_ < kCommandLinkLifetime ? std::optional(command_counts_.front().first) : std::nullopt;
 }
 
 void DeliveryMeter::add_video_packet(const PacketInfo& packet, TimePoint now) {

@@ -1,4 +1,5 @@
-// Measures what one peer's packets give the host: the delay of each class, and the frames of each video stream.
+// Measures what one peer's packets give the host: the delay of each class, the link of its commands, and the frames of
+// each video stream.
 #pragma once
 
 #include "base/averages.hpp"
@@ -14,7 +15,11 @@ class DeliveryMeter {
   void add_delay(TrafficClass traffic_class, Duration delay);
   // Takes every delivered packet of the video class, in order.
   void add_video_packet(const PacketInfo& packet, TimePoint now);
+  // `link` carried the first copy of a delivered command.
+  void add_command(LinkId link, TimePoint now);
 
+  // Returns the link that has carried most of the recent commands first.
+  [[nodiscard]] std::optional<LinkId> find_command_link(TimePoint now) const;
   void fill_status(PeerStatus& status, TimePoint now) const;
 
  private:
@@ -44,6 +49,8 @@ class DeliveryMeter {
   void erase_replaced_streams(TimePoint now);
 
   std::array<DelayTotals, kRealTimeClassCount> delays_{};
+  std::vector<std::pair<LinkId, DecayingSum>> command_counts_;  // That of find_command_link is first.
+  TimePoint command_time_ = kDistantPast;
   std::vector<Stream> streams_;
   TimePoint review_time_ = kDistantPast;
   std::optional<Endpoint> fragment_destination_;  // Of the last first fragment. Later ones have no port.

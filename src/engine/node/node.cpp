@@ -225,6 +225,7 @@ void Node::announce_peer_changes() {
   group_receiver_.update_groups();
   policy_service_.update_settings();
   command_guard_.update_settings();
+  summary_service_.update_peers();
 }
 
 void Node::restore_endpoint(const LearnedEndpoint& entry) {
@@ -284,6 +285,7 @@ void Node::handle_connection(Peer& peer) {
   group_members_.remove_member(peer.get_id());
   group_receiver_.handle_connection(peer);
   policy_service_.handle_connection(peer);
+  summary_service_.handle_connection(peer);
 }
 
 void Node::handle_disconnection(Peer& peer, std::optional<std::uint32_t> previous_index) {
@@ -411,6 +413,8 @@ void Node::handle_service_packet(Service service, const Delivery& delivery) {
     case Service::kDirectory:
       if (discovery_) discovery_->directory.handle_message(peer, delivery.bytes);
       return;
+    case Service::kNodeSummary:
+      return summary_service_.handle_message(peer, delivery);
   }
 }
 
@@ -626,6 +630,10 @@ PeerStatus Node::get_peer_status(const Peer& peer) const {
   status.role = peer.get_settings().role;
   status.has_newest_policies = policy_service_.has_newest_policies(peer.get_id());
   status.command_refusal = command_guard_.find_refusal(peer.get_id());
+  if (const std::optional<LinkId> id = peer.find_command_link(); id && status.is_connected) {
+    status.command_link = find_link(*id) != nullptr ? find_link(*id)->get_settings().name : "a relay";
+  }
+  status.summary = summary_service_.find_summary(peer.get_id());
   return status;
 }
 

@@ -8,6 +8,7 @@
 #include "engine/multicast/group_sender.hpp"
 #include "engine/node/connection_pool.hpp"
 #include "engine/node/route_table.hpp"
+#include "engine/node/summary_service.hpp"
 #include "engine/relay/relay_service.hpp"
 #include "traffic/fragment_buffer.hpp"
 
@@ -21,6 +22,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   [[nodiscard]] NodeContext& get_context() { return context_; }
   [[nodiscard]] PolicyService& get_policy_service() { return policy_service_; }
   [[nodiscard]] CommandGuard& get_command_guard() { return command_guard_; }
+  [[nodiscard]] SummaryService& get_summary_service() { return summary_service_; }
   // Call with the time of each input, before the input.
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -111,6 +113,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   DuplicateFilter group_duplicates_;
   PolicyService policy_service_{context_, peers_};
   CommandGuard command_guard_{context_, policy_service_};
+  SummaryService summary_service_{context_, peers_};
   FragmentBuffer fragments_{kDefaultLifetime};
   std::map<std::string, LinkId, std::less<>> links_by_name_;
   std::vector<std::vector<PeerId>> peers_by_link_;

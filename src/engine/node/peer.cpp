@@ -581,6 +581,7 @@ void Peer::run_pass() {
 }
 
 void Peer::measure_delivery(const Delivery& delivery, const PacketInfo& info) {
+  if (delivery.traffic_class == TrafficClass::kCommand) delivery_meter_.add_command(delivery.link, node_.now);
   if (delivery.traffic_class == TrafficClass::kVideo) delivery_meter_.add_video_packet(info, node_.now);
   // The ingress time is the earliest possible one, which is half a round trip before the most likely one.
   if (const auto bounds = connection_ ? connection_->get_state().clock.get_inbound_bounds(node_.now) : std::nullopt) {

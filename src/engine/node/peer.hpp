@@ -149,6 +149,7 @@ class Peer {
 
   // Call for each real-time packet from this peer that goes to the host.
   void measure_delivery(const Delivery& delivery, const PacketInfo& info);
+  [[nodiscard]] std::optional<LinkId> find_command_link() const { return delivery_meter_.find_command_link(node_.now); }
   [[nodiscard]] PeerStatus get_status() const;
 
  private:
