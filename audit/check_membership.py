@@ -69,9 +69,11 @@ def check_exclusion(directory: Path, checker: FlowChecker, revocation: Event, pe
     statuses = read_events(directory / f"{peer}.status")
     due_intervals = find_due_intervals(directory, revocation, peer)
     findings.counts["membership.revocations"] += 1
+    # Any listener can read a broadcast until the members have replaced their shared key.
+    key_change_time = MAX_SPREAD_TIME if checker.flow.group_address and checker.flow.sender == peer else 0
     for packets in checker.split_packets(IntervalSet([(revocation["start"], end)])):
         for sequence, time, _ in (p for p in packets if checker.arrival_times.get(p[0], MAX_TIME) < end):
-            index = bisect.bisect(statuses, time, key=lambda status: int(status["end"])) - 1
+            index = bisect.bisect(statuses, time - key_change_time, key=lambda status: int(status["end"])) - 1
             is_informed = index >= 0 and statuses[index]["revoked_count"] >= revocation["revoked_count"]
             subject = f"{checker.flow.name} {describe_time(time, faults)}: packet {sequence} was delivered"
             if is_informed and not any(

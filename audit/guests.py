@@ -10,7 +10,7 @@ from typing import Any
 from audit.faults import FaultInjector, kill_daemon
 from audit.fleet import format_classes, format_table, run_command
 from audit.link_faults import run_lab
-from audit.plan import select_group
+from audit.plan import GROUP_ADDRESSES, select_group
 from audit.record import SECOND, Fault, append_event, append_fault
 from audit.redirect import derive_public_key
 
@@ -33,6 +33,7 @@ class GuestOperator:
         fields = {key: value for key, value in settings.items() if key != "links"}
         fields |= {"name": guest, "address": self.address, "private_key_file": "guest.key"}
         fields |= {"certificate_file": "guest.crt", "authority_files": [str(self.authority_directory / "ca.crt")]}
+        fields["groups"] = sorted(GROUP_ADDRESSES.values())
         link = next(link for link in settings["links"] if link["name"] == "mesh")
         self.operator.replace_config(
             "[node]\n"

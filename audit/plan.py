@@ -186,7 +186,7 @@ def build_plan(nodes: dict[str, Node], deadlines_ms: dict[str, tuple[int, int]],
     generator = random.Random(seed)
     drones, vehicles = (select_group(nodes, group) for group in ("drone", "vehicle"))
     scouts = select_group(nodes, "scout")[SCOUT_RANGE - 1 :: SCOUT_RANGE]  # One at each distance.
-    members = [POST, *vehicles[:MAX_GROUP_VEHICLE_COUNT], *scouts]
+    members = [POST, *vehicles[:MAX_GROUP_VEHICLE_COUNT], *scouts, *select_group(nodes, "guest")]
     plan = Plan(nodes)
     ports = {name: itertools.count(port) for name, port in CLASS_PORTS.items()}
 

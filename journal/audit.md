@@ -457,6 +457,7 @@ loss, no `Kestrel-Possible-Repeat` is unexplained, so the audit would accept a d
 | Addition | Decision | Shown to fail by |
 | --- | --- | --- |
 | One scout at each distance shares the groups, and the farthest talks. Each listener must get 97% of each talker's voice. | Routes are now computed from each sender of a group, and not only from the post. | Planted records, and 07dc61c: a scout three hops from two vehicles exchanged none of about 2,200 voice packets with each. |
+| Guests share the groups too. | A revoked guest's own packets must stop at once. It may read others' for the 5 s that a revocation may take, because a shared key cannot change at once. | Planted records. Under the trees, a guest read voice for 0.1 to 1.0 s after six revocations. The pairwise design stopped when the sender knew. |
 | The last post is destroyed with its inbox. | It happens after the last fault, so that the other flows keep their ends. The first post is stopped for 5 s before it, which moves the uploads to the victim. | Planted records. In two runs, all seven streams were at the victim, and resumed at the other post 5.4 to 7.6 s later, with 4 to 13 marked messages each. |
 | `--power-loss` | The stores are on ext4 on loop devices, which are shut down without a flush of the journal. | Daemons whose `fsync` and `fdatasync` do nothing: 638 of 3,001 messages lost and 33 repeated, in 37 power losses. |
 

@@ -113,6 +113,24 @@ class MembershipTest(test_checker.RecordTest):
         self.events[f"{RECEIVER}.status"].reverse()
         self.assert_violations("revocation.ignored")
 
+    def test_revoked_guest_reads_group_until_key_change(self):
+        self.plan.flows.append(Flow("voice", RECEIVER, SENDER, 22001, 50, 60, 150, 800, "239.192.41.1"))
+        packets = self.received["voice"]
+        self.revoke_guest(last_index=500)
+        self.add_status(RECEIVER, 10.5, revoked_count=1)
+        self.received["multicast.voice"] = packets[:740]
+        self.assert_violations()
+        self.received["multicast.voice"] = packets[:800]
+        self.assert_violations("revocation.slow", "revocation.ignored")
+
+    def test_revoked_guest_sends_to_group(self):
+        self.plan.flows.append(Flow("voice", SENDER, RECEIVER, 22001, 50, 60, 150, 800, "239.192.41.1"))
+        packets = self.received["voice"]
+        self.revoke_guest(last_index=500)
+        self.add_status(RECEIVER, 10.5, revoked_count=1)
+        self.received["multicast.voice"] = packets[:550]
+        self.assert_violations("revocation.ignored")
+
     def test_revocation_does_not_spread(self):
         self.revoke_guest(last_index=500)
         self.add_status(RECEIVER, 14)
