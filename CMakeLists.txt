@@ -19,7 +19,7 @@ find_package(Threads REQUIRED)
 include(cmake/modules.cmake)
 
 # Each directory depends only on directories before it.
-foreach(directory base wire crypto identity fec traffic deadline congestion link path bulk engine fleet config platform api files daemon cli)
+foreach(directory base wire crypto identity fec traffic deadline congestion link path routing group bulk engine fleet config platform api files daemon cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(lab)

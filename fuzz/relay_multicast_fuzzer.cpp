@@ -1,7 +1,9 @@
 // Relay and multicast messages. What decodes must encode to bytes that decode.
-#include "engine/multicast/group_message.hpp"
 #include "engine/relay/relay_message.hpp"
+#include "engine/settings.hpp"
 #include "fuzz_target.hpp"
+#include "group/group_frame.hpp"
+#include "group/hello.hpp"
 
 namespace kestrel {
 namespace {
@@ -15,20 +17,22 @@ void check_message(ByteView input, Decode decode, Encode encode) {
 
 void run_input(ByteView input) {
   check_message(input, decode_relay_message, encode_relay_message);
-  check_message(input, decode_group_packet, encode_group_packet);
-  check_message(input, decode_subscription, encode_subscription);
-  check_message(input, decode_grant, encode_grant);
+  check_message(input, decode_session_packet, [](const SessionPacket& message) {
+    std::size_t prefix_size = 0;
+    return encode_session_packet(message, prefix_size);
+  });
+  check_message(input, [](ByteView bytes) { return decode_hello(bytes, kMaxGroupCount); }, encode_hello);
+  if (!input.empty()) GroupPieceAssembler().add_piece({}, input);
 
   static Aead cipher(CipherKind::kDatagram, SecretKey{});
-  read_key_set_id(input);
-  read_group_key_id(input);
   Bytes plaintext(input.size());
   KESTREL_CHECK(!open_group_frame(input, cipher, plaintext));
   // A header of zeros gives a nonce of zeros.
-  constexpr std::size_t kHeaderSize = 15;
+  constexpr std::size_t kHeaderSize = 21;
   Bytes frame(kHeaderSize + input.size() + get_tag_size(CipherKind::kDatagram));
+  frame[0] = kGroupFrameType;
   std::ranges::copy(input, frame.begin() + kHeaderSize);
-  cipher.seal({}, {}, MutableByteView(frame).subspan(kHeaderSize));
+  cipher.seal({}, ByteView(frame).first(kHeaderSize), MutableByteView(frame).subspan(kHeaderSize));
   open_group_frame(frame, cipher, plaintext);
 }
 

@@ -1,5 +1,7 @@
 # Multicast
 
+[Two trees](group-tree.md) have replaced this design.
+
 ## Problem
 
 Eight Opus channels copied to 52 listeners take over 20 Mbit/s of a 50 Mbit/s mesh. The target is 99.5% on time at 10%

@@ -91,7 +91,6 @@ void assign_endpoints(const Scenario& scenario, Stream& stream, std::vector<Node
   stream.bulk_addressee = scenario.nodes[stream.destinations[0]].name;
   if (flow.is_for_role()) {
     stream.bulk_addressee = get_role_name(Role::kPost);
-    for (const NodeIndex node : stream.destinations) nodes[node].is_post = true;
     return;
   }
   const auto get_address = [&](NodeIndex node) {
@@ -155,7 +154,7 @@ void assign_peers(Topology& topology) {
 PeerSettings make_peer_settings(const Topology& topology, NodeIndex node, NodeIndex peer) {
   const NodePlan& plan = topology.nodes[peer];
   PeerSettings settings{topology.scenario.nodes[peer].name, plan.public_key, {{plan.overlay_address, 32}}};
-  if (plan.is_post) settings.role = Role::kPost;
+  if (topology.scenario.nodes[peer].role == Role::kPost) settings.role = Role::kPost;
   for (const IpAddress& address : plan.anycast_addresses) {
     if (std::ranges::count(topology.nodes[node].anycast_addresses, address) == 0) {
       settings.allowed_ips.push_back({address, 32});
@@ -247,8 +246,6 @@ Topology build_topology(Scenario scenario) {
   Topology topology{std::move(scenario)};
   for (NodeIndex node = 0; node < topology.scenario.nodes.size(); ++node) {
     topology.nodes.push_back(plan_node(topology.scenario, node));
-    topology.nodes.back().is_post =
-        topology.scenario.sends_summaries && topology.scenario.nodes[node].role == Role::kPost;
   }
   for (std::size_t index = 0; index < topology.scenario.flows.size(); ++index) add_streams(topology, index);
   assign_peers(topology);
@@ -282,6 +279,7 @@ EngineSettings make_engine_settings(const Topology& topology, NodeIndex node, co
     }
     if (plan.certificate) settings.links.back().post_endpoints = list_post_endpoints(scenario, link.medium, node);
   }
+  if (scenario.nodes[node].role == Role::kPost) settings.role = Role::kPost;
   if (plan.certificate) {
     settings.role = plan.certificate->member.role;
     settings.certificate = plan.certificate;

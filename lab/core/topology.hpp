@@ -28,7 +28,6 @@ struct NodePlan {
   NodeList peers;
   std::vector<IpAddress> anycast_addresses;  // Further addresses of this host, which other nodes serve too.
   std::vector<IpAddress> multicast_groups;
-  bool is_post = false;
   double drift_ppm = 0;
   Duration wall_clock_error{};
 };

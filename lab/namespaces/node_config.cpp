@@ -135,6 +135,7 @@ void write_node_config(const Topology& topology, NodeIndex node, const NodePaths
       {"control_socket", paths.get_control_socket().native()},
   };
   if (settings.certificate) add_identity_files(settings, paths, node_table);
+  if (settings.role) node_table.insert("role", get_role_name(*settings.role));
   if (dashboard) node_table.insert("dashboard", format_endpoint(*dashboard));
   if (!settings.relays_traffic) node_table.insert("relay", false);
   if (settings.clock_error) node_table.insert("clock_error_ms", *settings.clock_error / 1ms);

@@ -10,6 +10,8 @@ namespace kestrel {
 // Assigned by the engine. An identifier survives a reload and is never reused within a process.
 enum class PeerId : std::uint32_t {};
 enum class LinkId : std::uint32_t {};
+// The first bytes of a public key, which name a node to other nodes.
+enum class NodeTag : std::uint32_t {};
 
 template <typename Enum>
 constexpr std::size_t to_index(Enum value) {

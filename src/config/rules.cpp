@@ -13,7 +13,6 @@ namespace {
 constexpr std::array<std::string_view, 4> kProtocolNames = {"udp", "tcp", "icmp", "icmpv6"};
 constexpr std::array<std::uint8_t, 4> kProtocolNumbers = {IPPROTO_UDP, IPPROTO_TCP, IPPROTO_ICMP, IPPROTO_ICMPV6};
 constexpr int kMaxDscp = 63;
-constexpr int kMaxPriority = 3;
 constexpr double kMaxParityRatio = 2;
 
 std::optional<std::uint8_t> read_protocol(const TomlValue& value) {

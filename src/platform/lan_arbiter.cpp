@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/multicast/duplicate_filter.hpp"
+#include "engine/group/duplicate_filter.hpp"
 
 namespace kestrel {
 namespace {

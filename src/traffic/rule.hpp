@@ -8,6 +8,8 @@
 
 namespace kestrel {
 
+inline constexpr int kMaxPriority = 3;
+
 struct PortRange {
   std::uint16_t first = 0;
   std::uint16_t last = 0;
@@ -24,7 +26,7 @@ struct Rule {
   std::vector<IpPrefix> sources;
   std::vector<IpPrefix> destinations;
   std::optional<std::uint8_t> dscp;
-  // From -3 to 3. When capacity is short, video streams of lower priority are shed first.
+  // From -3 to 3. When capacity is short, video and group voice of lower priority are shed first.
   int priority = 0;
 
   bool operator==(const Rule&) const = default;

@@ -1,4 +1,5 @@
 // Nodes with more peers than EngineSettings::idle_peer_count.
+#include "../traffic/packet_builder.hpp"
 #include "crypto/handshake_message.hpp"
 #include "network_assertions.hpp"
 
@@ -198,10 +199,27 @@ TEST_F(ConnectionPoolTest, ConnectionThatHasCarriedACommandIsKept) {
   EXPECT_EQ(count_sessions(0), kHostCount - 1);
 }
 
-TEST_F(ConnectionPoolTest, GroupMembersStayConnected) {
+TEST_F(ConnectionPoolTest, GroupTrafficReachesMembersWithoutConnections) {
   network.enable_multicast(0);
   network.start_engines(2 * kReleaseTime);
-  for (std::size_t peer = 1; peer < kHostCount; ++peer) EXPECT_TRUE(is_connected(0, peer)) << peer;
+  EXPECT_LT(count_sessions(0), kHostCount / 2);
+  std::size_t delivery_count = 0;
+  network.observe_delivery = [&](ByteView /*packet*/) { ++delivery_count; };
+  const auto send_packets = [&](TrafficClass traffic_class) {
+    UdpTemplate flow = TestFlow{.traffic_class = traffic_class}.make_template();
+    flow.key.destination = get_group_address();
+    for (int count = 0; count < 10; ++count) {
+      network.send_packet(0, make_udp_packet(flow, network.make_payload(60)));
+      network.run_for(200ms);
+    }
+    return std::exchange(delivery_count, 0);
+  };
+  EXPECT_EQ(send_packets(kVoice), 10 * (kHostCount - 1));
+  EXPECT_EQ(send_packets(kPosition), 10 * (kHostCount - 1));
+  EXPECT_LT(count_sessions(0), kHostCount / 2);
+  // A command needs a session with each member, and the first ones make the members connect.
+  send_packets(kCommand);
+  EXPECT_EQ(send_packets(kCommand), 10 * (kHostCount - 1));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // When a receiver delivers a packet that is older than its class's deadline.
 #include "../traffic/packet_builder.hpp"
-#include "engine/multicast/group_message.hpp"
+#include "group/group_frame.hpp"
 #include "network_assertions.hpp"
 
 namespace kestrel {

@@ -2,8 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "../traffic/packet_builder.hpp"
-#include "engine/multicast/group_message.hpp"
+#include "engine/relay/relay_message.hpp"
 #include "faulty_peer.hpp"
+#include "group/group_frame.hpp"
 
 namespace kestrel {
 namespace {
@@ -38,14 +39,14 @@ TEST(ExtensionTest, RelayMessageKeepsAnUnknownExtension) {
 TEST(ExtensionTest, BroadcastFrameKeepsItsPacketsAfterAnUnknownExtension) {
   const Bytes payload(30, 7);
   const TimePoint now{1h};
-  GroupFrame frame{.link = LinkId{3}, .entries = {{{TrafficClass::kVoice, 2, 5, payload}, now}}, .is_limited = true};
+  GroupFrame frame{.send_time = now, .link_sequence = 3, .entries = {{{{TrafficClass::kVoice}, 5, 0, payload}, {now}}}};
   frame.extensions.add_extension({kUnknownType, kValue});
-  GroupKey key(KeySeed{});
-  const Bytes bytes = seal_group_frame(frame, now, key);
+  Aead seal_cipher(CipherKind::kDatagram, SecretKey{});
+  Aead open_cipher(CipherKind::kDatagram, SecretKey{});
+  const Bytes bytes = seal_group_frame({}, frame, seal_cipher);
   Bytes plaintext(bytes.size());
-  const GroupFrame opened = open_group_frame(bytes, key.cipher, plaintext).value();
-  EXPECT_EQ(opened.link, frame.link);
-  EXPECT_TRUE(opened.is_limited);
+  const GroupFrame opened = open_group_frame(bytes, open_cipher, plaintext).value();
+  EXPECT_EQ(opened.link_sequence, frame.link_sequence);
   EXPECT_TRUE(std::ranges::equal(opened.extensions.find_value(kUnknownType).value(), kValue));
   EXPECT_FALSE(opened.extensions.find_value(ExtensionType::kFeatures));
   ASSERT_EQ(opened.entries.size(), 1U);

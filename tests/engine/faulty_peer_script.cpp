@@ -1,17 +1,18 @@
 // Turns arbitrary bytes into a faulty peer's actions. Most values are near valid ones, so that they pass the parsers.
 #include "../traffic/packet_builder.hpp"
 #include "crypto/keys.hpp"
-#include "engine/multicast/group_message.hpp"
 #include "engine/node/node_context.hpp"
 #include "engine/relay/relay_message.hpp"
 #include "faulty_peer.hpp"
+#include "group/group_frame.hpp"
+#include "group/hello.hpp"
 
 namespace kestrel {
 namespace {
 
 constexpr std::size_t kMaxHeapGrowth = std::size_t{128} << 20;
 constexpr Duration kMaxScriptDuration = 70s;
-constexpr std::uint32_t kGroupKeyId = 1;
+constexpr InstanceId kGroupInstance = 1;
 
 class Script {
  public:
@@ -99,12 +100,50 @@ class Script {
     append_record(records, record);
   }
 
+  // Usually the faulty peer's own tag.
+  NodeTag read_tag() {
+    const std::size_t host = read_chance(4) ? read_index(peer_.network.get_host_count()) : FaultyPeer::kIndex;
+    return make_node_tag(derive_public_key(peer_.network.get_host(host).settings.private_key));
+  }
+
   GroupPacket read_group_packet(TrafficClass traffic_class, Bytes& storage) {
     storage = make_udp_packet(read_udp_template(), read_bytes());
-    GroupPacket packet{traffic_class, read_index(3), read_number(++group_sequence_), storage};
-    packet.requests_repeat = read_chance(4);
-    if (read_chance(8)) packet.origin = {NodeTag{}, peer_.get_time()};
-    return packet;
+    const StreamHeader stream{
+        traffic_class,
+        static_cast<StreamKind>(read_index(3)),
+        0,
+        make_node_tag(derive_public_key(peer_.network.get_host(FaultyPeer::kIndex).settings.private_key)),
+        read_index(3),
+        hash_group(get_group_address()),
+        std::nullopt,
+        read_chance(2) ? std::optional(1U) : std::nullopt};
+    return {stream, read_number(++group_sequence_), static_cast<std::uint8_t>(read_index(5)), storage};
+  }
+
+  RouteState read_route_state(TimePoint send_time) {
+    return {send_time - 8ms * read_index(32),
+            read_duration(),
+            read_duration(),
+            read_chance(2),
+            read_chance(2),
+            read_chance(2)};
+  }
+
+  Uplink read_uplink() { return {static_cast<RootRank>(read_index(3)), read_duration(), {read_tag(), read_tag()}}; }
+
+  Hello read_hello() {
+    Hello hello{read_number(),
+                read_number(++group_sequence_),
+                {kGroupInstance, static_cast<RootRank>(read_index(3)), read_chance(2), read_chance(8),
+                 static_cast<OwnCopies>(read_index(3))}};
+    for (Hello::TreeState& tree : hello.state.trees) {
+      tree = {read_uplink(), read_chance(2)};
+      tree.groups.add_group(hash_group(get_group_address()));
+    }
+    hello.key = LinkKey{static_cast<std::uint32_t>(read_number(4))};
+    hello.groups = std::vector(read_index(3),
+                               Hello::Group{get_group_address(), {read_chance(2), reader_.read_byte()}, SecretSeed{}});
+    return hello;
   }
 
   Bytes read_payload(FlowId flow) {
@@ -115,19 +154,14 @@ class Script {
     switch (static_cast<Service>(index - 2)) {
       case Service::kPing:
         return concatenate_bytes({encode_integer(read_index(3), 1), Bytes(8), encode_integer(read_number(), 8)});
-      case Service::kSubscription:
-        return encode_subscription({read_number(), std::vector(read_index(3), get_group_address()), 0,
-                                    read_chance(2) ? std::optional(static_cast<LinkId>(read_index(4))) : std::nullopt,
-                                    read_chance(2), read_chance(2)});
-      case Service::kKeyGrant:
-        return encode_grant({.version = read_number(2),
-                             .key_set_id = static_cast<std::uint32_t>(kGroupKeyId + read_index(8) / 7),
-                             .counter = read_number(),
-                             .seeds = {KeySeed{}},
-                             .target_version = read_index(3),
-                             .targets = std::vector(read_index(3), NodeTag{})});
-      default:
-        return encode_group_packet(read_group_packet(get_flow_class(flow), storage));
+      case Service::kGroupHello:
+        return encode_hello(read_hello());
+      default: {
+        SessionPacket message{read_group_packet(get_flow_class(flow), storage), std::nullopt, read_chance(4)};
+        if (read_chance(4)) message.route = read_route_state(TimePoint{});
+        std::size_t prefix_size = 0;
+        return encode_session_packet(message, prefix_size);
+      }
     }
   }
 
@@ -270,14 +304,20 @@ class Script {
   }
 
   void send_group_frame() {
-    GroupFrame frame{kGroupKeyId, read_number(++group_sequence_), static_cast<LinkId>(read_index(2)),
-                     100ms * read_index(8)};
+    const TimePoint time = peer_.get_time() + kCoarseTick * static_cast<std::int64_t>(read_number() % (1 << 30));
+    GroupFrame frame{time, read_chance(4), reader_.read_byte(), 100ms * read_index(8)};
+    if (read_chance(2)) frame.beacon = Beacon{read_chance(2), static_cast<std::uint32_t>(read_index(3))};
+    for (std::size_t index = 0; frame.beacon && index < kTreeCount; ++index) {
+      frame.beacon->positions[index] = {read_uplink(), kGroupInstance,
+                                        static_cast<std::uint32_t>(read_number(group_sequence_))};
+    }
     Bytes storage;
-    const TimePoint time = peer_.get_time() + kCoarseTick * static_cast<std::int64_t>(read_number());
     frame.entries.push_back(
-        {read_group_packet(static_cast<TrafficClass>(1 + read_index(2)), storage), time - 8ms * read_index(32)});
-    GroupKey key(KeySeed{});
-    peer_.send_bytes(0, seal_group_frame(frame, time, key));
+        {read_group_packet(static_cast<TrafficClass>(1 + read_index(2)), storage), read_route_state(time)});
+    KeyRing::Entry key{LinkKey{}};
+    const GroupFrameHeader header{key.version.id, read_tag(), kGroupInstance,
+                                  static_cast<std::uint32_t>(read_number(++group_sequence_))};
+    peer_.send_bytes(0, seal_group_frame(header, frame, key.seal_cipher));
   }
 
   // Gives the victim's senders something that the faulty acknowledgements can refer to.

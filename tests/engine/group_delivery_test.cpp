@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "engine/multicast/duplicate_filter.hpp"
+#include "engine/group/duplicate_filter.hpp"
 #include "field_network.hpp"
 #include "network_assertions.hpp"
 

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "../traffic/classifier_fixture.hpp"
-#include "engine/multicast/group_message.hpp"
 #include "engine_network.hpp"
+#include "group/group_frame.hpp"
 
 namespace kestrel {
 namespace {

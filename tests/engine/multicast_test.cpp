@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "engine/multicast/group_message.hpp"
 #include "field_network.hpp"
+#include "group/group_frame.hpp"
 
 namespace kestrel {
 namespace {
@@ -16,13 +16,15 @@ constexpr std::uint16_t kVoicePort = FieldNetwork::kVoicePort;
 // Above every frame that holds no packet.
 constexpr std::size_t kPayloadSize = 200;
 
+std::uint32_t read_key_id(ByteView frame) { return read_group_frame_header(frame).value().key_id; }
+
 // Node 0 sends, nodes 1 to 3 are members, and node 4 is not.
 class MulticastTest : public testing::Test {
  protected:
   void SetUp() override {
     for (const int member : {1, 2, 3}) network_.hosts[member].settings.groups = {{*parse_address(kGroup)}};
     network_.get_delay = [this](const Datagram& datagram) {
-      if (datagram.source == 0 && datagram.bytes.size() > kPayloadSize) {
+      if ((datagram.source == 0 || !datagram.is_broadcast) && datagram.bytes.size() > kPayloadSize) {
         (datagram.is_broadcast ? broadcasts_ : unicasts_).push_back(datagram);
       }
       return delay_if(is_heard_(datagram));
@@ -88,22 +90,6 @@ TEST_F(MulticastTest, ReachesANodeOffTheMeshThroughItsGatewayInOneCopy) {
   network_.send_stream(3, kGroup, kVoicePort, 200, kPayloadSize);
   constexpr std::size_t kKeepaliveSize = 64;  // One may fall in either period.
   EXPECT_LE(uplink_bytes, unicast_bytes + kKeepaliveSize);
-}
-
-TEST_F(MulticastTest, EncryptsEachGroupUnderItsOwnKey) {
-  constexpr auto kOtherGroup = "239.2.3.2";
-  network_.hosts[4].settings.groups = {{*parse_address(kOtherGroup)}};
-  network_.start_nodes();
-  send_stream(kVoicePort, 50);
-  const std::uint32_t key_id = read_group_key_id(broadcasts_.at(0).bytes);
-  // Node 4 would count a packet that it had decrypted as a drop.
-  const FieldNetwork::Host& outsider = network_.hosts[4];
-  EXPECT_THAT(outsider.engine->get_node_status().classes[to_index(TrafficClass::kVoice)].dropped_packets,
-              testing::Each(0));
-  broadcasts_.clear();
-  network_.send_stream(0, kOtherGroup, kVoicePort, 50, kPayloadSize);
-  network_.expect_arrivals(4, 50, 150ms);
-  EXPECT_NE(read_group_key_id(broadcasts_.at(0).bytes), key_id);
 }
 
 TEST_F(MulticastTest, UsesUnicastWhereNoBroadcastArrives) {
@@ -184,31 +170,40 @@ TEST_F(MulticastTest, RefusesACommandUnderAGroupKey) {
 
 TEST_F(MulticastTest, ReplacesTheKeyWhenAPeerIsRevoked) {
   send_stream(kVoicePort, 10);
-  const std::uint32_t old_key_id = read_key_set_id(broadcasts_.at(0).bytes);
+  const std::uint32_t old_key_id = read_key_id(broadcasts_.at(0).bytes);
   network_.remove_peer(0, 3);
   send_stream(kVoicePort, 100);
   for (const int member : {1, 2}) network_.expect_arrivals(member, 100, 150ms);
   EXPECT_THAT(network_.hosts[3].arrivals, IsEmpty());
-  EXPECT_NE(read_key_set_id(broadcasts_.at(0).bytes), old_key_id);
+  EXPECT_NE(read_key_id(broadcasts_.at(0).bytes), old_key_id);
 }
 
 TEST_F(MulticastTest, ReplacesTheKeyAfterAnHourWithoutLosingAPacket) {
-  send_stream(kVoicePort, 10);
-  const std::uint32_t old_key_id = read_key_set_id(broadcasts_.at(0).bytes);
+  const auto sample_key_id = [&] {
+    send_stream(kVoicePort, 1);
+    return read_key_id(broadcasts_.at(0).bytes);
+  };
+  // The key that the nodes have agreed on at their start is replaced within two minutes.
+  const std::uint32_t first_key_id = sample_key_id();
+  for (int count = 0; count < 240 && sample_key_id() == first_key_id; ++count) continue;
+  const std::uint32_t old_key_id = sample_key_id();
+  EXPECT_NE(old_key_id, first_key_id);
   network_.run_for(1h - 5s);
   send_stream(kVoicePort, 400);
   for (const int member : {1, 2, 3}) network_.expect_arrivals(member, 400, 150ms);
-  EXPECT_EQ(read_key_set_id(broadcasts_.front().bytes), old_key_id);
-  EXPECT_NE(read_key_set_id(broadcasts_.back().bytes), old_key_id);
+  EXPECT_EQ(read_key_id(broadcasts_.front().bytes), old_key_id);
+  EXPECT_NE(read_key_id(broadcasts_.back().bytes), old_key_id);
 }
 
-TEST_F(MulticastTest, ReplacesTheKeyAtARestart) {
+TEST_F(MulticastTest, UsesNewNoncesAfterARestart) {
   send_stream(kVoicePort, 10);
-  const std::uint32_t old_key_id = read_key_set_id(broadcasts_.at(0).bytes);
+  const GroupFrameHeader old_header = read_group_frame_header(broadcasts_.at(0).bytes).value();
   network_.start_node(0);
   send_stream(kVoicePort, 100);
   for (const int member : {1, 2, 3}) network_.expect_arrivals(member, 85, 150ms);
-  EXPECT_NE(read_key_set_id(broadcasts_.at(0).bytes), old_key_id);
+  EXPECT_NE(read_group_frame_header(broadcasts_.back().bytes)->sender_nonce, old_header.sender_nonce);
+  // A restart must not make the whole fleet change its key.
+  EXPECT_EQ(read_key_id(broadcasts_.back().bytes), old_header.key_id);
 }
 
 TEST_F(MulticastTest, KeepsTheOrderOfAFlowAcrossARestartOfItsSender) {
@@ -231,6 +226,8 @@ TEST_F(MulticastTest, KeepsTheOrderOfAFlowAcrossARestartOfItsSender) {
 
 // A position lives long enough to outlast a restart.
 TEST_F(MulticastTest, IgnoresReplayedFramesEvenAfterARestart) {
+  send_stream(kVoicePort, 1);
+  send_stream(kVoicePort, 0);
   network_.send_packet(0, kGroup, FieldNetwork::kPositionPort, kPayloadSize);
   network_.run_for(20ms);
   network_.start_node(1);
@@ -242,6 +239,8 @@ TEST_F(MulticastTest, IgnoresReplayedFramesEvenAfterARestart) {
 }
 
 TEST_F(MulticastTest, IgnoresLateAndAlteredFrames) {
+  send_stream(kVoicePort, 1);
+  send_stream(kVoicePort, 0);
   is_heard_ = [](const Datagram& datagram) { return !datagram.is_broadcast; };
   network_.send_packet(0, kGroup, kVoicePort, kPayloadSize);
   network_.run_for(10ms);
@@ -305,15 +304,6 @@ TEST(OverloadedMemberTest, GetsUnicastCopiesWhileItsOwnVoiceFillsItsUplink) {
     }
   }
   network.expect_arrivals(1, 180, 150ms);
-}
-
-TEST(GroupMessageTest, RefusesInvalidSubscriptionsAndClasses) {
-  const IpAddress group = *parse_address("ff05::1");
-  EXPECT_EQ(decode_subscription(encode_subscription({1, {group}, 2, LinkId{0}})).value().groups, std::vector{group});
-  EXPECT_FALSE(decode_subscription(encode_subscription({1, {*parse_address("10.0.0.1")}})));
-  EXPECT_FALSE(decode_subscription(encode_subscription({1, std::vector(kMaxGroupCount + 1, group)})));
-  EXPECT_TRUE(decode_group_packet(encode_group_packet({TrafficClass::kVoice})));
-  EXPECT_FALSE(decode_group_packet(encode_group_packet({TrafficClass::kCommand})));
 }
 
 }  // namespace

@@ -43,6 +43,16 @@ class Connection final : private FrameWriter::Piggyback {
   // Sends `record` once on each live path, or on every path if none is alive. Call outside a pass.
   void send_extension(const ExtensionRecord& record);
 
+  // For a packet of the peer that other nodes have forwarded.
+  void record_delivery_window(TrafficClass traffic_class, const DeliveryWindow& window) {
+    state_.record_guaranteed_age(traffic_class, window);
+  }
+
+  // For a packet that the peer has forwarded, and that was late by the sum of its hops.
+  void record_discard(TrafficClass traffic_class) {
+    state_.discards[to_index(traffic_class)].record_time(state_.get_now());
+  }
+
   // Frames are sealed with `session` from now on.
   void set_session(Session& session);
 
@@ -56,8 +66,8 @@ class Connection final : private FrameWriter::Piggyback {
   // A handshake or a broadcast of the peer has arrived on `link`.
   void handle_contact(const Link& link);
 
-  // An authentic group frame of the peer has arrived. `send_time` is on the peer's clock.
-  void handle_group_frame(const ReceivedFrame& frame, TimePoint send_time, bool has_voice);
+  // The same for a group frame, which also shows the link's queue.
+  void handle_group_frame(LinkId link, std::size_t wire_size, Duration raw_delay, bool has_voice);
 
   // Runs the timers and sends what is due. Returns when to call again.
   TimePoint run_pass();

@@ -1,11 +1,12 @@
 #include "engine/connection/path_prober.hpp"
 
+#include "group/group_packet.hpp"
+
 #include <fmt/core.h>
 
 #include "congestion/tuning.hpp"
 #include "engine/connection/queue_feedback.hpp"
 #include "engine/connection/route_load.hpp"
-#include "engine/multicast/group_message.hpp"
 
 namespace kestrel {
 namespace {
@@ -110,7 +111,7 @@ void PathProber::track_activity() {
     if ((has_offered || has_received) && traffic_class == TrafficClass::kCommand) command_time_ = now;
     if (has_received) inbound_packets_.add_packet(now);
     // A broadcast must not make each listener probe its source.
-    if (!has_offered && (!has_received || is_broadcast_class(traffic_class))) continue;
+    if (!has_offered && (!has_received || is_tree_class(traffic_class))) continue;
     unicast_packets_.add_packet(now);
     if (is_real_time(traffic_class) && traffic_class != TrafficClass::kPosition) urgent_packet_time_ = now;
   }

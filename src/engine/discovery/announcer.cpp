@@ -164,8 +164,7 @@ void Announcer::announce_node(const Link& link, LinkState& state) {
 
 void Announcer::request_next_certificate(Link& link, LinkState& state) {
   const NodeContext& node = context_.node;
-  // A group's senders need a session with each member.
-  const bool seeks_neighbors = node.pool.seeks_neighbors() || !node.settings.groups.empty() || link.is_direct_radio();
+  const bool seeks_neighbors = node.pool.seeks_neighbors() || link.is_direct_radio();
   std::pair<const NodeTag, HeardNode>* choice = nullptr;
   std::tuple<bool, double> choice_rank;
   for (auto& entry : state.nodes) {

@@ -220,10 +220,7 @@ void DirectoryService::request_listing() {
       min_interval, std::min(2 * listing_backoff_, servers.empty() ? kMaxPostSearchInterval : kMaxListingInterval));
   timer_.schedule(node.now + context_.draw_interval(listing_backoff_));
 
-  const bool needs_every_peer = !node.settings.groups.empty();
-  const std::size_t idle_count =
-      active_peers_.size() < node.settings.idle_peer_count ? node.settings.idle_peer_count : 0;
-  DirectoryListing listing{needs_every_peer ? node.settings.max_certified_peer_count : idle_count};
+  DirectoryListing listing{active_peers_.size() < node.settings.idle_peer_count ? node.settings.idle_peer_count : 0};
   std::vector<NodeTag> tags;
   for (const auto& [peer, entry] : node.directory.get_entries()) {
     const std::shared_ptr<const Certificate> certificate = context_.registry.find_certificate(entry.public_key);
@@ -233,10 +230,9 @@ void DirectoryService::request_listing() {
     }
   }
   listing.known_tags = TagFilter::from_tags(tags, node.jitter.draw_integer());
-  // A post knows the most nodes, and a neighbor may know members that reach no post.
-  const bool asks_server = !servers.empty() && (!needs_every_peer || node.jitter.draw_uniform() < 0.5);
-  for (const PeerId peer : asks_server ? std::vector{servers[node.jitter.draw_integer() % servers.size()]}
-                                       : context_.neighbors.list_neighbors(cursor_, 1)) {
+  // A post knows the most nodes.
+  for (const PeerId peer : servers.empty() ? context_.neighbors.list_neighbors(cursor_, 1)
+                                           : std::vector{servers[node.jitter.draw_integer() % servers.size()]}) {
     post_message(peer, listing);
   }
 }

@@ -45,6 +45,7 @@ struct OfferedPacket {
   bool prefers_radio = false;  // See PathRequest::radio_start_time.
   bool is_deferrable = false;  // Its deadline is the class's max_deadline.
   bool is_selected = false;    // A FlowQueue has judged its age, so the sender does not drop it as stale.
+  Duration onward_delay{};     // Video only: the part of the deadline that the receiver needs to pass it on.
 };
 
 class FlowSender {

@@ -238,6 +238,7 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
       !limit_download(flow, info, classification, ingress_time)) {
     return state_.count_drop(classification.traffic_class, DropReason::kPoliced);
   }
+  offered.onward_delay = classification.onward_delay;
   if (flow.media_parser) return offer_video_packet(flow, info, offered);
   PacketTraits traits = classification;
   // In the flow that all further flows share, a report replaces only one with the same addresses and ports.

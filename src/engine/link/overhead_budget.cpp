@@ -31,7 +31,7 @@ constexpr std::array<TurnLimit, 9> kTurnLimits = {{
 
 // The turns that follow a handshake: the first probes of both ends, and their multicast subscriptions.
 constexpr double kTurnsPerConnection = 6;
-constexpr double kTurnsPerSubscription = 12;
+constexpr double kTurnsPerGroupExchange = 12;
 // Positions and elastic data may address every peer at once, so their queues pay this share of those turns too.
 constexpr double kDataConnectionShare = 0.4;
 // The rates hold at this queue delay, and are inversely proportional to it within the limits below.
@@ -91,7 +91,7 @@ Duration OverheadBudget::get_turn_interval(OverheadPurpose purpose) const {
 }
 
 double OverheadBudget::get_connection_cost() const {
-  return kTurnsPerConnection + (node_.settings.groups.empty() ? 0 : kTurnsPerSubscription);
+  return kTurnsPerConnection + (node_.settings.groups.empty() ? 0 : kTurnsPerGroupExchange);
 }
 
 void OverheadBudget::charge_turns(OverheadPurpose purpose, double turn_count) {
@@ -131,7 +131,7 @@ bool OverheadBudget::is_congested() const {
   if (const OverheadBudget* first_hop = find_first_hop_ ? find_first_hop_() : nullptr) return first_hop->is_congested();
   return !settings_.is_multipoint && get_peer_count() > 1 &&
          (queue_delay_ > kCongestedQueueDelay ||
-          (airtime_.is_limited(node_.now) && airtime_.get_load().has_several_talkers(node_.now)) || is_overloaded());
+          (airtime_.is_limited(node_.now) && airtime_.get_load().has_several_talkers(node_.now)));
 }
 
 bool OverheadBudget::try_acquire_turn(OverheadPurpose purpose) {

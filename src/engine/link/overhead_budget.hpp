@@ -52,16 +52,6 @@ class OverheadBudget {
   // True while a link with several peers has a queue. Then the probes and relay searches of streams need turns too.
   [[nodiscard]] bool is_congested() const;
 
-  // The link counts as congested until `end`, because its queue holds back the samples that would show it.
-  void mark_overloaded(TimePoint end) {
-    overload_end_ = std::max(overload_end_, end);
-    suspend_group_resends(end);
-  }
-  // Until `end`, an unacknowledged copy of a group packet is probably queued, or worth less than a new packet.
-  void suspend_group_resends(TimePoint end) { group_resend_time_ = std::max(group_resend_time_, end); }
-  [[nodiscard]] bool is_overloaded() const { return node_.now < overload_end_; }
-  [[nodiscard]] bool are_group_resends_suspended() const { return node_.now < group_resend_time_; }
-
   // Returns true if `peer` may send one handshake or probe now. Otherwise queues the peer, which must call again when
   // it is run.
   bool acquire_turn(PeerId peer, OverheadPurpose purpose);
@@ -107,8 +97,6 @@ class OverheadBudget {
   std::size_t remote_peer_count_ = 0;
   std::size_t heard_node_count_ = 0;
   double queue_delay_;  // In seconds.
-  TimePoint overload_end_ = kDistantPast;
-  TimePoint group_resend_time_ = kDistantPast;
   Duration min_round_trip_ = Duration::max();
   // Multipoint only: the bytes that all nodes have sent beyond the channel's budget, as of channel_time_.
   double channel_debt_ = 0;

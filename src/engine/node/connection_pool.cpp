@@ -19,8 +19,8 @@ bool is_essential_role(std::optional<Role> own_role, std::optional<Role> role) {
          (own_role == Role::kDrone && role == Role::kPilot);
 }
 
-// A link with few peers is how a vehicle reaches its posts, which may have no other way to find it. A group's senders
-// need a session with each member, and the choice among peers with one prefix needs measured paths.
+// A link with few peers is how a vehicle reaches its posts, which may have no other way to find it. The choice
+// among peers with one prefix needs measured paths.
 void ConnectionPool::update_peers() {
   const EngineSettings& settings = node_.settings;
   std::map<std::string_view, std::size_t> peer_counts_by_link;
@@ -46,7 +46,7 @@ void ConnectionPool::update_peers() {
       continue;
     }
     const bool is_pinned = configured_count <= settings.max_pinned_peer_count ||
-                           is_essential_role(settings.role, peer->get_settings().role) || !settings.groups.empty() ||
+                           is_essential_role(settings.role, peer->get_settings().role) ||
                            std::ranges::any_of(peer->get_settings().paths, has_few_peers) ||
                            std::ranges::any_of(peer->get_settings().allowed_ips, is_shared);
     peer->set_pinned(is_pinned);
@@ -56,8 +56,8 @@ void ConnectionPool::update_peers() {
 }
 
 void ConnectionPool::update_certified_peer(Peer& peer) {
-  if (!peer.is_pinned() && (!node_.settings.groups.empty() || peer.is_at_post_endpoint() ||
-                            is_essential_role(node_.settings.role, peer.get_settings().role))) {
+  if (!peer.is_pinned() &&
+      (peer.is_at_post_endpoint() || is_essential_role(node_.settings.role, peer.get_settings().role))) {
     peer.set_pinned(true);
     peer.schedule_pass();
   }

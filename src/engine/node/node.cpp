@@ -27,6 +27,8 @@ Node::Node(const EngineSettings& settings, EngineOutput& output, ChannelHandler*
     : context_(settings, output, channel_handler, *this, random, now, shard),
       relays_(context_, peers_, links_, std::bind_front(&Node::dispatch_frame, this),
               std::bind_front(&Node::handle_stranger_frame, this)) {
+  context_.shards.components.emplace(*this, relays_, relays_.get_neighbors(), group_agent_, member_fan_out_,
+                                     group_receiver_, groups_, nullptr);
   context_.classifier.set_rules(settings.rules);
   if (output.has_inherited_autopilot_slowdown()) context_.classifier.inherit_autopilot_slowdown();
   registry_.handle_new_settings();
@@ -46,6 +48,7 @@ TimePoint Node::get_next_timeout() const {
 
 void Node::apply_settings(const EngineSettings& settings) {
   const std::vector<StandbyChoice> standby_choices = list_standby_choices();
+  const auto previous_peers = context_.directory.get_entries();
   if (settings.private_key != context_.settings.private_key) {
     context_.settings.peers.clear();
     apply_peers();
@@ -58,6 +61,9 @@ void Node::apply_settings(const EngineSettings& settings) {
   registry_.handle_new_settings();
   apply_links(settings.links);
   apply_peers();
+  for (const auto& [id, peer] : previous_peers) {
+    if (!context_.directory.find_peer(peer.public_key)) groups_.revoke_peer(peer.public_key);
+  }
   restore_standby_choices(standby_choices);
   apply_certificate();
   for (const auto& peer : peers_) {
@@ -68,6 +74,7 @@ void Node::apply_settings(const EngineSettings& settings) {
 void Node::apply_certificate() {
   const std::optional<Certificate>& certificate = context_.settings.certificate;
   context_.sessions.set_certificate_serial(certificate ? certificate->serial : 0);
+  context_.shards.components->discovery = nullptr;
   if (!certificate) return discovery_.reset();
   if (!discovery_) {
     discovery_ = std::make_unique<Discovery>(
@@ -76,6 +83,7 @@ void Node::apply_certificate() {
           route_host_packet(packet, parse_ip_packet(packet), ingress_time);
         });
   }
+  context_.shards.components->discovery = discovery_.get();
   discovery_->handle_new_settings();
 }
 
@@ -221,8 +229,7 @@ void Node::install_peer(const PeerSettings& settings, std::optional<PreviousPath
 
 void Node::announce_peer_changes() {
   relays_.update_peers();
-  group_members_.update_members(links_);
-  group_receiver_.update_groups();
+  groups_.update_settings();
   policy_service_.update_settings();
   command_guard_.update_settings();
   summary_service_.update_peers();
@@ -266,6 +273,7 @@ void Node::set_link_state(Link& link, bool is_up, std::size_t mtu) {
     context_.log_event(fmt::format("link {} is {}", link.get_settings().name, is_up ? "up" : "down"));
   }
   link.set_state(is_up, mtu);
+  groups_.handle_link_change();
   // Peers with a learned path on the link notice at their next timer.
   for (const PeerId id : peers_by_link_[to_index(link.get_id())]) find_peer(id)->schedule_pass();
   for (const auto& peer : peers_) {
@@ -282,8 +290,7 @@ void Node::forget_remote_index(PeerId peer, std::optional<std::uint32_t> index) 
 
 void Node::handle_connection(Peer& peer) {
   connection_pool_.handle_connection();
-  group_members_.remove_member(peer.get_id());
-  group_receiver_.handle_connection(peer);
+  group_agent_.handle_connection(peer);
   policy_service_.handle_connection(peer);
   summary_service_.handle_connection(peer);
 }
@@ -299,7 +306,10 @@ void Node::handle_session_change(Peer& peer, std::optional<std::uint32_t> previo
   peers_by_remote_index_.emplace(*peer.get_remote_index(), peer.get_id());
 }
 
-void Node::handle_pass(Peer& peer) { relays_.handle_pass(peer); }
+void Node::handle_pass(Peer& peer) {
+  relays_.handle_pass(peer);
+  group_agent_.handle_pass(peer);
+}
 
 void Node::handle_host_packet(ByteView packet, TimePoint ingress_time) {
   const std::optional<PacketInfo> info = parse_ip_packet(packet);
@@ -311,13 +321,7 @@ bool Node::look_up_destination(const PacketInfo& info, ByteView packet, TimePoin
   const IpAddress& destination = info.key.destination;
   if (context_.shards.index != kPrimaryShard || destination.is_multicast()) return false;
   const RouteTable::Route* route = routes_.find_route(destination);
-  const auto may_hide_node = [&](const IpPrefix& network) {
-    return route->prefix_length <= network.length && network.contains_address(destination);
-  };
-  if ((route != nullptr && std::ranges::none_of(context_.settings.overlay_networks, may_hide_node)) ||
-      !discovery_->may_be_certified(destination)) {
-    return false;
-  }
+  if (!may_be_stranger(destination, route)) return false;
   if (route == nullptr) {
     discovery_->locator.hold_packet(destination, packet, ingress_time, context_.classifier.is_command(info));
   } else {
@@ -344,7 +348,7 @@ void Node::route_host_packet(ByteView packet, std::optional<PacketInfo> info, Ti
   counters.offered_bytes += packet.size();
   ingress_time = std::clamp(ingress_time, TimePoint{}, context_.now);
   if (info && info->key.destination.is_multicast()) {
-    const auto reason = group_sender_.offer_packet(packet, *info, classification, ingress_time);
+    const auto reason = groups_.offer_packet(packet, *info, classification, ingress_time);
     if (reason) ++counters.dropped_packets[to_index(*reason)];
     return;
   }
@@ -360,29 +364,88 @@ void Node::route_host_packet(ByteView packet, std::optional<PacketInfo> info, Ti
 std::optional<DropReason> Node::handle_ip_packet(const Delivery& delivery) {
   const std::optional<PacketInfo> info = parse_ip_packet(delivery.bytes);
   const RouteTable::Route* route = info ? routes_.find_route(info->key.source) : nullptr;
-  if (route == nullptr || std::ranges::find(route->peers, delivery.peer) == route->peers.end()) {
+  if (info && info->key.destination.is_multicast() && delivery.traffic_class == TrafficClass::kVideo &&
+      route != nullptr && video_sources_.is_hub(route->peers.front(), delivery.peer)) {
+    return handle_hub_packet(route->peers.front(), delivery, *info);
+  }
+  if (!info ||
+      (delivery.peer == kUnknownPeer ? !may_be_stranger(info->key.source, route)
+                                     : route == nullptr || std::ranges::count(route->peers, delivery.peer) == 0)) {
     return DropReason::kWrongSource;
   }
   const IpAddress& destination = info->key.destination;
-  if (destination.is_multicast() && !group_receiver_.is_member(destination)) return DropReason::kNoRoute;
+  if (destination.is_multicast() && !groups_.is_member(destination)) return DropReason::kNoRoute;
   if (!command_guard_.admit_packet(find_peer(delivery.peer), *info)) return DropReason::kUnauthorized;
-  if (destination.is_multicast() && route->peers.size() > 1 &&
+  if (destination.is_multicast() && delivery.peer != kUnknownPeer && route->peers.size() > 1 &&
       !group_duplicates_.admit_packet(*info, std::ranges::find(route->peers, delivery.peer) - route->peers.begin(),
                                       context_.now)) {
     return DropReason::kSuperseded;
   }
-  context_.classifier.observe_peer_packet(*info, context_.now);
+  if (destination.is_multicast() && delivery.traffic_class == TrafficClass::kVideo) {
+    if (!video_sources_.admit_packet(delivery.peer, /*is_from_hub=*/false, delivery, context_.now)) {
+      return DropReason::kSuperseded;
+    }
+    context_.shards.run_on_primary(
+        {TrafficClass::kVideo,
+         [origin = delivery.peer, bytes = copy_bytes(delivery.bytes), time = estimate_ingress_time(delivery)](
+             const ShardComponents& shard) { shard.groups.forward_video(origin, bytes, time); }});
+  }
+  write_host_packet(delivery, *info);
+  return std::nullopt;
+}
+
+// As for unicast, each direction is taken to have at least a third of the lowest round trip.
+TimePoint Node::estimate_ingress_time(const Delivery& delivery) const {
+  const std::optional<OffsetBounds> bounds =
+      find_peer(delivery.peer)->get_connection()->get_state().clock.get_inbound_bounds(context_.now);
+  return delivery.ingress_time + (bounds ? bounds->get_round_trip() / 3 : 0us);
+}
+
+// Only the hub vouches for the packet, so it must not be a command.
+std::optional<DropReason> Node::handle_hub_packet(PeerId origin, const Delivery& delivery, const PacketInfo& info) {
+  if (context_.classifier.is_command(info)) return DropReason::kWrongSource;
+  if (!groups_.is_member(info.key.destination)) return DropReason::kNoRoute;
+  if (!context_.shards.owns_peer(origin)) {
+    context_.shards.post_to_owner(
+        origin,
+        {TrafficClass::kVideo, [origin, delivery, bytes = copy_bytes(delivery.bytes)](const ShardComponents& shard) {
+           Delivery copy = delivery;
+           copy.bytes = bytes;
+           shard.node.handle_hub_packet(origin, copy, *parse_ip_packet(bytes));
+         }});
+    return std::nullopt;
+  }
+  if (!video_sources_.admit_packet(origin, /*is_from_hub=*/true, delivery, context_.now)) {
+    return DropReason::kSuperseded;
+  }
+  write_host_packet(delivery, info);
+  return std::nullopt;
+}
+
+bool Node::may_be_stranger(const IpAddress& address, const RouteTable::Route* route) const {
+  const auto may_hide_node = [&](const IpPrefix& network) {
+    return route->prefix_length <= network.length && network.contains_address(address);
+  };
+  return discovery_ && (route == nullptr || std::ranges::any_of(context_.settings.overlay_networks, may_hide_node)) &&
+         discovery_->may_be_certified(address);
+}
+
+void Node::look_up_peer(NodeTag tag) {
+  if (discovery_) discovery_->locator.look_up_peer(tag);
+}
+
+void Node::write_host_packet(const Delivery& delivery, const PacketInfo& info) {
+  context_.classifier.observe_peer_packet(info, context_.now);
   const auto deliver = [this](ByteView packet, TimePoint time) { context_.output.deliver_packet(packet, time); };
-  if (info->is_fragment && !destination.is_ipv6) {
-    fragments_.add_fragment(delivery.bytes, *info, delivery.expiry_time, context_.now, deliver);
+  if (info.is_fragment && !info.key.destination.is_ipv6) {
+    fragments_.add_fragment(delivery.bytes, info, delivery.expiry_time, context_.now, deliver);
   } else {
     deliver(delivery.bytes, delivery.expiry_time);
   }
   // The origin of a repeated group packet may belong to another shard.
   if (Peer* peer = find_peer(delivery.peer); peer != nullptr && is_real_time(delivery.traffic_class)) {
-    peer->measure_delivery(delivery, *info);
+    peer->measure_delivery(delivery, info);
   }
-  return std::nullopt;
 }
 
 // Any member could have forged a packet under a group key, and a repeater its repeats, so those must not be commands.
@@ -402,14 +465,12 @@ void Node::handle_service_packet(Service service, const Delivery& delivery) {
   switch (service) {
     case Service::kPing:
       return handle_ping_packet(context_, peer, find_link(delivery.link), delivery);
-    case Service::kSubscription:
-      return group_members_.handle_subscription(peer, delivery.bytes);
-    case Service::kKeyGrant:
-      return group_receiver_.handle_grant(delivery.peer, delivery.bytes);
+    case Service::kGroupHello:
+      return group_agent_.handle_hello(delivery);
     case Service::kPolicy:
       return policy_service_.handle_message(peer, delivery);
     case Service::kGroupPacket:
-      return group_receiver_.handle_unicast_packet(delivery);
+      return group_agent_.handle_packet(delivery);
     case Service::kDirectory:
       if (discovery_) discovery_->directory.handle_message(peer, delivery.bytes);
       return;
@@ -439,7 +500,7 @@ void Node::handle_host_load(const HostLoad& load) {
 }
 
 void Node::run_task(const ShardTask& task) {
-  task.run({*this, relays_, relays_.get_neighbors(), group_members_, group_sender_, group_receiver_, discovery_.get()});
+  task.run(*context_.shards.components);
   relays_.process_records();
 }
 
@@ -455,7 +516,6 @@ ShardTask Node::make_frame_task(const ReceivedFrame& frame, Handler handle) {
 }
 
 void Node::handle_shared_frame(const ReceivedFrame& frame) {
-  if (is_group_frame(frame.bytes[0])) return group_receiver_.handle_broadcast_frame(frame);
   const auto [first, last] =
       peers_by_remote_index_.equal_range(ByteReader(frame.bytes.subspan(1)).read_integer(kHeaderIndexSize));
   std::for_each(first, last, [&](const auto& entry) { find_peer(entry.second)->request_handshake(); });
@@ -474,8 +534,12 @@ void Node::dispatch_frame(const ReceivedFrame& frame, std::optional<PeerId> orig
     return;
   }
   const bool may_cross_shards = context_.shards.count > 1 && !origin;
-  if (frame.bytes[0] == kUnknownSessionType ||
-      (is_group_frame(frame.bytes[0]) && frame.link.get_settings().type == LinkType::kUdp)) {
+  if (is_group_frame(frame.bytes[0]) && frame.link.get_settings().type == LinkType::kUdp) {
+    if (context_.shards.index == kPrimaryShard) return groups_.handle_frame(frame);
+    const auto handle = [](Node& node, const ReceivedFrame& copy) { node.groups_.handle_frame(copy); };
+    return context_.shards.post_task(kPrimaryShard, make_frame_task(frame, handle));
+  }
+  if (frame.bytes[0] == kUnknownSessionType) {
     if (may_cross_shards) context_.shards.post_to_others(make_frame_task(frame, &Node::handle_shared_frame));
     return handle_shared_frame(frame);
   }

@@ -2,10 +2,9 @@
 #pragma once
 
 #include "engine/discovery/discovery.hpp"
+#include "engine/group/duplicate_filter.hpp"
+#include "engine/group/group_service.hpp"
 #include "engine/membership/command_guard.hpp"
-#include "engine/multicast/duplicate_filter.hpp"
-#include "engine/multicast/group_receiver.hpp"
-#include "engine/multicast/group_sender.hpp"
 #include "engine/node/connection_pool.hpp"
 #include "engine/node/route_table.hpp"
 #include "engine/node/summary_service.hpp"
@@ -47,6 +46,10 @@ class Node final : private DeliveryHandler, private PeerObserver {
   void handle_host_load(const HostLoad& load);
   void run_task(const ShardTask& task);
 
+  // Starts a search for the certificate of an unknown node, if this node has one.
+  void look_up_peer(NodeTag tag);
+  [[nodiscard]] VideoSourceFilter& get_video_sources() { return video_sources_; }
+
   [[nodiscard]] EngineStatus get_status() const;
   [[nodiscard]] PeerStatus get_peer_status(const Peer& peer) const;
 
@@ -70,6 +73,11 @@ class Node final : private DeliveryHandler, private PeerObserver {
   void handle_pass(Peer& peer) override;
 
   std::optional<DropReason> deliver_group_packet(const Delivery& delivery);
+  std::optional<DropReason> handle_hub_packet(PeerId origin, const Delivery& delivery, const PacketInfo& info);
+  // Returns true if a certified node that is not a peer could have `address`, whose route is `route`.
+  [[nodiscard]] bool may_be_stranger(const IpAddress& address, const RouteTable::Route* route) const;
+  [[nodiscard]] TimePoint estimate_ingress_time(const Delivery& delivery) const;
+  void write_host_packet(const Delivery& delivery, const PacketInfo& info);
   void apply_links(const std::vector<LinkSettings>& links);
   // Makes the peers those of the context's settings.
   void apply_peers();
@@ -105,11 +113,11 @@ class Node final : private DeliveryHandler, private PeerObserver {
   RelayService relays_;  // Owns links, so it outlives the peers.
   PeerList peers_;
   ConnectionPool connection_pool_{context_, peers_};
-  MemberTable group_members_{context_, peers_,
-                             [this](std::optional<PeerId> peer) { group_receiver_.renew_subscriptions(peer); }};
-  GroupSender group_sender_{context_, peers_, group_members_};
-  GroupReceiver group_receiver_{context_, peers_, group_members_, group_sender_,
-                                std::bind_front(&Node::deliver_group_packet, this)};
+  SessionAgent group_agent_{context_, peers_};
+  MemberFanOut member_fan_out_{context_, peers_};
+  GroupReceiver group_receiver_{context_, peers_, std::bind_front(&Node::deliver_group_packet, this)};
+  GroupService groups_{context_, links_, group_agent_, member_fan_out_, group_receiver_};
+  VideoSourceFilter video_sources_;
   DuplicateFilter group_duplicates_;
   PolicyService policy_service_{context_, peers_};
   CommandGuard command_guard_{context_, policy_service_};

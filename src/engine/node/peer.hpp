@@ -82,8 +82,8 @@ class Peer {
                        TimePoint ingress_time);
   // Starts the handshakes and the search for a route that a packet of `traffic_class` would start.
   void add_demand(TrafficClass traffic_class);
-  // The same for a peer that may have to take over another's unicast traffic.
-  void add_standby_demand(TrafficClass traffic_class) {
+  // The same, and the search may find a route of any length, as it does for unicast traffic.
+  void add_unicast_demand(TrafficClass traffic_class) {
     unicast_time_ = node_.now;
     add_demand(traffic_class);
   }

@@ -17,6 +17,7 @@ class PeerDirectory {
   struct Entry {
     std::string name;
     Key public_key{};
+    bool is_post = false;
   };
 
   explicit PeerDirectory(ShardId shard) : shard_(shard) {}

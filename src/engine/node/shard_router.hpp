@@ -7,19 +7,21 @@ namespace kestrel {
 
 class Discovery;
 class GroupReceiver;
-class GroupSender;
-class MemberTable;
+class GroupService;
+class MemberFanOut;
 class NeighborTable;
 class RelayService;
+class SessionAgent;
 
 // The components of the shard on which a task runs.
 struct ShardComponents {
   Node& node;
   RelayService& relays;
   NeighborTable& neighbors;
-  MemberTable& group_members;
-  GroupSender& group_sender;
+  SessionAgent& group_agent;
+  MemberFanOut& member_fan_out;
   GroupReceiver& group_receiver;
+  GroupService& groups;
   Discovery* discovery;  // Null on a node without a certificate.
 };
 
@@ -31,11 +33,17 @@ class ShardRouter : public ShardId {
 
   void post_task(std::size_t shard, ShardTask task) const { output_.post_shard_task(shard, std::move(task)); }
   void post_to_owner(PeerId peer, ShardTask task) const { post_task(get_owner(peer), std::move(task)); }
+  // Runs `task` at once if this is the primary shard.
+  void run_on_primary(ShardTask task) const {
+    index == kPrimaryShard ? task.run(*components) : post_task(kPrimaryShard, std::move(task));
+  }
   void post_to_others(const ShardTask& task) const {
     for (std::size_t shard = 0; shard < count; ++shard) {
       if (shard != index) post_task(shard, task);
     }
   }
+
+  std::optional<ShardComponents> components;  // Of this shard.
 
  private:
   EngineOutput& output_;

@@ -143,7 +143,7 @@ Peer& select_peer(RouteTable::Route& route, const PeerList& peers, TrafficClass 
   // Metered and serial hops are offered only for a peer that has traffic.
   if (best_quality == PathQuality::kUnusable) {
     for (std::size_t index = 0; index < route.peers.size(); ++index) {
-      if (index != selection.active_index) get_peer(index).add_standby_demand(traffic_class);
+      if (index != selection.active_index) get_peer(index).add_unicast_demand(traffic_class);
     }
   }
   if (next_index != selection.active_index) {

@@ -74,12 +74,10 @@ void RetransmitSender::handle_timeout(std::uint64_t sequence) {
   const FlowDescription& flow = get_description();
   const bool is_group_copy =
       flow.kind == FlowKind::kService && flow.context.front() == static_cast<std::uint8_t>(Service::kGroupPacket);
-  if (is_group_copy && packet.missing_units != 0 && get_paths().usable.size() == 1) {
-    OverheadBudget& budget = get_paths().usable.front().path->link.get_overhead_budget();
-    if (packet.is_deferrable ? budget.is_overloaded() : budget.are_group_resends_suspended()) {
-      packet.timeout = get_now() + kLastAttemptSpacing;
-      return;
-    }
+  if (is_group_copy && packet.is_deferrable && packet.missing_units != 0 && get_paths().usable.size() == 1 &&
+      get_paths().usable.front().path->link.get_airtime_budget().has_long_queue(get_now())) {
+    packet.timeout = get_now() + kLastAttemptSpacing;
+    return;
   }
   queue_resend(sequence);
 }

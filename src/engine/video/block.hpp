@@ -36,6 +36,7 @@ struct Block {
   std::size_t source_count = 0;
   std::size_t symbol_size = 0;
   TimePoint close_time;
+  TimePoint max_close_time;
 
   std::vector<Shard> shards;
   std::size_t sent_source_count = 0;

@@ -1,0 +1,309 @@
+#include "engine/group/group_service.hpp"
+
+#include "crypto/keys.hpp"
+
+namespace kestrel {
+namespace {
+
+// Further flows share one stream for each class, and so one order.
+constexpr std::size_t kMaxStreamCount = 256;
+constexpr Duration kIdleStreamLifetime = 20s;
+constexpr Duration kUpdateInterval = 125ms;
+constexpr Duration kSolicitationInterval = 2s;
+// Well below the time after which an idle connection may be released.
+constexpr Duration kKeepaliveInterval = 5s;
+// All nodes may remove a peer at once, and the first one's key should reach the others before they draw their own.
+constexpr Duration kKeyDelayPerPeer = 1ms;
+// In packets a second. On a link without broadcasts, a parent merges the sparser streams and limits their sum.
+constexpr double kMinDenseRate = 10;
+constexpr Duration kMaxSecretQueueWait = 2s;
+constexpr Duration kMaxKeyWait = 60ms;
+constexpr Duration kMaxRevocationDelay = 20s;
+constexpr std::size_t kMaxHeldPacketCount = 512;
+
+}  // namespace
+
+struct GroupService::Components {
+  explicit Components(GroupService& service)
+      : state(service.node_, service.agent_, [&service] { service.update_trees(); }),
+        sessions(state),
+        video(state, sessions, service.fan_out_),
+        router(state, sessions, service.receiver_, video),
+        next_stream_id(service.node_.random.draw_integer()) {}
+
+  GroupState state;
+  GroupSessions sessions;
+  VideoRelay video;
+  GroupRouter router;
+  std::uint64_t next_stream_id;
+};
+
+GroupService::GroupService(NodeContext& node, const std::vector<std::unique_ptr<Link>>& links, SessionAgent& agent,
+                           MemberFanOut& fan_out, GroupReceiver& receiver)
+    : node_(node), links_(links), agent_(agent), fan_out_(fan_out), receiver_(receiver) {}
+
+GroupService::~GroupService() = default;
+
+GroupSessions& GroupService::get_sessions() {
+  activate();
+  return active_->sessions;
+}
+
+bool GroupService::is_member(const IpAddress& group) const {
+  return std::ranges::count(node_.settings.groups, group, &GroupSettings::address) > 0;
+}
+
+void GroupService::activate() {
+  if (active_) return;
+  active_ = std::make_unique<Components>(*this);
+  apply_settings();
+  agent_.activate();
+  node_.shards.post_to_others({.run = [](const ShardComponents& shard) { shard.group_agent.activate(); }});
+}
+
+void GroupService::update_settings() {
+  if (!node_.settings.groups.empty()) agent_.activate();
+  if (active_) return apply_settings();
+  if (node_.shards.index == kPrimaryShard && !node_.settings.groups.empty()) activate();
+}
+
+void GroupService::handle_link_change() {
+  if (active_) active_->state.schedule_update();
+}
+
+Duration GroupService::draw_key_delay() const {
+  const auto peer_count = static_cast<double>(node_.directory.get_entries().size());
+  return scale_duration(kKeyDelayPerPeer, peer_count * node_.jitter.draw_uniform());
+}
+
+void GroupService::revoke_peer(const Key& public_key) {
+  if (!active_) return;
+  GroupState& state = active_->state;
+  const NodeTag tag = make_node_tag(public_key);
+  if (!state.keys.is_excluded(tag)) state.key_wait_end = node_.now + kMaxKeyWait;
+  state.keys.exclude_node(tag, draw_key_delay(), node_.now);
+  for (const auto& port : state.ports) port->get_neighbors().remove_node(tag);
+}
+
+void GroupService::apply_settings() {
+  GroupState& state = active_->state;
+  if (std::exchange(private_key_, node_.settings.private_key) != private_key_) {
+    state.tag = make_node_tag(derive_public_key(private_key_));
+  }
+  std::vector<IpAddress> groups;
+  state.group_filter = {};
+  for (const GroupSettings& group : node_.settings.groups) {
+    groups.push_back(group.address);
+    state.group_filter.add_group(hash_group(group.address));
+  }
+  std::ranges::sort(groups);
+  groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
+  if (state.groups != groups) {
+    for (const IpAddress& group : state.secrets.list_groups()) {
+      if (!std::ranges::binary_search(groups, group)) state.secrets.remove_group(group);
+    }
+    for (const IpAddress& group : groups) state.secrets.add_group(group, /*is_listed=*/true, node_.now);
+    state.groups = std::move(groups);
+    active_->sessions.handle_group_change();
+  }
+  // A revoked node may hold the key although it has no session any more.
+  std::size_t revocation_count = 0;
+  for (const auto& policy : node_.settings.trust_store ? node_.settings.trust_store->get_policies()
+                                                       : std::vector<std::shared_ptr<const MembershipPolicy>>{}) {
+    revocation_count += policy->revoked_keys.size();
+  }
+  if (std::exchange(revocation_count_, revocation_count) < revocation_count) {
+    state.keys.request_rotation(scale_duration(kMaxRevocationDelay, 0.5 + node_.jitter.draw_uniform() / 2), node_.now);
+  }
+  const auto can_broadcast = [](const std::unique_ptr<Link>& link) {
+    return link && link->get_settings().broadcast_endpoint && !link->get_settings().is_metered;
+  };
+  std::erase_if(state.ports, [&](const auto& port) { return !can_broadcast(links_[to_index(port->get_link_id())]); });
+  for (const auto& link : links_) {
+    if (!can_broadcast(link) || state.find_port(link->get_id()) != nullptr) continue;
+    state.ports.push_back(std::make_unique<GroupPort>(state, active_->sessions, *link));
+  }
+  for (const NodeTag tag : state.keys.get_newest().key.excluded_nodes) {
+    if (node_.directory.find_peer(tag)) state.keys.readmit_node(tag, draw_key_delay(), node_.now);
+  }
+  active_->sessions.remove_unknown_peers();
+  state.schedule_update();
+}
+
+void GroupService::update_trees() {
+  auto& [state, sessions, video, router, next_stream_id] = *active_;
+  const TimePoint now = node_.now;
+  state.update_time = now;
+  const bool was_switch_pending = state.keys.is_switch_pending();
+  if (state.keys.run_timeouts(now)) sessions.handle_own_key();
+  TreeInputs inputs{state.tag, state.get_instance(), state.get_rank(), state.group_filter, node_.jitter.draw_uniform()};
+  for (const auto& port : state.ports) {
+    port->expire_neighbors();
+    inputs.meshes.push_back(&port->get_neighbors());
+  }
+  inputs.edges = sessions.update_edges();
+  for (std::size_t index = 0; index < kTreeCount; ++index) {
+    state.trees[index].update_position(inputs, index == 0 ? nullptr : state.trees.data(), now);
+    if (state.trees[index].has_children()) state.child_times[index] = now;
+    state.has_children[index] = now - state.child_times[index] < kLingerDuration;
+  }
+  state.secrets.run_timeouts(now);
+  video.update_subscriptions();
+  sessions.send_due_hellos();
+  if (was_switch_pending && !state.keys.is_switch_pending()) state.key_wait_end = kDistantPast;
+  for (const auto& port : state.ports) port->handle_tree_update();
+  router.handle_tree_update();
+  release_held_packets();
+  if (now - keepalive_time_ >= kKeepaliveInterval) {
+    keepalive_time_ = now;
+    for (const auto& [peer, session] : sessions.get_table()) {
+      if (session->is_forwarding) agent_.run_with_peer(peer, std::nullopt, &Peer::mark_used);
+    }
+  }
+  state.update_timer.schedule(std::min(now + kUpdateInterval, state.keys.get_next_timeout()));
+}
+
+GroupService::OwnStream& GroupService::find_stream(FlowKey key, TrafficClass traffic_class, StreamKind kind) {
+  if (node_.now >= retire_time_) {
+    retire_time_ = node_.now + kIdleStreamLifetime / 4;
+    std::erase_if(streams_,
+                  [&](const auto& entry) { return node_.now - entry.second.offer_time > kIdleStreamLifetime; });
+  }
+  if (streams_.size() >= kMaxStreamCount && !streams_.contains({key, traffic_class, kind})) key = {};
+  auto entry = streams_.find({key, traffic_class, kind});
+  if (entry != streams_.end() && entry->second.next_sequence > kMaxSequence) {
+    streams_.erase(entry);
+    entry = streams_.end();
+  }
+  if (entry == streams_.end()) {
+    const Duration phase = scale_duration(1s * (1 << kMaxPositionLevel), node_.jitter.draw_uniform());
+    const OwnStream stream{active_->next_stream_id++, PositionLeveler(phase), 0, kDistantPast};
+    entry = streams_.try_emplace({key, traffic_class, kind}, stream).first;
+  }
+  return entry->second;
+}
+
+// A member without a session is unknown to the sender, so it has to connect.
+void GroupService::solicit_members(const IpAddress& group, TrafficClass traffic_class, const GroupSession* hub) {
+  OwnStream& stream = find_stream({.destination = group}, traffic_class, StreamKind::kSolicitation);
+  const std::optional<NodeTag> hub_tag = hub != nullptr ? std::optional(hub->edge.tag) : std::nullopt;
+  const bool has_new_hub = std::exchange(stream.hub, hub_tag) != hub_tag;
+  if (!has_new_hub && node_.now - stream.offer_time < kSolicitationInterval) return;
+  stream.offer_time = node_.now;
+  const auto is_known = [](const auto& entry) {
+    return entry.second->report.is_reachable && entry.second->has_listed_groups;
+  };
+  if (!has_new_hub && !hub_tag && !node_.settings.certificate &&
+      std::cmp_equal(std::ranges::count_if(active_->sessions.get_table(), is_known),
+                     node_.directory.get_entries().size())) {
+    return;
+  }
+  std::array<std::uint8_t, 1 + sizeof(NodeTag)> payload{};
+  ByteWriter writer(payload);
+  writer.write_byte(to_index(traffic_class));
+  if (hub_tag) writer.write_integer(to_index(*hub_tag), sizeof(NodeTag));
+  const StreamHeader header{TrafficClass::kPosition, StreamKind::kSolicitation, 0, active_->state.tag, stream.id,
+                            hash_group(group)};
+  active_->router.send_own_packet({header, stream.next_sequence++, kMaxPositionLevel, writer.get_written_bytes()},
+                                  group, {}, {node_.now});
+}
+
+std::optional<DropReason> GroupService::send_unicast_copies(ByteView packet, const PacketInfo& info,
+                                                            const Classification& classification,
+                                                            TimePoint ingress_time) {
+  const IpAddress& group = info.key.destination;
+  const GroupSession* hub =
+      classification.traffic_class == TrafficClass::kVideo ? active_->video.select_hub(group) : nullptr;
+  std::vector<PeerId> members;
+  for (const auto& [peer, session] : active_->sessions.get_table()) {
+    const bool is_direct = hub == nullptr || std::ranges::count(session->remote.video_origins, active_->state.tag) > 0;
+    if (is_direct && hub != session.get() && session->is_member(group)) members.push_back(peer);
+  }
+  if (hub != nullptr || !members.empty() || is_member(group)) solicit_members(group, classification.traffic_class, hub);
+  if (hub != nullptr) {
+    Classification hub_classification = classification;
+    if (hub->remote.has_viewers) {
+      hub_classification.onward_delay = hub->report.cost + node_.get_class(TrafficClass::kVideo).deadline / 5;
+    }
+    fan_out_.send_copies({hub->peer}, packet, info, hub_classification, ingress_time, /*has_common_limit=*/false);
+  }
+  if (members.empty()) return hub != nullptr ? std::nullopt : std::optional(DropReason::kNoRoute);
+  fan_out_.send_copies(members, packet, info, classification, ingress_time, /*has_common_limit=*/true);
+  return std::nullopt;
+}
+
+// A packet waits briefly for the members' secret, because each of them would have to fetch this node's own.
+bool GroupService::waits_for_secret(const IpAddress& group) const {
+  const auto entry = secret_timeouts_.find(group);
+  const auto is_congested = [](const auto& port) { return port->is_congested(); };
+  const Duration queue_wait = std::ranges::any_of(active_->state.ports, is_congested) ? kMaxSecretQueueWait : 0s;
+  return entry != secret_timeouts_.end() && node_.now < entry->second + queue_wait &&
+         active_->state.secrets.has_group(group) && active_->state.secrets.is_unshared(group);
+}
+
+void GroupService::release_held_packets() {
+  for (const HeldPacket& held : std::exchange(held_packets_, {})) {
+    PacketInfo info = *parse_ip_packet(held.bytes);
+    info.key = held.key;
+    if (const auto reason = offer_packet(held.bytes, info, held.classification, held.ingress_time)) {
+      ++node_.counters[to_index(held.classification.traffic_class)].dropped_packets[to_index(*reason)];
+    }
+  }
+}
+
+void GroupService::forward_video(PeerId origin, ByteView packet, TimePoint ingress_time) {
+  if (active_) active_->video.forward_packet(origin, packet, ingress_time);
+}
+
+std::optional<DropReason> GroupService::offer_packet(ByteView packet, const PacketInfo& info,
+                                                     const Classification& classification, TimePoint ingress_time) {
+  // A host also sends multicast of its own, such as router solicitations, which must not start the beacons.
+  if (!active_) return DropReason::kNoRoute;
+  const IpAddress& group = info.key.destination;
+  const TrafficClass traffic_class = classification.traffic_class;
+  if (!is_tree_class(traffic_class)) return send_unicast_copies(packet, info, classification, ingress_time);
+  GroupState& state = active_->state;
+  if (!state.secrets.has_group(group)) {
+    if (state.secrets.list_groups().size() >= state.groups.size() + kMaxUnlistedGroupCount) return DropReason::kNoRoute;
+    state.secrets.add_group(group, /*is_listed=*/false, node_.now);
+    active_->sessions.handle_unlisted_group(group);
+    secret_timeouts_[group] = node_.now + kMaxKeyWait;
+    state.update_timer.schedule(node_.now + kMaxKeyWait);
+  }
+  if (waits_for_secret(group) ||
+      std::ranges::count(held_packets_, group, [](const HeldPacket& held) { return held.key.destination; }) > 0) {
+    if (held_packets_.size() == kMaxHeldPacketCount) return DropReason::kPoliced;
+    held_packets_.push_back({copy_bytes(packet), info.key, classification, ingress_time});
+    if (secret_timeouts_.at(group) > node_.now) state.update_timer.schedule(secret_timeouts_.at(group));
+    return std::nullopt;
+  }
+  if (classification.needs_own_copies) solicit_members(group, traffic_class, nullptr);
+  if (packet.size() > kMaxTunMtu) return DropReason::kPoliced;
+  const StreamKind kind =
+      classification.is_urgent && classification.is_unordered ? StreamKind::kUrgent : StreamKind::kOrdered;
+  OwnStream& stream = find_stream(info.key, traffic_class, kind);
+  stream.offer_time = node_.now;
+  stream.packet_count.add_value(1, node_.now);
+  const bool is_dense =
+      traffic_class == TrafficClass::kVoice || stream.packet_count.get_rate(node_.now) > kMinDenseRate;
+  const RouteState route{.ingress_time = ingress_time, .is_dense = is_dense && kind == StreamKind::kOrdered};
+  GroupPacket group_packet{{traffic_class, kind, classification.priority, active_->state.tag, stream.id,
+                            hash_group(group), extract_udp_template(packet, info)},
+                           stream.next_sequence++};
+  group_packet.bytes = group_packet.stream.udp_template ? info.payload : packet;
+  if (traffic_class == TrafficClass::kPosition && !classification.is_urgent && !info.is_fragment) {
+    group_packet.level = stream.leveler.assign_level(classification.supersession_key, node_.now);
+  }
+  if (active_->router.send_own_packet(group_packet, group, classification, route)) return std::nullopt;
+  return DropReason::kNoRoute;
+}
+
+void GroupService::handle_session_packet(const SessionArrival& arrival) {
+  if (active_) active_->router.handle_session_packet(arrival);
+}
+
+void GroupService::handle_frame(const ReceivedFrame& frame) {
+  if (active_) active_->router.handle_frame(frame);
+}
+
+}  // namespace kestrel

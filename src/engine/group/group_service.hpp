@@ -1,0 +1,75 @@
+// A node's part in multicast groups. It runs on the primary shard, and only once the node or a peer has a group.
+#pragma once
+
+#include "engine/group/group_router.hpp"
+#include "engine/group/member_fan_out.hpp"
+
+namespace kestrel {
+
+class GroupService {
+ public:
+  GroupService(NodeContext& node, const std::vector<std::unique_ptr<Link>>& links, SessionAgent& agent,
+               MemberFanOut& fan_out, GroupReceiver& receiver);
+  ~GroupService();
+
+  // Call on every shard after the settings, the links or the peers have changed.
+  void update_settings();
+  // Call on every shard for a peer that is no longer trusted, before update_settings.
+  void revoke_peer(const Key& public_key);
+  void handle_link_change();
+  [[nodiscard]] bool is_member(const IpAddress& group) const;
+
+  // The rest is for the primary shard.
+  void activate();
+  [[nodiscard]] GroupSessions& get_sessions();
+  // Returns kNoRoute if no other node is known that could get the packet.
+  std::optional<DropReason> offer_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
+                                         TimePoint ingress_time);
+  void handle_session_packet(const SessionArrival& arrival);
+  // Passes a group's video that has come from `origin` itself to the viewers that have asked this node for it.
+  void forward_video(PeerId origin, ByteView packet, TimePoint ingress_time);
+  void handle_frame(const ReceivedFrame& frame);
+
+ private:
+  struct OwnStream {
+    std::uint64_t id = 0;
+    PositionLeveler leveler;
+    std::uint64_t next_sequence = 0;
+    TimePoint offer_time;
+    std::optional<NodeTag> hub;  // Of the last solicitation.
+    DecayingSum packet_count{1s};
+  };
+  struct HeldPacket {
+    Bytes bytes;
+    FlowKey key;  // With the ports that the classifier gives a later fragment.
+    Classification classification;
+    TimePoint ingress_time;
+  };
+  struct Components;
+
+  [[nodiscard]] Duration draw_key_delay() const;
+  void apply_settings();
+  void update_trees();
+  OwnStream& find_stream(FlowKey key, TrafficClass traffic_class, StreamKind kind);
+  void solicit_members(const IpAddress& group, TrafficClass traffic_class, const GroupSession* hub);
+  std::optional<DropReason> send_unicast_copies(ByteView packet, const PacketInfo& info,
+                                                const Classification& classification, TimePoint ingress_time);
+  [[nodiscard]] bool waits_for_secret(const IpAddress& group) const;
+  void release_held_packets();
+
+  NodeContext& node_;
+  const std::vector<std::unique_ptr<Link>>& links_;
+  SessionAgent& agent_;
+  MemberFanOut& fan_out_;
+  GroupReceiver& receiver_;
+  std::unique_ptr<Components> active_;
+  std::map<std::tuple<FlowKey, TrafficClass, StreamKind>, OwnStream> streams_;
+  std::vector<HeldPacket> held_packets_;
+  std::map<IpAddress, TimePoint> secret_timeouts_;
+  Key private_key_{};
+  std::size_t revocation_count_ = 0;
+  TimePoint retire_time_ = kDistantPast;
+  TimePoint keepalive_time_ = kDistantPast;
+};
+
+}  // namespace kestrel

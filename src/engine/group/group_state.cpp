@@ -1,0 +1,35 @@
+#include "engine/group/group_state.hpp"
+
+#include "engine/group/group_port.hpp"
+
+namespace kestrel {
+
+// The lowest bit keeps the instance from being 0.
+GroupState::GroupState(NodeContext& node_context, SessionAgent& session_agent, std::function<void()> update_trees)
+    : node(node_context),
+      agent(session_agent),
+      sender_nonce(node.random.draw_integer() | 1),
+      keys(node.random, node.now),
+      secrets(node.random),
+      update_timer(node.timers, std::move(update_trees)) {}
+
+GroupState::~GroupState() = default;
+
+RootRank GroupState::get_rank() const {
+  if (!node.settings.relays_traffic) return RootRank::kLeaf;
+  return node.settings.role == Role::kPost ? RootRank::kPost : RootRank::kRelay;
+}
+
+GroupPort* GroupState::find_port(LinkId link) const {
+  const auto port = std::ranges::find(ports, link, &GroupPort::get_link_id);
+  return port == ports.end() ? nullptr : port->get();
+}
+
+bool GroupState::is_neighbor(InstanceId instance) const {
+  return std::ranges::any_of(ports, [&](const auto& port) {
+    const MeshNeighbor* neighbor = port->get_neighbors().find_neighbor(instance);
+    return neighbor != nullptr && neighbor->is_usable();
+  });
+}
+
+}  // namespace kestrel

@@ -1,0 +1,51 @@
+// What the parts of the GroupService share.
+#pragma once
+
+#include "engine/group/session_agent.hpp"
+#include "group/group_secrets.hpp"
+#include "group/key_ring.hpp"
+#include "routing/group_tree.hpp"
+
+namespace kestrel {
+
+class GroupPort;
+
+// A node that changes its parent still uses the previous one, and is served by it, while its new route is announced.
+inline constexpr Duration kLingerDuration = 600ms;
+inline constexpr std::size_t kMaxUnlistedGroupCount = 16;
+
+struct GroupState {
+  GroupState(NodeContext& node_context, SessionAgent& session_agent, std::function<void()> update_trees);
+  ~GroupState();
+
+  [[nodiscard]] InstanceId get_instance() const { return static_cast<InstanceId>(sender_nonce); }
+  [[nodiscard]] RootRank get_rank() const;
+  [[nodiscard]] GroupPort* find_port(LinkId link) const;
+  // Returns true if broadcasts work in both directions between this node and `instance`.
+  [[nodiscard]] bool is_neighbor(InstanceId instance) const;
+  // Changes that follow each other closely share one update.
+  void schedule_update() { update_timer.schedule(std::max(node.now, update_time + kMinUpdateInterval)); }
+
+  static constexpr Duration kMinUpdateInterval = 5ms;
+
+  NodeContext& node;
+  SessionAgent& agent;
+  NodeTag tag{};
+  const std::uint64_t sender_nonce;
+  std::uint32_t frame_counter = 0;
+  KeyRing keys;
+  GroupSecrets secrets;  // Of `groups`, and of the others to which the host has sent voice or positions.
+  // After the removal of a peer, frames wait until then for a key that excludes it.
+  TimePoint key_wait_end = kDistantPast;
+  std::vector<IpAddress> groups;  // Sorted.
+  GroupFilter group_filter;
+  std::array<GroupTree, kTreeCount> trees{GroupTree(0), GroupTree(1)};
+  // True until kLingerDuration after a tree's last child has left.
+  std::array<bool, kTreeCount> has_children{};
+  std::array<TimePoint, kTreeCount> child_times{kDistantPast, kDistantPast};
+  std::vector<std::unique_ptr<GroupPort>> ports;
+  Timer update_timer;
+  TimePoint update_time = kDistantPast;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+add_kestrel_module(group kestrel_routing kestrel_crypto kestrel_traffic kestrel_deadline)

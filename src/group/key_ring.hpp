@@ -1,0 +1,98 @@
+// The link key, which seals group frames from hop to hop, and which all nodes that sessions connect agree on. See
+// journal/group-tree.md.
+//
+// Each node starts with a key of its own, and adopts any newer one that a peer sends. A node that removes a peer draws
+// a newer key that excludes it, and no node passes a key to a peer that the key excludes.
+#pragma once
+
+#include <algorithm>
+#include <list>
+#include <set>
+
+#include "base/identifiers.hpp"
+#include "base/random.hpp"
+#include "base/time.hpp"
+#include "crypto/aead.hpp"
+
+namespace kestrel {
+
+inline constexpr std::size_t kMaxExcludedCount = 64;
+
+struct KeyVersion {
+  // Epochs wrap around, so that a peer cannot send one that has no successor.
+  [[nodiscard]] bool is_newer_than(const KeyVersion& other) const {
+    return epoch != other.epoch ? static_cast<std::int32_t>(epoch - other.epoch) > 0 : id > other.id;
+  }
+  bool operator==(const KeyVersion&) const = default;
+
+  std::uint32_t epoch = 0;
+  std::uint32_t id = 0;  // Derived from the secret.
+};
+
+struct LinkKey {
+  [[nodiscard]] KeyVersion compute_version() const;
+
+  std::uint32_t epoch = 0;
+  SecretKey secret;
+  std::vector<NodeTag> excluded_nodes;  // Sorted.
+};
+
+class KeyRing {
+ public:
+  struct Entry {
+    explicit Entry(LinkKey group_key);
+
+    LinkKey key;
+    KeyVersion version;
+    Aead seal_cipher;
+    Aead open_cipher;
+    TimePoint expiry_time = kNever;
+  };
+
+  KeyRing(RandomSource& random, TimePoint now);
+
+  [[nodiscard]] const Entry& get_newest() const { return entries_.back(); }
+  [[nodiscard]] Entry& get_send_key() { return *send_key_; }
+  // True while frames still use an earlier key, so that the neighbors have time to get the newest one.
+  [[nodiscard]] bool is_switch_pending() const { return &*send_key_ != &entries_.back(); }
+  // Returns null if no key has that id.
+  [[nodiscard]] Aead* find_open_cipher(std::uint32_t id);
+  [[nodiscard]] bool is_excluded(NodeTag node) const {
+    return std::ranges::binary_search(get_newest().key.excluded_nodes, node);
+  }
+
+  // `key` is from a peer that is not excluded. Returns true if it is newer than all so far.
+  bool add_key(const LinkKey& key, TimePoint now);
+  // The next key excludes `node`, and is drawn after `delay` unless a peer sends such a key first.
+  void exclude_node(NodeTag node, Duration delay, TimePoint now);
+  // The same for a node that is a peer again.
+  void readmit_node(NodeTag node, Duration delay, TimePoint now);
+  // Draws a key after `delay`, unless a peer sends a new one before. A node that has no session may hold the current
+  // one.
+  void request_rotation(Duration delay, TimePoint now);
+  // Every peer holds the newest key.
+  void complete_switch(TimePoint now);
+
+  // Returns true if it has drawn a new key.
+  bool run_timeouts(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+ private:
+  [[nodiscard]] std::vector<NodeTag> list_required_exclusions(bool keeps_foreign_ones) const;
+  void install_key(LinkKey key, TimePoint now);
+  void draw_key(std::uint32_t epoch, std::vector<NodeTag> excluded_nodes, TimePoint now);
+
+  RandomSource& random_;
+  std::list<Entry> entries_;  // The oldest is first.
+  std::list<Entry>::iterator send_key_;
+  std::set<NodeTag> removed_nodes_;
+  std::set<NodeTag> readmitted_nodes_;
+  TimePoint switch_time_ = kNever;
+  TimePoint replacement_time_ = kNever;  // For the exclusions.
+  Duration replacement_delay_{};
+  TimePoint rotation_time_ = kNever;
+  TimePoint requested_rotation_time_ = kNever;
+  TimePoint request_time_ = kDistantPast;
+};
+
+}  // namespace kestrel

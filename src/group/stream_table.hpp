@@ -1,0 +1,76 @@
+// What a node remembers of each stream that reaches it: which packets it has seen, and over which routes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+
+#include "group/group_packet.hpp"
+
+namespace kestrel {
+
+class StreamRecord {
+ public:
+  // A packet that is too far behind the newest one counts as seen.
+  [[nodiscard]] bool has_seen(std::uint64_t sequence) const {
+    return sequence < end_ && (end_ - sequence > kWindowSize || seen_[sequence % kWindowSize]);
+  }
+  void mark_seen(std::uint64_t sequence);
+  // Returns true once for each packet that is newer than all that were seen or late.
+  bool mark_late(std::uint64_t sequence);
+  // The route of a packet counts for `memory`.
+  void add_route_delay(Duration delay, Duration memory, TimePoint now);
+  [[nodiscard]] Duration get_quickest_delay(TimePoint now) const {
+    return now < quickest_end_ ? quickest_delay_ : Duration::max();
+  }
+
+  TimePoint receive_time;
+  bool is_position = false;
+  bool is_remote = false;
+  bool is_from_stranger = false;  // Its origin has been no peer of this node.
+
+ private:
+  static constexpr std::size_t kWindowSize = 512;
+
+  std::bitset<kWindowSize> seen_;
+  std::uint64_t end_ = 0;
+  std::uint64_t late_end_ = 0;
+  Duration quickest_delay_{};
+  TimePoint quickest_end_ = kDistantPast;
+};
+
+class StreamTable {
+ public:
+  // Returns null if the table is full. The result is valid until the next call.
+  StreamRecord* find_record(const StreamHeader& stream, TimePoint now);
+
+  // Each returns the lowest level of the positions to forward, so that their rate does not grow with the fleet.
+  // Within the origin's mesh:
+  [[nodiscard]] std::uint8_t get_min_local_level() const { return min_local_level_; }
+  // Into another mesh:
+  [[nodiscard]] std::uint8_t get_min_remote_level() const { return min_remote_level_; }
+
+ private:
+  void review_records(TimePoint now);
+
+  absl::flat_hash_map<std::pair<NodeTag, std::uint64_t>, StreamRecord> records_;
+  TimePoint review_time_ = kDistantPast;
+  std::uint8_t min_local_level_ = 0;
+  std::uint8_t min_remote_level_ = 0;
+};
+
+// At the origin: assigns the levels by which forwarders thin the positions of one stream.
+class PositionLeveler {
+ public:
+  // `phase` is random, so that the nodes' periods start at different times.
+  explicit PositionLeveler(Duration phase) : phase_(phase) {}
+
+  // `object_key` tells the objects apart whose positions the stream carries.
+  std::uint8_t assign_level(std::uint64_t object_key, TimePoint now);
+
+ private:
+  Duration phase_;
+  absl::flat_hash_map<std::uint64_t, std::int64_t> last_seconds_;
+};
+
+}  // namespace kestrel

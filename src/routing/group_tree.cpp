@@ -1,0 +1,231 @@
+#include "routing/group_tree.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kGatewayTimeout = 2s;
+// For news of a gateway over another route, after the loss of the parent.
+constexpr Duration kWithdrawalDelay = 400ms;
+// Longer than any neighbor's outdated beacon is kept.
+constexpr Duration kGatewayMemory = 120s;
+constexpr std::size_t kMaxKnownGatewayCount = 4096;
+
+// For each session of a route, so that the two trees do not depend on each other's roots.
+constexpr Duration kSessionCost = 50ms;
+// It is not announced, because the mesh would elect another gateway at each fade.
+constexpr Duration kSuspectCost = 2s;
+constexpr Duration kStableDuration = 3s;
+constexpr Duration kMaxCandidacyDelay = 600ms;
+constexpr Duration kTrialDuration = 1500ms;
+// For a parent that is not the gateway of its mesh.
+constexpr Duration kMeshCrossingCost = 20ms;
+constexpr Duration kReviewInterval = 1500ms;
+// The scores of mesh parents are in hops.
+constexpr double kNewForwarderPenalty = 2;
+constexpr double kSharedParentPenalty = 2.5;
+constexpr double kParentHysteresis = 0.4;
+// A hop more delays only the leaf itself.
+constexpr double kLeafDepthWeight = 0.25;
+
+// The second tree accepts this much more delay for another gateway or session parent than that of the first.
+constexpr Duration kDiversityCost = 120ms;
+
+Duration add_hysteresis(Duration cost) { return cost + cost / 4 + 10ms; }
+
+}  // namespace
+
+bool GroupTree::has_better_root(const Uplink& first, const Uplink& second) const {
+  if (first.root_rank != second.root_rank) return first.root_rank > second.root_rank;
+  return index_ == 0 ? first.get_root() < second.get_root() : first.get_root() > second.get_root();
+}
+
+bool GroupTree::is_better(const Uplink& first, const Uplink& second) const {
+  if (has_better_root(first, second) || has_better_root(second, first)) return has_better_root(first, second);
+  if (first.cost != second.cost) return first.cost < second.cost;
+  return index_ == 0 ? first.gateways.back() < second.gateways.back() : first.gateways.back() > second.gateways.back();
+}
+
+bool GroupTree::is_better(const SessionChoice& first, const SessionChoice& second) const {
+  return has_better_root(first.uplink, second.uplink) ||
+         (!has_better_root(second.uplink, first.uplink) && first.score < second.score);
+}
+
+bool GroupTree::handle_position(const TreePosition& position, TimePoint now) {
+  if (gateways_.size() >= kMaxKnownGatewayCount && !gateways_.contains(position.gateway)) return false;
+  const auto [entry, is_new] = gateways_.try_emplace(position.gateway);
+  Gateway& gateway = entry->second;
+  if (!is_new && position.sequence <= gateway.sequence) return false;
+  const bool has_changed = is_new || now - gateway.progress_time > kGatewayTimeout || gateway.uplink != position.uplink;
+  gateway = {position.uplink, position.sequence, now};
+  if (position.gateway == position_.gateway && position_.depth > 0) position_.sequence = position.sequence;
+  return has_changed;
+}
+
+// Other neighbors still announce the gateway, and would otherwise lead to it until its timeout.
+void GroupTree::withdraw_lost_gateway(const TreeInputs& inputs, TimePoint now) {
+  const auto gateway = gateways_.find(position_.gateway);
+  if (gateway == gateways_.end() || std::ranges::count(inputs.meshes, parent_mesh_) == 0) return;
+  const MeshNeighbor* parent = find_parent(*parent_mesh_);
+  if (parent != nullptr && parent->is_usable() ? parent->beacon->positions[index_].gateway != position_.gateway
+                                               : position_.depth == 1) {
+    gateway->second.progress_time = std::min(gateway->second.progress_time, now - kGatewayTimeout + kWithdrawalDelay);
+  }
+}
+
+GroupTree::MeshChoice GroupTree::select_mesh_parent(const TreeInputs& inputs, const GroupTree* first_tree,
+                                                    TimePoint now) const {
+  const MeshNeighbor* current =
+      std::ranges::count(inputs.meshes, parent_mesh_) > 0 ? find_parent(*parent_mesh_) : nullptr;
+  const bool has_parent =
+      current != nullptr && current->is_usable() && current->beacon->positions[index_].depth < position_.depth;
+  // Neighbors that all changed their parents at once would each act on the others' outdated choices.
+  const double hysteresis = has_parent && now < review_time_ ? 2 * kMaxMeshDepth : kParentHysteresis;
+  MeshChoice best;
+  for (MeshNeighbors* mesh : inputs.meshes) {
+    const MeshNeighbor* parent = find_parent(*mesh);
+    const MeshNeighbor* other_parent = first_tree != nullptr ? first_tree->find_parent(*mesh) : nullptr;
+    for (const auto& [instance, neighbor] : mesh->get_table()) {
+      if (!neighbor->is_usable() || !neighbor->beacon->relays_traffic) continue;
+      const TreePosition& position = neighbor->beacon->positions[index_];
+      const auto entry = gateways_.find(position.gateway);
+      if (entry == gateways_.end() || position.parent == inputs.instance || position.depth >= kMaxMeshDepth) continue;
+      const Gateway& gateway = entry->second;
+      if (now - gateway.progress_time > kGatewayTimeout || gateway.uplink.contains_node(inputs.tag)) {
+        continue;
+      }
+      // A node that is no nearer to the gateway may be a descendant.
+      if (has_children_ && has_parent && position.gateway == position_.gateway && neighbor.get() != parent &&
+          position.depth >= position_.depth) {
+        continue;
+      }
+      // The loss of a gateway of both trees needs an election anyway.
+      const bool is_shared = neighbor.get() == other_parent && (position.depth > 0 || first_tree->position_.depth > 1);
+      const double other_child_count = std::max(0.0, neighbor->beacon->child_count - (neighbor->is_parent ? 1.0 : 0));
+      const double score = position.depth * (has_children_ ? 1 : kLeafDepthWeight) +
+                           kNewForwarderPenalty / (1 + other_child_count) + (is_shared ? kSharedParentPenalty : 0) -
+                           (neighbor.get() == parent ? hysteresis : 0);
+      if (best.neighbor == nullptr || is_better(gateway.uplink, *best.uplink) ||
+          (!is_better(*best.uplink, gateway.uplink) && score < best.score)) {
+        best = {mesh, neighbor.get(), &gateway.uplink, score};
+      }
+    }
+  }
+  return best;
+}
+
+GroupTree::SessionChoice GroupTree::select_session_parent(const TreeInputs& inputs, const GroupTree* first_tree,
+                                                          bool needs_confirmation, TimePoint now) const {
+  const std::optional<NodeTag> other_parent = first_tree != nullptr ? first_tree->session_parent_ : std::nullopt;
+  // The second tree must keep its gateway while the first one tries others.
+  const bool is_first_gateway =
+      other_parent && (position_.depth > 0 || now - first_tree->uplink_time_ > kStableDuration);
+  const bool has_neighbors = std::ranges::any_of(inputs.meshes, &MeshNeighbors::count_heard);
+  // After a failure, the quicker paths of idle sessions may have failed too.
+  const bool is_pessimistic =
+      index_ == 0 && !needs_confirmation && std::ranges::none_of(inputs.edges, [](const SessionEdge* edge) {
+        return edge->is_usable && edge->trees[0].is_confirmed;
+      });
+  SessionChoice best{.uplink = {inputs.rank, 0us, {inputs.tag}}};
+  for (SessionEdge* edge : inputs.edges) {
+    const SessionEdge::TreeState& state = edge->trees[index_];
+    if (!edge->is_usable || !edge->relays_traffic || (needs_confirmation && !state.is_confirmed) ||
+        state.uplink.contains_node(inputs.tag) || state.uplink.gateways.size() >= kMaxGatewayCount) {
+      continue;
+    }
+    // The own hop counts twice, so that near nodes share one slow session instead of each using its own.
+    SessionChoice choice{edge, state.uplink, state.uplink.cost + 2 * (is_pessimistic ? edge->max_cost : edge->cost)};
+    choice.uplink.cost += edge->cost + kSessionCost + (is_first_gateway && has_neighbors ? kDiversityCost : 0us);
+    choice.uplink.gateways.push_back(inputs.tag);
+    if (state.uplink.gateways.back() != edge->tag) choice.score += kMeshCrossingCost;
+    if (edge->is_suspect) choice.score += kSuspectCost;
+    if (!state.is_attached) choice.score = add_hysteresis(choice.score);
+    if (edge->tag == other_parent) choice.score += edge->avoids_second_parent ? -kDiversityCost : kDiversityCost;
+    if (is_better(choice, best)) best = std::move(choice);
+  }
+  return best;
+}
+
+// Of two gateways the worse one resigns, but a node becomes one only if it is clearly better.
+bool GroupTree::replaces_mesh_parent(const Uplink& own_uplink, const MeshChoice& mesh_choice) const {
+  if (mesh_choice.neighbor == nullptr) return true;
+  Uplink uplink = own_uplink;
+  if (position_.depth > 0) uplink.cost = add_hysteresis(uplink.cost);
+  return is_better(uplink, *mesh_choice.uplink);
+}
+
+GroupFilter GroupTree::collect_groups(const TreeInputs& inputs) {
+  GroupFilter groups = inputs.groups;
+  has_children_ = false;
+  if (inputs.rank == RootRank::kLeaf) return groups;
+  const auto add_child = [&](const GroupFilter& child_groups) {
+    groups.add_groups(child_groups);
+    has_children_ = true;
+  };
+  for (const MeshNeighbors* mesh : inputs.meshes) {
+    for (const auto& [instance, neighbor] : mesh->get_table()) {
+      if (neighbor->has_parent(inputs.instance, index_)) add_child(neighbor->beacon->positions[index_].groups);
+    }
+  }
+  for (const SessionEdge* edge : inputs.edges) {
+    if (edge->trees[index_].is_child) add_child(edge->trees[index_].groups);
+  }
+  return groups;
+}
+
+void GroupTree::update_position(const TreeInputs& inputs, const GroupTree* first_tree, TimePoint now) {
+  std::erase_if(gateways_, [&](const auto& entry) { return now - entry.second.progress_time > kGatewayMemory; });
+  withdraw_lost_gateway(inputs, now);
+  const GroupFilter groups = collect_groups(inputs);
+  const MeshChoice mesh_choice = select_mesh_parent(inputs, first_tree, now);
+  if (now >= review_time_) review_time_ = now + scale_duration(kReviewInterval, 0.5 + inputs.random_share);
+  const SessionChoice confirmed = select_session_parent(inputs, first_tree, /*needs_confirmation=*/true, now);
+  const SessionChoice candidate = select_session_parent(inputs, first_tree, /*needs_confirmation=*/false, now);
+  // All nodes with a session may see the same chance, and each new gateway makes the whole mesh change its parents.
+  const bool has_chance = replaces_mesh_parent(candidate.uplink, mesh_choice);
+  if (!has_chance || position_.depth == 0) {
+    candidacy_time_ = kNever;
+  } else if (candidacy_time_ == kNever) {
+    const bool is_urgent = mesh_choice.neighbor == nullptr || has_better_root(candidate.uplink, *mesh_choice.uplink);
+    candidacy_time_ =
+        now + (is_urgent ? 0us : kStableDuration) + scale_duration(kMaxCandidacyDelay, inputs.random_share);
+  }
+  const bool may_compete = position_.depth == 0 || mesh_choice.neighbor == nullptr || now >= candidacy_time_;
+  const bool is_gateway = may_compete && replaces_mesh_parent(confirmed.uplink, mesh_choice);
+  const bool tries_candidate = may_compete && has_chance;
+  // If this node's own link is the cause, each session that it tries soon looks worse than the idle ones.
+  const auto trial = std::ranges::find_if(inputs.edges, [&](const SessionEdge* edge) {
+    return now < trial_end_ && edge->tag == trial_peer_ && edge->is_usable && edge->trees[index_].is_attached &&
+           !edge->trees[index_].is_confirmed;
+  });
+  const bool keeps_trial =
+      trial != inputs.edges.end() && !has_better_root(candidate.uplink, (*trial)->trees[index_].uplink);
+  const SessionEdge* candidate_edge = keeps_trial ? *trial : candidate.edge;
+  if (tries_candidate && candidate_edge != nullptr && !candidate_edge->trees[index_].is_attached) {
+    trial_peer_ = candidate_edge->tag;
+    trial_end_ = now + kTrialDuration;
+  }
+  for (SessionEdge* edge : inputs.edges) {
+    SessionEdge::TreeState& state = edge->trees[index_];
+    state.is_attached = (is_gateway && edge == confirmed.edge) || (tries_candidate && edge == candidate_edge);
+    state.is_confirmed &= state.is_attached;
+  }
+  session_parent_ = std::nullopt;
+  if (tries_candidate && candidate_edge != nullptr) session_parent_ = candidate_edge->tag;
+  if (is_gateway && confirmed.edge != nullptr) session_parent_ = confirmed.edge->tag;
+  parent_mesh_ = is_gateway ? nullptr : mesh_choice.mesh;
+  if (!is_gateway || confirmed.uplink.gateways != position_.uplink.gateways) uplink_time_ = now;
+  if (is_gateway) {
+    if (confirmed.uplink != position_.uplink || now - own_sequence_time_ >= kForwarderBeaconInterval) {
+      ++own_sequence_;
+      own_sequence_time_ = now;
+    }
+    position_ = {confirmed.uplink, inputs.instance, own_sequence_};
+  } else {
+    const TreePosition& parent = mesh_choice.neighbor->beacon->positions[index_];
+    position_ = {*mesh_choice.uplink, parent.gateway, gateways_.at(parent.gateway).sequence,
+                 static_cast<std::uint8_t>(parent.depth + 1), mesh_choice.neighbor->instance};
+  }
+  position_.groups = groups;
+}
+
+}  // namespace kestrel

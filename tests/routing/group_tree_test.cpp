@@ -1,0 +1,140 @@
+#include "routing/group_tree.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/random.hpp"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kDelay = 5ms;
+
+// Nodes on a grid whose diagonal neighbors hear each other too. Node 0 is the post, and all clocks differ.
+class GroupTreeTest : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static constexpr int kColumnCount = 6;
+  static constexpr int kNodeCount = 4 * kColumnCount;
+
+  struct Node {
+    explicit Node(int node_index) : index(node_index), neighbors(get_instance()) {}
+    [[nodiscard]] InstanceId get_instance() const { return index + 1; }
+
+    int index;
+    MeshNeighbors neighbors;
+    std::array<GroupTree, kTreeCount> trees{GroupTree(0), GroupTree(1)};
+    GroupFilter groups;
+    std::uint32_t counter = 0;
+    bool is_running = true;
+  };
+
+  void SetUp() override {
+    for (int index = 0; index < kNodeCount; ++index) nodes_.emplace_back(index);
+  }
+
+  [[nodiscard]] TimePoint get_time(const Node& node) const {
+    return TimePoint(time_ + 1000s * (1 + node.index * 7 % 11));
+  }
+
+  void send_beacon(Node& sender) {
+    const TimePoint now = get_time(sender);
+    sender.neighbors.expire_neighbors(0s, now);
+    const NodeTag tag{sender.get_instance()};
+    const TreeInputs inputs{
+        tag,           sender.get_instance(),  sender.index == 0 ? RootRank::kPost : RootRank::kRelay,
+        sender.groups, random_.draw_uniform(), {&sender.neighbors}};
+    sender.trees[0].update_position(inputs, nullptr, now);
+    sender.trees[1].update_position(inputs, sender.trees.data(), now);
+    const Beacon beacon{true,
+                        0,
+                        {sender.trees[0].get_position(), sender.trees[1].get_position()},
+                        sender.neighbors.take_echoes(kMaxEchoCount, kMaxEchoCount, now)};
+    ++sender.counter;
+    for (Node& receiver : nodes_) {
+      const int distance = std::max(std::abs(receiver.index % kColumnCount - sender.index % kColumnCount),
+                                    std::abs(receiver.index / kColumnCount - sender.index / kColumnCount));
+      if (distance != 1 || random_.draw_uniform() < 0.05) continue;
+      const TimePoint receive_time = get_time(receiver) + kDelay;
+      Beacon copy = beacon;
+      MeshNeighbor* neighbor = receiver.neighbors.add_frame(
+          {sender.get_instance(), tag, sender.counter, static_cast<std::uint8_t>(sender.counter),
+           kForwarderBeaconInterval, now, receive_time},
+          &copy);
+      receiver.neighbors.renew_neighbor(*neighbor, receive_time);
+      for (std::size_t tree = 0; tree < kTreeCount; ++tree) {
+        receiver.trees[tree].handle_position(beacon.positions[tree], receive_time);
+      }
+    }
+  }
+
+  void run_for(Duration duration) {
+    for (const Duration end = time_ + duration; time_ < end;) {
+      for (Node& node : nodes_) {
+        if (node.is_running) send_beacon(node);
+        time_ += kForwarderBeaconInterval / kNodeCount;
+      }
+    }
+  }
+
+  // Expects that the parents of each running node lead to `root` through running nodes.
+  void expect_spanning_tree(std::size_t tree, int root) const {
+    for (const Node& start : nodes_) {
+      if (!start.is_running) continue;
+      const Node* node = &start;
+      for (int hop = 0; hop < kNodeCount && node->is_running && node->trees[tree].get_position().depth > 0; ++hop) {
+        node = &nodes_[node->trees[tree].get_position().parent - 1];
+      }
+      EXPECT_EQ(node->index, root) << "from node " << start.index << " in tree " << tree;
+    }
+  }
+
+  SeededRandom random_{GetParam()};
+  Duration time_{};
+  std::deque<Node> nodes_;
+};
+
+TEST_P(GroupTreeTest, BothTreesLeadToThePostAndCarryTheGroupsThere) {
+  const GroupHash group = hash_group({{239, 1, 1, 1}});
+  nodes_.back().groups.add_group(group);
+  run_for(10s);
+  for (std::size_t tree = 0; tree < kTreeCount; ++tree) {
+    expect_spanning_tree(tree, 0);
+    const auto forwarder_count = std::ranges::count_if(
+        nodes_, [&](const Node& node) { return node.trees[tree].get_position().groups.may_contain(group); });
+    EXPECT_EQ(forwarder_count, nodes_.back().trees[tree].get_position().depth + 1);
+  }
+}
+
+TEST_P(GroupTreeTest, RepairsTheLossOfAForwarder) {
+  run_for(10s);
+  nodes_[nodes_[3].trees[0].get_position().parent - 1].is_running = false;
+  run_for(2s);
+  for (std::size_t tree = 0; tree < kTreeCount; ++tree) expect_spanning_tree(tree, 0);
+}
+
+TEST_P(GroupTreeTest, ElectsADifferentRootForEachTreeWithoutAPost) {
+  run_for(10s);
+  nodes_[0].is_running = false;
+  run_for(8s);
+  expect_spanning_tree(0, 1);
+  expect_spanning_tree(1, kNodeCount - 1);
+}
+
+TEST_P(GroupTreeTest, EchoesNeverUnderstateTheAgeOfAFrame) {
+  run_for(3s);
+  for (const Node& node : nodes_) {
+    for (const auto& [instance, neighbor] : node.neighbors.get_table()) {
+      const TimePoint now = get_time(node);
+      ASSERT_TRUE(neighbor->outbound_delay.has_value());
+      const TimePoint earliest_send_time = get_time(nodes_[instance - 1]) - neighbor->outbound_delay.get_value(now);
+      EXPECT_LE(earliest_send_time, now);
+      EXPECT_GE(earliest_send_time, now - kDelay - 2ms);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GroupTreeTest, testing::Range<std::uint64_t>(1, 11));
+
+}  // namespace
+}  // namespace kestrel
