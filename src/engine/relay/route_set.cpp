@@ -296,12 +296,22 @@ bool RouteSet::is_improvement(const HopList& hops, Duration cost) const {
          better_count <= kActiveRouteCount;
 }
 
-void RouteSet::handle_offer(const HopList& hops, const RelayMessage& message) {
-  const bool is_copy = node_.now - mirror_time_ < kMaxActiveQueryInterval && is_mirrored(hops);
-  if (need_start_ == kNever || (!is_copy && node_.now - query_time_ > kMaxActiveQueryInterval) ||
-      find_route(hops, message.properties) != nullptr || (!is_copy && !is_improvement(hops, message.cost))) {
+// Commands are sent on failed routes too. A standby that is needed for them has none, and would never try such a route.
+void RouteSet::retry_route(const Route& route) {
+  const PeerPath* path = peer_.find_path(*route.link);
+  if (path == nullptr || peer_.is_reachable() || !has_offer(TrafficClass::kCommand, kReviewInterval) ||
+      node_.now - path->model.liveness.get_send_time() < kReviewInterval) {
     return;
   }
+  peer_.get_connection()->request_ping(*path);
+  peer_.schedule_pass();
+}
+
+void RouteSet::handle_offer(const HopList& hops, const RelayMessage& message) {
+  const bool is_copy = node_.now - mirror_time_ < kMaxActiveQueryInterval && is_mirrored(hops);
+  if (need_start_ == kNever || (!is_copy && node_.now - query_time_ > kMaxActiveQueryInterval)) return;
+  if (const Route* route = find_route(hops, message.properties)) return retry_route(*route);
+  if (!is_copy && !is_improvement(hops, message.cost)) return;
   if (routes_.size() == kMaxRouteCount) {
     const Route& worst = *std::ranges::max_element(routes_, {}, [&](const Route& route) { return get_cost(route); });
     if (get_cost(worst) > message.cost + kCostMargin) remove_route(worst);

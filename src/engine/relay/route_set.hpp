@@ -68,6 +68,7 @@ class RouteSet {
   void remove_route(const Route& route);
   void review_routes();
   void release_routes();
+  void retry_route(const Route& route);
   void check_dormant_routes();
   void run_search();
   void set_search_scope(RelayMessage& query, bool has_fast_route);
