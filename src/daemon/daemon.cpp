@@ -15,6 +15,7 @@
 #include "daemon/lan_manager.hpp"
 #include "daemon/link_manager.hpp"
 #include "daemon/overlay_filter.hpp"
+#include "daemon/peer_key_file.hpp"
 #include "daemon/policy_manager.hpp"
 #include "daemon/slowdown_marker.hpp"
 #include "daemon/tun_routes.hpp"
@@ -77,6 +78,7 @@ class Daemon {
   SlowdownMarker slowdown_marker_{config_.node.state_directory};
   CertifiedPeers certified_peers_{config_.node.state_directory};
   EndpointFile endpoint_file_{config_.node.state_directory};
+  PeerKeyFile peer_key_file_{config_.node.state_directory};
   PolicyManager policies_{loop_,
                           config_,
                           {.handle_change = [this] { apply_config(config_); },
@@ -147,6 +149,7 @@ Daemon::~Daemon() {
   fleet_.stop();
   policies_.stop();
   certified_peers_.stop();
+  peer_key_file_.stop();
   endpoint_file_.stop();  // A later change of the state directory would void the store's record of a clean stop.
   if (bulk_) bulk_->stop();
 }
@@ -172,6 +175,8 @@ Result<> Daemon::start() {
     if (!change.additions.empty()) data_plane_.apply_registry_change(change);
     endpoint_file_.start(std::bind_front(&DataPlane::restore_endpoints, &data_plane_));
   });
+  peer_key_file_.start(std::bind_front(&DataPlane::revoke_former_peers, &data_plane_));
+  peer_key_file_.update_peers(config_.engine.peers);
   publish_daemon_status();
   link_manager_.update_config(config_);
   link_manager_.refresh_links();
@@ -272,6 +277,7 @@ Result<> Daemon::reload_config() {
 void Daemon::apply_config(Config config) {
   policies_.report_revoked_peers(certified_peers_.extend_config(*published_config_).engine.peers);
   const Config previous_config = std::exchange(config_, policies_.apply_to_config(std::move(config)));
+  peer_key_file_.update_peers(config_.engine.peers);
   link_manager_.update_config(config_);
   update_dns_hosts();
   publish_config(resolve_config(config_, dns_addresses_));

@@ -62,6 +62,11 @@ void DataPlane::restore_endpoints(const std::vector<LearnedEndpoint>& endpoints)
   shared_.post_to_all([endpoints](Shard& shard) { shard.get_engine().restore_endpoints(endpoints, read_clock()); });
 }
 
+void DataPlane::revoke_former_peers(const std::vector<Key>& public_keys) {
+  shared_.post_to_all(
+      [public_keys](Shard& shard) { shard.get_engine().revoke_former_peers(public_keys, read_clock()); });
+}
+
 void DataPlane::notify_channel_readable(PeerId peer) {
   get_owner(peer).post_task([peer](Shard& shard) { shard.get_engine().notify_channel_readable(peer, read_clock()); });
 }

@@ -29,6 +29,7 @@ class DataPlane final : public NodeBackend {
   // Calls `callback` on the thread of each shard.
   void request_endpoints(const std::function<void(std::size_t shard, std::vector<LearnedEndpoint>)>& callback);
   void restore_endpoints(const std::vector<LearnedEndpoint>& endpoints);
+  void revoke_former_peers(const std::vector<Key>& public_keys);
   void notify_channel_readable(PeerId peer);
   void notify_channel_backlog(const std::string& peer_name);
   // See Engine::look_up_peer. Calls `handle_end` on a shard's thread.

@@ -38,6 +38,11 @@ void Engine::restore_endpoints(std::span<const LearnedEndpoint> endpoints, TimeP
   for (const LearnedEndpoint& entry : endpoints) node_->restore_endpoint(entry);
 }
 
+void Engine::revoke_former_peers(std::span<const Key> public_keys, TimePoint now) {
+  node_->advance_time(now);
+  node_->revoke_former_peers(public_keys);
+}
+
 std::optional<LinkId> Engine::find_link(std::string_view name) const {
   const Link* link = node_->find_link(name);
   return link != nullptr ? std::optional(link->get_id()) : std::nullopt;

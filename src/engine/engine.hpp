@@ -41,6 +41,7 @@ struct LearnedEndpoint {
 struct RegistryChange {
   std::vector<std::shared_ptr<const Certificate>> additions;
   std::vector<Key> removals;
+  bool ends_trust = false;  // A removed peer is not merely idle, and must lose the keys of the groups.
 };
 
 struct PeerEntry {
@@ -133,6 +134,9 @@ class Engine {
   // Starts handshakes at the endpoints that the previous run saved, since an idle peer behind NAT takes long to notice
   // a restart. Ignores those of unknown links, and of peers that are unknown, connected or on another shard.
   void restore_endpoints(std::span<const LearnedEndpoint> endpoints, TimePoint now);
+  // `public_keys` are those of the previous run's configured peers. The ones that are no peers now lose the groups'
+  // keys.
+  void revoke_former_peers(std::span<const Key> public_keys, TimePoint now);
 
   [[nodiscard]] std::optional<LinkId> find_link(std::string_view name) const;
   // Also finds the peers of other shards.

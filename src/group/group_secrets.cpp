@@ -17,6 +17,10 @@ constexpr std::size_t kMaxSecretCount = 6;  // For each group.
 // Only a holder of the link key can attempt a forgery, so a short tag suffices.
 constexpr CipherKind kCipher = CipherKind::kSerial;
 
+std::uint32_t derive_id(const SecretKey& key, std::string_view label) {
+  return static_cast<std::uint32_t>(ByteReader(derive_key(key, label).bytes).read_integer(sizeof(std::uint32_t)));
+}
+
 SecretKey expand_seed(const SecretSeed& seed, const IpAddress& group) {
   SecretKey padded_seed{};
   copy_bytes(seed, padded_seed.bytes);
@@ -41,13 +45,12 @@ ByteView write_associated_data(const StreamHeader& stream, MutableByteView buffe
 
 GroupSecrets::Secret::Secret(const SecretSeed& secret_seed, const SecretKey& key)
     : seed(secret_seed),
-      id(static_cast<std::uint32_t>(ByteReader(derive_key(key, "kestrel group secret id").bytes).read_integer(4))),
+      id(derive_id(key, "kestrel group secret id")),
       seal_cipher(kCipher, key),
       open_cipher(kCipher, key) {}
 
-GroupSecrets::GroupSecrets(RandomSource& random) : creator_(static_cast<std::uint32_t>(random.draw_integer())) {
-  random.fill_bytes(master_.bytes);
-}
+GroupSecrets::GroupSecrets(const SecretKey& master)
+    : master_(master), creator_(derive_id(master, "kestrel group secret creator")) {}
 
 std::vector<IpAddress> GroupSecrets::list_groups() const {
   std::vector<IpAddress> groups;

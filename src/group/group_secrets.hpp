@@ -8,7 +8,6 @@
 #include <map>
 #include <variant>
 
-#include "base/random.hpp"
 #include "crypto/aead.hpp"
 #include "group/group_packet.hpp"
 
@@ -19,7 +18,8 @@ using SecretSeed = std::array<std::uint8_t, 16>;
 
 class GroupSecrets {
  public:
-  explicit GroupSecrets(RandomSource& random);
+  // `master` is random, and the node's own secrets derive from it.
+  explicit GroupSecrets(const SecretKey& master);
 
   // Sorted.
   [[nodiscard]] std::vector<IpAddress> list_groups() const;

@@ -36,6 +36,10 @@ Duration add_hysteresis(Duration cost) { return cost + cost / 4 + 10ms; }
 
 bool GroupTree::has_better_root(const Uplink& first, const Uplink& second) const {
   if (first.root_rank != second.root_rank) return first.root_rank > second.root_rank;
+  if (first.get_root() == second.get_root()) return false;
+  if (first.root_rank == RootRank::kPost && is_post_(first.get_root()) != is_post_(second.get_root())) {
+    return is_post_(first.get_root());
+  }
   return index_ == 0 ? first.get_root() < second.get_root() : first.get_root() > second.get_root();
 }
 

@@ -4,6 +4,7 @@
 // other node picks a parent among its neighbors, and prefers one that already forwards.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <span>
 
@@ -47,7 +48,8 @@ struct TreeInputs {
 
 class GroupTree {
  public:
-  explicit GroupTree(std::size_t index) : index_(index) {}
+  // `is_post` returns true for the nodes that are known to be posts. As roots, they outrank those that only claim it.
+  GroupTree(std::size_t index, std::function<bool(NodeTag)> is_post) : index_(index), is_post_(std::move(is_post)) {}
 
   [[nodiscard]] const TreePosition& get_position() const { return position_; }
   [[nodiscard]] bool has_children() const { return has_children_; }
@@ -93,6 +95,7 @@ class GroupTree {
   GroupFilter collect_groups(const TreeInputs& inputs);
 
   std::size_t index_;
+  std::function<bool(NodeTag)> is_post_;
   TreePosition position_;
   bool has_children_ = false;
   const MeshNeighbors* parent_mesh_ = nullptr;

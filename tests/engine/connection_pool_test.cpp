@@ -217,8 +217,10 @@ TEST_F(ConnectionPoolTest, GroupTrafficReachesMembersWithoutConnections) {
   EXPECT_EQ(send_packets(kVoice), 10 * (kHostCount - 1));
   EXPECT_EQ(send_packets(kPosition), 10 * (kHostCount - 1));
   EXPECT_LT(count_sessions(0), kHostCount / 2);
-  // A command needs a session with each member, and the first ones make the members connect.
-  send_packets(kCommand);
+  // These classes need a session with each member. The first packets make the members connect, and wait for them.
+  const std::size_t early_count = send_packets(kDefault);
+  network.run_for(1s);
+  EXPECT_EQ(early_count + std::exchange(delivery_count, 0), 10 * (kHostCount - 1));
   EXPECT_EQ(send_packets(kCommand), 10 * (kHostCount - 1));
 }
 

@@ -126,10 +126,11 @@ TEST(GroupUnicastTest, ReachesAMemberBehindAMeteredHub) {
     };
     network.start_nodes();
     network.run_for(10s);
-    for (const std::size_t min_count : {0, 200}) {
-      network.send_stream(1, format_address(get_group_address()), port, 200);
-      network.expect_arrivals(2, min_count, 200ms);
-    }
+    // Default traffic has no deadline, so its first packets wait for the member's connection.
+    network.send_stream(1, format_address(get_group_address()), port, 200);
+    port == FieldNetwork::kDefaultPort ? network.expect_arrivals(2, 200, 1s) : network.expect_arrivals(2, 0, 200ms);
+    network.send_stream(1, format_address(get_group_address()), port, 200);
+    network.expect_arrivals(2, 200, 200ms);
   }
 }
 

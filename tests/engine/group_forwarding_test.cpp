@@ -67,6 +67,17 @@ TEST_F(GroupForwardingTest, NodesThatDoNotRelayForwardNothing) {
   EXPECT_THAT(network_.hosts[kLastNode].arrivals, IsEmpty());
 }
 
+TEST(GroupSecretTest, TheOnlyPacketOfASenderThatIsNoMemberArrives) {
+  for (const std::uint16_t port : {kVoicePort, FieldNetwork::kPositionPort}) {
+    FieldNetwork network(3);
+    join_group(network, {1, 2});
+    network.get_delay = [](const Datagram& /*datagram*/) { return 10ms; };
+    network.start_nodes();
+    network.send_stream(0, kGroup, port, 1);
+    for (const int member : {1, 2}) network.expect_arrivals(member, 1, 80ms);
+  }
+}
+
 TEST(GroupSecretTest, EachGroupReachesOnlyItsMembers) {
   constexpr auto kOtherGroup = "239.2.3.2";
   FieldNetwork network(3);

@@ -61,6 +61,21 @@ TEST_F(GroupRepeatTest, SpeechFollowsAFallbackThatPrecededIt) {
   }
 }
 
+TEST_F(GroupRepeatTest, TheStatusCoversTheAgeOfForwardedSpeech) {
+  for (const Duration hop_delay : {100ms, 300ms, 370ms}) {
+    SCOPED_TRACE(fmt::format("twice {} ms", hop_delay / 1ms));
+    start_nodes([&](std::size_t link, std::size_t low,
+                    std::size_t /*high*/) { return delay_if(link == 0 && low == kGateway, hop_delay); },
+                false);
+    send_speech(200);
+    const FieldNetwork::Host& listener = network_->hosts[kListener];
+    const auto status = listener.engine->get_peer_status(*listener.engine->find_peer("node1"), listener.get_now());
+    const std::optional<Duration> guaranteed_age = status->guaranteed_ages[to_index(TrafficClass::kVoice)];
+    ASSERT_TRUE(guaranteed_age);
+    network_->expect_arrivals(kListener, 100, std::min<Duration>(*guaranteed_age, 800ms));
+  }
+}
+
 TEST_F(GroupRepeatTest, AListenerGetsItsOwnCopiesIfTheDetourIsTooLong) {
   for (const auto& [direct_delay, hop_delay] : {std::pair(85ms, 62ms), {90ms, 70ms}, {105ms, 80ms}}) {
     SCOPED_TRACE(fmt::format("{} ms, or twice {} ms", direct_delay / 1ms, hop_delay / 1ms));

@@ -178,6 +178,24 @@ TEST_F(MulticastTest, ReplacesTheKeyWhenAPeerIsRevoked) {
   EXPECT_NE(read_key_id(broadcasts_.at(0).bytes), old_key_id);
 }
 
+TEST_F(MulticastTest, ReplacesTheKeyWhenARestartRemovesAPeer) {
+  FieldNetwork::Host& host = network_.hosts[1];
+  host.engine.reset();
+  network_.remove_peer(1, 3);
+  network_.start_node(1);
+  const std::array former_keys{derive_public_key(network_.hosts[2].settings.private_key),
+                               derive_public_key(network_.hosts[3].settings.private_key)};
+  host.engine->revoke_former_peers(former_keys, host.get_now());
+  network_.run_for(4s);
+  // Node 3 now gets only what its remaining peers send it directly.
+  network_.get_delay = [](const FieldNetwork::Datagram& datagram) {
+    return delay_if(datagram.is_broadcast || datagram.destination != 3);
+  };
+  network_.send_stream(0, kGroup, kVoicePort, 50);
+  for (const int member : {1, 2}) network_.expect_arrivals(member, 50, 150ms);
+  EXPECT_THAT(network_.hosts[3].arrivals, IsEmpty());
+}
+
 TEST_F(MulticastTest, ReplacesTheKeyAfterAnHourWithoutLosingAPacket) {
   const auto sample_key_id = [&] {
     send_stream(kVoicePort, 1);

@@ -49,6 +49,9 @@ class ShardedEngine {
   void restore_endpoints(std::span<const LearnedEndpoint> endpoints, TimePoint now) {
     for (Engine& shard : shards_) shard.restore_endpoints(endpoints, now);
   }
+  void revoke_former_peers(std::span<const Key> public_keys, TimePoint now) {
+    for (Engine& shard : shards_) shard.revoke_former_peers(public_keys, now);
+  }
   void look_up_peer(const std::string& name, std::function<void()> handle_end, TimePoint now) {
     shards_[kPrimaryShard].look_up_peer(name, std::move(handle_end), now);
   }

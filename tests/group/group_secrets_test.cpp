@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "../traffic/packet_builder.hpp"
+#include "base/random.hpp"
 
 namespace kestrel {
 namespace {
@@ -33,10 +34,16 @@ class GroupSecretsTest : public testing::Test {
   }
   auto open_packet(const GroupPacket& packet) { return receiver_.open_packet(packet, opened_bytes_); }
 
+  SecretKey draw_master() {
+    SecretKey master;
+    random_.fill_bytes(master.bytes);
+    return master;
+  }
+
   SeededRandom random_{1};
   TimePoint now_{1h};
-  GroupSecrets sender_{random_};
-  GroupSecrets receiver_{random_};
+  GroupSecrets sender_{draw_master()};
+  GroupSecrets receiver_{draw_master()};
   Bytes payload_ = encode_text("one packet of speech");
   Bytes sealed_bytes_;
   Bytes opened_bytes_;
@@ -73,10 +80,10 @@ TEST_F(GroupSecretsTest, AMemberOfOneGroupCannotSendToAnother) {
 
 TEST_F(GroupSecretsTest, TheSecretOfANewOrUnlistedNodeYields) {
   for (int count = 0; count < 20; ++count) {
-    GroupSecrets unlisted(random_);
+    GroupSecrets unlisted(draw_master());
     unlisted.add_group(kGroup, /*is_listed=*/false, now_);
     EXPECT_TRUE(receiver_.get_version(kGroup).replaces(unlisted.get_version(kGroup)));
-    GroupSecrets restarted(random_);
+    GroupSecrets restarted(draw_master());
     restarted.add_group(kGroup, /*is_listed=*/true, now_ + 1min);
     sender_.run_timeouts(now_ + 1min);
     EXPECT_TRUE(sender_.get_version(kGroup).replaces(restarted.get_version(kGroup)));

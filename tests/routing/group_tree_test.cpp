@@ -17,13 +17,16 @@ class GroupTreeTest : public testing::TestWithParam<std::uint64_t> {
   static constexpr int kColumnCount = 6;
   static constexpr int kNodeCount = 4 * kColumnCount;
 
+  static bool is_post(NodeTag tag) { return tag == NodeTag{1}; }
+
   struct Node {
     explicit Node(int node_index) : index(node_index), neighbors(get_instance()) {}
     [[nodiscard]] InstanceId get_instance() const { return index + 1; }
 
     int index;
     MeshNeighbors neighbors;
-    std::array<GroupTree, kTreeCount> trees{GroupTree(0), GroupTree(1)};
+    std::array<GroupTree, kTreeCount> trees{GroupTree(0, is_post), GroupTree(1, is_post)};
+    RootRank rank = index == 0 ? RootRank::kPost : RootRank::kRelay;
     GroupFilter groups;
     std::uint32_t counter = 0;
     bool is_running = true;
@@ -41,9 +44,8 @@ class GroupTreeTest : public testing::TestWithParam<std::uint64_t> {
     const TimePoint now = get_time(sender);
     sender.neighbors.expire_neighbors(0s, now);
     const NodeTag tag{sender.get_instance()};
-    const TreeInputs inputs{
-        tag,           sender.get_instance(),  sender.index == 0 ? RootRank::kPost : RootRank::kRelay,
-        sender.groups, random_.draw_uniform(), {&sender.neighbors}};
+    const TreeInputs inputs{tag,           sender.get_instance(),  sender.rank,
+                            sender.groups, random_.draw_uniform(), {&sender.neighbors}};
     sender.trees[0].update_position(inputs, nullptr, now);
     sender.trees[1].update_position(inputs, sender.trees.data(), now);
     const Beacon beacon{true,
@@ -104,6 +106,12 @@ TEST_P(GroupTreeTest, BothTreesLeadToThePostAndCarryTheGroupsThere) {
         nodes_, [&](const Node& node) { return node.trees[tree].get_position().groups.may_contain(group); });
     EXPECT_EQ(forwarder_count, nodes_.back().trees[tree].get_position().depth + 1);
   }
+}
+
+TEST_P(GroupTreeTest, ANodeThatOnlyClaimsToBeAPostDoesNotReplaceOne) {
+  nodes_.back().rank = RootRank::kPost;
+  run_for(10s);
+  for (std::size_t tree = 0; tree < kTreeCount; ++tree) expect_spanning_tree(tree, 0);
 }
 
 TEST_P(GroupTreeTest, RepairsTheLossOfAForwarder) {

@@ -57,6 +57,7 @@ Admission::Outcome Admission::submit_certificate(NodeTag tag, ByteView bytes, Ce
     // The earlier certificate would keep a peer that the authority has separated from this node.
     if (certificate && context_.registry.is_renewal(*certificate)) {
       change_.removals.push_back(certificate->member.public_key);
+      change_.ends_trust = true;
       post_timer_.schedule(node.now);
     }
     return Outcome::kRefused;
@@ -100,7 +101,7 @@ void Admission::remove_expired_peers() {
   expiry_timer_.schedule(context_.node.now + kExpiryCheckInterval);
   refused_hashes_.clear();
   const std::optional<std::chrono::sys_seconds> time = read_wall_time();
-  RegistryChange change;
+  RegistryChange change{.ends_trust = true};
   for (const auto& [key, certificate] : context_.registry.get_certificates()) {
     if (!time || *time <= certificate->expiry_time.value_or(*time)) continue;
     context_.node.log_event(fmt::format("peer {}: its certificate has expired", certificate->member.name));

@@ -202,7 +202,7 @@ void DirectoryService::record_reachable_peer(PeerId peer, bool is_server) {
   record_active_peer(peer);
 }
 
-// Relays and groups need connections before any packet asks for them, also to nodes that are not neighbors.
+// Relays need connections before any packet asks for them, also to nodes that are not neighbors.
 void DirectoryService::request_listing() {
   NodeContext& node = context_.node;
   const Duration min_interval = std::max(

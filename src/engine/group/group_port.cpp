@@ -235,11 +235,14 @@ void GroupPort::queue_broadcast(const SharedPacket& packet, const RouteState& ro
                                 TimePoint expiry_time) {
   const StreamHeader& stream = packet->packet.stream;
   const bool is_voice = stream.traffic_class == TrafficClass::kVoice;
+  const int source_count = plan_copy_count(std::max(neighbors_.get_loss(), kMinBroadcastLoss));
+  // The two trees can share a forwarder, whose loss the other's copies then do not cover.
+  const int forwarded_count =
+      std::max(kForwardedCopyCount, plan_copy_count(std::max(neighbors_.get_loss(), kMinDirectedLoss)) - 1);
   RepeatQueue::Entry entry{.stored = packet,
                            .route = route,
                            .is_source = is_source,
-                           .copy_count = is_source ? plan_copy_count(std::max(neighbors_.get_loss(), kMinBroadcastLoss))
-                                                   : kForwardedCopyCount,
+                           .copy_count = is_source ? source_count : (is_voice ? forwarded_count : kForwardedCopyCount),
                            .repeat_interval = is_voice ? kVoiceRepeatInterval : kPositionRepeatInterval,
                            .due_time = node_.now + (!is_voice && route.is_forwarded ? kBatchDelay : 0us),
                            .expiry_time = expiry_time};

@@ -18,18 +18,39 @@ constexpr Duration kKeyDelayPerPeer = 1ms;
 constexpr double kMinDenseRate = 10;
 constexpr Duration kMaxSecretQueueWait = 2s;
 constexpr Duration kMaxKeyWait = 60ms;
-constexpr Duration kMaxRevocationDelay = 20s;
+// The other nodes leave this long to the posts, so that few keys compete.
+constexpr Duration kRotationDelay = 1s;
 constexpr std::size_t kMaxHeldPacketCount = 512;
+// Cover a lost solicitation and a handshake.
+constexpr Duration kBacklogLifetime = 3s;
+constexpr std::size_t kMaxBacklogCount = 256;
+
+bool can_broadcast(const std::unique_ptr<Link>& link) {
+  return link && link->get_settings().broadcast_endpoint && !link->get_settings().is_metered;
+}
+
+std::size_t count_revocations(const EngineSettings& settings) {
+  if (!settings.trust_store) return 0;
+  std::size_t count = 0;
+  for (const auto& policy : settings.trust_store->get_policies()) count += policy->revoked_keys.size();
+  return count;
+}
+
+// Hosts send to these groups by themselves, for neighbor discovery and the like.
+bool is_link_local(const IpAddress& group) {
+  return group.is_ipv6 ? (group.bytes[1] & 0xf) <= 2
+                       : group.bytes[0] == 224 && group.bytes[1] == 0 && group.bytes[2] == 0;
+}
 
 }  // namespace
 
 struct GroupService::Components {
   explicit Components(GroupService& service)
-      : state(service.node_, service.agent_, [&service] { service.update_trees(); }),
+      : state(service.node_, service.agent_, service.identity_, [&service] { service.update_trees(); }),
         sessions(state),
         video(state, sessions, service.fan_out_),
         router(state, sessions, service.receiver_, video),
-        next_stream_id(service.node_.random.draw_integer()) {}
+        next_stream_id(service.identity_.first_stream_id) {}
 
   GroupState state;
   GroupSessions sessions;
@@ -38,9 +59,15 @@ struct GroupService::Components {
   std::uint64_t next_stream_id;
 };
 
+PacketInfo GroupService::HeldPacket::parse_info() const {
+  PacketInfo info = *parse_ip_packet(bytes);
+  info.key = key;
+  return info;
+}
+
 GroupService::GroupService(NodeContext& node, const std::vector<std::unique_ptr<Link>>& links, SessionAgent& agent,
                            MemberFanOut& fan_out, GroupReceiver& receiver)
-    : node_(node), links_(links), agent_(agent), fan_out_(fan_out), receiver_(receiver) {}
+    : node_(node), links_(links), agent_(agent), fan_out_(fan_out), receiver_(receiver), identity_(node.random) {}
 
 GroupService::~GroupService() = default;
 
@@ -56,12 +83,24 @@ bool GroupService::is_member(const IpAddress& group) const {
 void GroupService::activate() {
   if (active_) return;
   active_ = std::make_unique<Components>(*this);
+  for (const Key& public_key : std::exchange(pending_revocations_, {})) revoke_peer(public_key);
+  revocation_count_ = count_revocations(node_.settings);
   apply_settings();
   agent_.activate();
   node_.shards.post_to_others({.run = [](const ShardComponents& shard) { shard.group_agent.activate(); }});
 }
 
+// The recorded seeds of the scenarios without groups assume two draws for each link that can broadcast.
+void GroupService::skip_jitter_draws() {
+  for (const auto& link : links_) {
+    if (!can_broadcast(link) || !broadcast_links_.insert(link->get_id()).second) continue;
+    node_.jitter.draw_integer();
+    node_.jitter.draw_integer();
+  }
+}
+
 void GroupService::update_settings() {
+  skip_jitter_draws();
   if (!node_.settings.groups.empty()) agent_.activate();
   if (active_) return apply_settings();
   if (node_.shards.index == kPrimaryShard && !node_.settings.groups.empty()) activate();
@@ -77,12 +116,24 @@ Duration GroupService::draw_key_delay() const {
 }
 
 void GroupService::revoke_peer(const Key& public_key) {
-  if (!active_) return;
+  if (!active_) {
+    if (pending_revocations_.size() < kMaxExcludedCount) pending_revocations_.push_back(public_key);
+    return;
+  }
   GroupState& state = active_->state;
   const NodeTag tag = make_node_tag(public_key);
   if (!state.keys.is_excluded(tag)) state.key_wait_end = node_.now + kMaxKeyWait;
   state.keys.exclude_node(tag, draw_key_delay(), node_.now);
   for (const auto& port : state.ports) port->get_neighbors().remove_node(tag);
+  state.schedule_update();
+}
+
+void GroupService::request_new_key() {
+  if (!active_) return;
+  const double delay_factor = node_.jitter.draw_uniform();
+  active_->state.keys.request_rotation(
+      scale_duration(kRotationDelay, node_.settings.role == Role::kPost ? delay_factor / 4 : 1 + 2 * delay_factor),
+      node_.now);
 }
 
 void GroupService::apply_settings() {
@@ -107,17 +158,8 @@ void GroupService::apply_settings() {
     active_->sessions.handle_group_change();
   }
   // A revoked node may hold the key although it has no session any more.
-  std::size_t revocation_count = 0;
-  for (const auto& policy : node_.settings.trust_store ? node_.settings.trust_store->get_policies()
-                                                       : std::vector<std::shared_ptr<const MembershipPolicy>>{}) {
-    revocation_count += policy->revoked_keys.size();
-  }
-  if (std::exchange(revocation_count_, revocation_count) < revocation_count) {
-    state.keys.request_rotation(scale_duration(kMaxRevocationDelay, 0.5 + node_.jitter.draw_uniform() / 2), node_.now);
-  }
-  const auto can_broadcast = [](const std::unique_ptr<Link>& link) {
-    return link && link->get_settings().broadcast_endpoint && !link->get_settings().is_metered;
-  };
+  const std::size_t revocation_count = count_revocations(node_.settings);
+  if (std::exchange(revocation_count_, revocation_count) < revocation_count) request_new_key();
   std::erase_if(state.ports, [&](const auto& port) { return !can_broadcast(links_[to_index(port->get_link_id())]); });
   for (const auto& link : links_) {
     if (!can_broadcast(link) || state.find_port(link->get_id()) != nullptr) continue;
@@ -154,6 +196,7 @@ void GroupService::update_trees() {
   for (const auto& port : state.ports) port->handle_tree_update();
   router.handle_tree_update();
   release_held_packets();
+  send_backlog();
   if (now - keepalive_time_ >= kKeepaliveInterval) {
     keepalive_time_ = now;
     for (const auto& [peer, session] : sessions.get_table()) {
@@ -183,6 +226,33 @@ GroupService::OwnStream& GroupService::find_stream(FlowKey key, TrafficClass tra
   return entry->second;
 }
 
+bool GroupService::may_have_unknown_members() const {
+  const auto is_known = [](const auto& entry) {
+    return entry.second->report.is_reachable && entry.second->has_listed_groups;
+  };
+  return node_.settings.certificate || std::cmp_less(std::ranges::count_if(active_->sessions.get_table(), is_known),
+                                                     node_.directory.get_entries().size());
+}
+
+// A packet keeps its ingress time, so a command that has expired meanwhile is counted as such.
+void GroupService::send_backlog() {
+  std::erase_if(backlog_,
+                [&](const BacklogPacket& entry) { return node_.now - entry.packet.ingress_time > kBacklogLifetime; });
+  if (!active_->sessions.take_member_news()) return;
+  for (auto& [packet, served_members] : backlog_) {
+    std::vector<PeerId> members;
+    for (const auto& [peer, session] : active_->sessions.get_table()) {
+      if (session->is_member(packet.key.destination) && !std::ranges::binary_search(served_members, peer)) {
+        members.push_back(peer);
+      }
+    }
+    fan_out_.send_copies(members, packet.bytes, packet.parse_info(), packet.classification, packet.ingress_time,
+                         /*has_common_limit=*/true);
+    served_members.insert(served_members.end(), members.begin(), members.end());
+    std::ranges::sort(served_members);
+  }
+}
+
 // A member without a session is unknown to the sender, so it has to connect.
 void GroupService::solicit_members(const IpAddress& group, TrafficClass traffic_class, const GroupSession* hub) {
   OwnStream& stream = find_stream({.destination = group}, traffic_class, StreamKind::kSolicitation);
@@ -190,14 +260,7 @@ void GroupService::solicit_members(const IpAddress& group, TrafficClass traffic_
   const bool has_new_hub = std::exchange(stream.hub, hub_tag) != hub_tag;
   if (!has_new_hub && node_.now - stream.offer_time < kSolicitationInterval) return;
   stream.offer_time = node_.now;
-  const auto is_known = [](const auto& entry) {
-    return entry.second->report.is_reachable && entry.second->has_listed_groups;
-  };
-  if (!has_new_hub && !hub_tag && !node_.settings.certificate &&
-      std::cmp_equal(std::ranges::count_if(active_->sessions.get_table(), is_known),
-                     node_.directory.get_entries().size())) {
-    return;
-  }
+  if (!has_new_hub && !hub_tag && !may_have_unknown_members()) return;
   std::array<std::uint8_t, 1 + sizeof(NodeTag)> payload{};
   ByteWriter writer(payload);
   writer.write_byte(to_index(traffic_class));
@@ -219,7 +282,15 @@ std::optional<DropReason> GroupService::send_unicast_copies(ByteView packet, con
     const bool is_direct = hub == nullptr || std::ranges::count(session->remote.video_origins, active_->state.tag) > 0;
     if (is_direct && hub != session.get() && session->is_member(group)) members.push_back(peer);
   }
-  if (hub != nullptr || !members.empty() || is_member(group)) solicit_members(group, classification.traffic_class, hub);
+  send_backlog();
+  if (hub != nullptr || !members.empty() || is_member(group) || !is_link_local(group)) {
+    solicit_members(group, classification.traffic_class, hub);
+    // Video is useless before its next keyframe.
+    if (classification.traffic_class != TrafficClass::kVideo && may_have_unknown_members()) {
+      if (backlog_.size() == kMaxBacklogCount) backlog_.pop_front();
+      backlog_.push_back({{copy_bytes(packet), info.key, classification, ingress_time}, members});
+    }
+  }
   if (hub != nullptr) {
     Classification hub_classification = classification;
     if (hub->remote.has_viewers) {
@@ -243,9 +314,7 @@ bool GroupService::waits_for_secret(const IpAddress& group) const {
 
 void GroupService::release_held_packets() {
   for (const HeldPacket& held : std::exchange(held_packets_, {})) {
-    PacketInfo info = *parse_ip_packet(held.bytes);
-    info.key = held.key;
-    if (const auto reason = offer_packet(held.bytes, info, held.classification, held.ingress_time)) {
+    if (const auto reason = offer_packet(held.bytes, held.parse_info(), held.classification, held.ingress_time)) {
       ++node_.counters[to_index(held.classification.traffic_class)].dropped_packets[to_index(*reason)];
     }
   }

@@ -16,6 +16,8 @@ class GroupService {
   void update_settings();
   // Call on every shard for a peer that is no longer trusted, before update_settings.
   void revoke_peer(const Key& public_key);
+  // Call on every shard if a node may hold the link key that has lost its trust, and cannot be excluded by its key.
+  void request_new_key();
   void handle_link_change();
   [[nodiscard]] bool is_member(const IpAddress& group) const;
 
@@ -40,20 +42,29 @@ class GroupService {
     DecayingSum packet_count{1s};
   };
   struct HeldPacket {
+    [[nodiscard]] PacketInfo parse_info() const;
+
     Bytes bytes;
     FlowKey key;  // With the ports that the classifier gives a later fragment.
     Classification classification;
     TimePoint ingress_time;
   };
+  struct BacklogPacket {
+    HeldPacket packet;
+    std::vector<PeerId> served_members;  // Sorted.
+  };
   struct Components;
 
   [[nodiscard]] Duration draw_key_delay() const;
+  void skip_jitter_draws();
   void apply_settings();
   void update_trees();
   OwnStream& find_stream(FlowKey key, TrafficClass traffic_class, StreamKind kind);
   void solicit_members(const IpAddress& group, TrafficClass traffic_class, const GroupSession* hub);
   std::optional<DropReason> send_unicast_copies(ByteView packet, const PacketInfo& info,
                                                 const Classification& classification, TimePoint ingress_time);
+  [[nodiscard]] bool may_have_unknown_members() const;
+  void send_backlog();
   [[nodiscard]] bool waits_for_secret(const IpAddress& group) const;
   void release_held_packets();
 
@@ -62,10 +73,14 @@ class GroupService {
   SessionAgent& agent_;
   MemberFanOut& fan_out_;
   GroupReceiver& receiver_;
+  const RunIdentity identity_;
   std::unique_ptr<Components> active_;
+  std::vector<Key> pending_revocations_;  // Until the activation.
   std::map<std::tuple<FlowKey, TrafficClass, StreamKind>, OwnStream> streams_;
   std::vector<HeldPacket> held_packets_;
+  std::deque<BacklogPacket> backlog_;  // For the members that a solicitation makes connect.
   std::map<IpAddress, TimePoint> secret_timeouts_;
+  std::set<LinkId> broadcast_links_;
   Key private_key_{};
   std::size_t revocation_count_ = 0;
   TimePoint retire_time_ = kDistantPast;

@@ -103,7 +103,7 @@ void GroupSessions::handle_hello(PeerId peer, const Hello& hello) {
   session->needs_hello |= session->sent_version == 0;
   if (hello.groups) {
     const TimePoint now = state_.node.now;
-    session->has_listed_groups = true;
+    session->has_listed_groups = has_new_list_ = true;
     introduce_node(*session);
     if (session->exchange.handle_groups(*hello.groups, state_.secrets, now)) {
       has_new_secret_ = true;
@@ -128,7 +128,11 @@ void GroupSessions::handle_hello(PeerId peer, const Hello& hello) {
     tree.uplink = remote.uplink;
     tree.groups = remote.groups;
   }
-  if (!hello.key || state_.keys.is_excluded(session->edge.tag)) return;
+  // A peer that expects its removal could otherwise supply the key that is meant to exclude it.
+  if (!hello.key || state_.keys.is_excluded(session->edge.tag) ||
+      std::ranges::binary_search(hello.key->excluded_nodes, session->edge.tag)) {
+    return;
+  }
   session->key = hello.key->compute_version();
   if (state_.keys.add_key(*hello.key, state_.node.now)) pushes_key_to_neighbors_ = false;
   session->needs_hello |=

@@ -93,6 +93,8 @@ class GroupSessions {
   void handle_unlisted_group(const IpAddress& group);
   // Returns true once after a secret has arrived.
   bool take_secret_news() { return std::exchange(has_new_secret_, false); }
+  // Returns true once after a peer has listed its groups.
+  bool take_member_news() { return std::exchange(has_new_list_, false); }
   void remove_unknown_peers();
 
   // Call before and after the trees select their parents.
@@ -115,6 +117,7 @@ class GroupSessions {
   // It starts at random, so that an acknowledgement for an earlier process does not match.
   std::uint64_t version_;
   bool has_new_secret_ = false;
+  bool has_new_list_ = false;
   bool pushes_key_to_neighbors_ = false;
   std::vector<NodeTag> direct_origins_;
   std::set<NodeTag> viewed_origins_;  // The nodes whose video the peers need from this one.

@@ -5,12 +5,18 @@
 namespace kestrel {
 
 // The lowest bit keeps the instance from being 0.
-GroupState::GroupState(NodeContext& node_context, SessionAgent& session_agent, std::function<void()> update_trees)
+RunIdentity::RunIdentity(RandomSource& random)
+    : sender_nonce(random.draw_integer() | 1), first_stream_id(random.draw_integer()) {
+  random.fill_bytes(master_secret.bytes);
+}
+
+GroupState::GroupState(NodeContext& node_context, SessionAgent& session_agent, const RunIdentity& identity,
+                       std::function<void()> update_trees)
     : node(node_context),
       agent(session_agent),
-      sender_nonce(node.random.draw_integer() | 1),
+      sender_nonce(identity.sender_nonce),
       keys(node.random, node.now),
-      secrets(node.random),
+      secrets(identity.master_secret),
       update_timer(node.timers, std::move(update_trees)) {}
 
 GroupState::~GroupState() = default;
@@ -18,6 +24,12 @@ GroupState::~GroupState() = default;
 RootRank GroupState::get_rank() const {
   if (!node.settings.relays_traffic) return RootRank::kLeaf;
   return node.settings.role == Role::kPost ? RootRank::kPost : RootRank::kRelay;
+}
+
+bool GroupState::is_post(NodeTag other) const {
+  if (other == tag) return node.settings.role == Role::kPost;
+  const std::optional<PeerId> peer = node.directory.find_peer(other);
+  return peer && node.directory.get_entries().at(*peer).is_post;
 }
 
 GroupPort* GroupState::find_port(LinkId link) const {

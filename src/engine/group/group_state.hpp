@@ -14,12 +14,24 @@ class GroupPort;
 inline constexpr Duration kLingerDuration = 600ms;
 inline constexpr std::size_t kMaxUnlistedGroupCount = 16;
 
+// The random values that tell one run of the daemon from another.
+struct RunIdentity {
+  explicit RunIdentity(RandomSource& random);
+
+  std::uint64_t sender_nonce;
+  std::uint64_t first_stream_id;
+  SecretKey master_secret;
+};
+
 struct GroupState {
-  GroupState(NodeContext& node_context, SessionAgent& session_agent, std::function<void()> update_trees);
+  GroupState(NodeContext& node_context, SessionAgent& session_agent, const RunIdentity& identity,
+             std::function<void()> update_trees);
   ~GroupState();
 
   [[nodiscard]] InstanceId get_instance() const { return static_cast<InstanceId>(sender_nonce); }
   [[nodiscard]] RootRank get_rank() const;
+  // Only this node's configuration or a certificate can say so, because any node can claim it in a beacon.
+  [[nodiscard]] bool is_post(NodeTag other) const;
   [[nodiscard]] GroupPort* find_port(LinkId link) const;
   // Returns true if broadcasts work in both directions between this node and `instance`.
   [[nodiscard]] bool is_neighbor(InstanceId instance) const;
@@ -39,7 +51,8 @@ struct GroupState {
   TimePoint key_wait_end = kDistantPast;
   std::vector<IpAddress> groups;  // Sorted.
   GroupFilter group_filter;
-  std::array<GroupTree, kTreeCount> trees{GroupTree(0), GroupTree(1)};
+  std::array<GroupTree, kTreeCount> trees{GroupTree(0, std::bind_front(&GroupState::is_post, this)),
+                                          GroupTree(1, std::bind_front(&GroupState::is_post, this))};
   // True until kLingerDuration after a tree's last child has left.
   std::array<bool, kTreeCount> has_children{};
   std::array<TimePoint, kTreeCount> child_times{kDistantPast, kDistantPast};

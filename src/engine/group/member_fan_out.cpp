@@ -12,6 +12,11 @@ void count_copy_drop(const ConnectionState& member, TrafficClass traffic_class, 
   }
 }
 
+// Such a packet was for an earlier run of the member's daemon.
+bool precedes_start(Connection& connection, TimePoint ingress_time) {
+  return ingress_time < connection.get_state().start_time && ingress_time < connection.estimate_peer_start_time();
+}
+
 }  // namespace
 
 std::vector<Peer*> MemberFanOut::admit_members(const std::vector<Peer*>& members, const Classification& classification,
@@ -50,7 +55,8 @@ void MemberFanOut::send_copies(const std::vector<PeerId>& members, ByteView pack
     if (!node_.shards.owns_peer(id)) {
       members_by_shard[node_.shards.get_owner(id)].push_back(id);
     } else if (Peer* peer = to_index(id) < peers_.size() ? peers_[to_index(id)].get() : nullptr;
-               peer != nullptr && peer->get_connection() != nullptr) {
+               peer != nullptr && peer->get_connection() != nullptr &&
+               !precedes_start(*peer->get_connection(), ingress_time)) {
       own_members.push_back(peer);
     }
   }

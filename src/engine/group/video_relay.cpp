@@ -16,20 +16,13 @@ bool is_quick(const GroupSession& session, const NodeContext& node) {
          session.report.cost < node.get_class(TrafficClass::kVideo).deadline * 3 / 8;
 }
 
-// Any forwarder can forge a solicitation, and a hub can forge video, so the role must come from the configuration or a
-// certificate.
-bool is_post(NodeTag tag, const NodeContext& node) {
-  const std::optional<PeerId> peer = node.directory.find_peer(tag);
-  return peer && node.directory.get_entries().at(*peer).is_post;
-}
-
 }  // namespace
 
 const GroupSession* VideoRelay::select_hub(const IpAddress& group) {
   // On a shared link, the hub's copies would take the same airtime as the sender's.
   const auto may_be_hub = [&](const GroupSession& session) {
     return is_quick(session, state_.node) && !session.report.shared_link && !session.is_neighbor &&
-           session.is_member(group) && !sessions_.is_excluded(session) && is_post(session.edge.tag, state_.node);
+           session.is_member(group) && !sessions_.is_excluded(session) && state_.is_post(session.edge.tag);
   };
   if (const auto entry = hubs_.find(group); entry != hubs_.end()) {
     const GroupSession* hub = sessions_.find_session(entry->second);
@@ -66,7 +59,8 @@ void VideoRelay::handle_solicitation(PeerId origin, std::optional<NodeTag> hub) 
 
 // Returns nothing while the hub is connecting.
 std::optional<PeerId> VideoRelay::select_source(PeerId origin, const Subscription& subscription) const {
-  if (!subscription.hub || !is_post(*subscription.hub, state_.node)) return origin;
+  // Any forwarder can forge a solicitation, and a hub can forge video.
+  if (!subscription.hub || subscription.hub == state_.tag || !state_.is_post(*subscription.hub)) return origin;
   const GroupSession* hub = sessions_.find_session(*subscription.hub);
   if (hub != nullptr) {
     // A viewer whose own link is slow must not add a copy to the sender's uplink.

@@ -110,6 +110,15 @@ void Node::apply_registry_change(const RegistryChange& change) {
     restore_standby_choices(standby_choices);
   }
   discovery_->handle_registry_change(change);
+  if (change.ends_trust) groups_.request_new_key();
+}
+
+// With a certificate, the node may still be trusted without a [[peer]] table.
+void Node::revoke_former_peers(std::span<const Key> public_keys) {
+  for (const Key& public_key : public_keys) {
+    if (context_.directory.find_peer(public_key)) continue;
+    discovery_ ? groups_.request_new_key() : groups_.revoke_peer(public_key);
+  }
 }
 
 std::vector<PeerEntry> Node::list_peer_entries() const {

@@ -46,6 +46,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   void handle_host_load(const HostLoad& load);
   void run_task(const ShardTask& task);
 
+  void revoke_former_peers(std::span<const Key> public_keys);
   // Starts a search for the certificate of an unknown node, if this node has one.
   void look_up_peer(NodeTag tag);
   [[nodiscard]] VideoSourceFilter& get_video_sources() { return video_sources_; }

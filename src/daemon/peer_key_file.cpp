@@ -1,0 +1,30 @@
+#include "daemon/peer_key_file.hpp"
+
+#include <sstream>
+
+#include "crypto/keys.hpp"
+
+namespace kestrel {
+
+PeerKeyFile::PeerKeyFile(const std::filesystem::path& state_directory)
+    : file_(state_directory / "peer-keys",
+            "a peer that is removed at the next restart will keep the groups' key for about two minutes") {}
+
+void PeerKeyFile::start(std::function<void(std::vector<Key>)> handle_load) {
+  file_.start([this, handle_load = std::move(handle_load)] {
+    std::vector<Key> public_keys;
+    std::istringstream lines(file_.read_content());
+    for (std::string line; std::getline(lines, line);) {
+      if (const std::optional<Key> key = decode_key(line)) public_keys.push_back(*key);
+    }
+    handle_load(std::move(public_keys));
+  });
+}
+
+void PeerKeyFile::update_peers(std::span<const PeerSettings> peers) {
+  std::string content;
+  for (const PeerSettings& peer : peers) content += encode_key(peer.public_key) + '\n';
+  if (std::exchange(content_, content) != content) file_.set_content(std::move(content));
+}
+
+}  // namespace kestrel
