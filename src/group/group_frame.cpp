@@ -10,6 +10,7 @@ constexpr std::size_t kTagSize = get_tag_size(CipherKind::kDatagram);
 constexpr std::uint8_t kDirectedFlag = 1;
 constexpr std::uint8_t kBeaconFlag = 2;
 constexpr std::uint8_t kExtensionFlag = 4;
+constexpr std::uint8_t kCommandFlag = 8;
 constexpr std::uint64_t kMaxIntervalMilliseconds = 60'000;
 constexpr std::uint64_t kMaxTimeTicks = std::uint64_t{1} << 50;
 // With the usual sizes of the varints.
@@ -43,7 +44,7 @@ Bytes seal_group_frame(const GroupFrameHeader& header, const GroupFrame& frame, 
   writer.write_integer(header.counter, sizeof(header.counter));
   const bool has_extensions = frame.extensions.get_sized_list_size() > 1;
   writer.write_byte((frame.is_directed ? kDirectedFlag : 0) | (frame.beacon ? kBeaconFlag : 0) |
-                    (has_extensions ? kExtensionFlag : 0));
+                    (has_extensions ? kExtensionFlag : 0) | (frame.has_commands ? kCommandFlag : 0));
   writer.write_varint(to_ticks(frame.send_time, kFineTick));
   writer.write_byte(frame.link_sequence);
   writer.write_varint(frame.frame_interval / 1ms);
@@ -83,11 +84,12 @@ std::optional<GroupFrame> open_group_frame(ByteView bytes, Aead& cipher, Mutable
     return std::nullopt;
   }
   ByteReader reader(plaintext.first(bytes.size() - kHeaderSize - kTagSize));
-  const std::uint64_t flags = reader.read_varint(kDirectedFlag | kBeaconFlag | kExtensionFlag);
+  const std::uint64_t flags = reader.read_varint(kDirectedFlag | kBeaconFlag | kExtensionFlag | kCommandFlag);
   GroupFrame frame{.send_time = from_ticks(static_cast<std::int64_t>(reader.read_varint(kMaxTimeTicks)), kFineTick),
                    .is_directed = (flags & kDirectedFlag) != 0,
                    .link_sequence = reader.read_byte(),
-                   .frame_interval = 1ms * reader.read_varint(kMaxIntervalMilliseconds)};
+                   .frame_interval = 1ms * reader.read_varint(kMaxIntervalMilliseconds),
+                   .has_commands = (flags & kCommandFlag) != 0};
   if ((flags & kExtensionFlag) != 0) frame.extensions = ExtensionList::read_sized_list(reader);
   if ((flags & kBeaconFlag) != 0) {
     frame.newest_key = {static_cast<std::uint32_t>(reader.read_varint(UINT32_MAX)),

@@ -33,6 +33,11 @@ struct GroupFrame {
     bool is_source = false;  // The sender is the first to broadcast it on this link, and repeats it enough for all.
   };
 
+  [[nodiscard]] bool has_voice() const {
+    return std::ranges::any_of(
+        entries, [](const Entry& entry) { return entry.packet.stream.traffic_class == TrafficClass::kVoice; });
+  }
+
   TimePoint send_time;
   bool is_directed = false;  // It goes to the address of one child, and says nothing about broadcasts.
   std::uint8_t link_sequence = 0;
@@ -41,6 +46,7 @@ struct GroupFrame {
   KeyVersion newest_key;  // Only with a beacon.
   std::vector<Entry> entries;
   ExtensionList extensions;
+  bool has_commands = false;  // The sender sends or receives commands on this link, which a queue would delay.
 };
 
 // Returns an upper bound. Consecutive entries of one stream share its header.

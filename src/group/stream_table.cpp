@@ -10,8 +10,8 @@ constexpr Duration kIdleRecordLifetime = 40s;
 constexpr Duration kReviewInterval = 250ms;
 constexpr std::size_t kMaxRecordCount = 16'384;
 // Positions are thinned so that this many origins a second remain.
-constexpr std::size_t kMaxOriginRate = 64;
-// Its period is a third of the age that a position may reach in its own division, which allows two losses in a row.
+constexpr std::size_t kMaxOriginRate = 128;
+// Its period is below a third of the age that a position may reach in its own division.
 constexpr std::uint8_t kMaxLocalLevel = 2;
 constexpr std::size_t kMaxObjectCount = 4096;
 
@@ -64,6 +64,7 @@ void StreamTable::review_records(TimePoint now) {
     count += record.is_position ? 1 : 0;
     local_count += record.is_position && !record.is_remote ? 1 : 0;
   }
+  has_many_origins_ = count > kMaxOriginRate / 2;
   min_local_level_ = compute_min_level(local_count, kMaxLocalLevel);
   min_remote_level_ = compute_min_level(count, kMaxPositionLevel);
 }

@@ -49,12 +49,15 @@ class StreamTable {
   [[nodiscard]] std::uint8_t get_min_local_level() const { return min_local_level_; }
   // Into another mesh:
   [[nodiscard]] std::uint8_t get_min_remote_level() const { return min_remote_level_; }
+  // True if the positions are so many that a later one repairs a loss more cheaply than a repeat.
+  [[nodiscard]] bool has_many_origins() const { return has_many_origins_; }
 
  private:
   void review_records(TimePoint now);
 
   absl::flat_hash_map<std::pair<NodeTag, std::uint64_t>, StreamRecord> records_;
   TimePoint review_time_ = kDistantPast;
+  bool has_many_origins_ = false;
   std::uint8_t min_local_level_ = 0;
   std::uint8_t min_remote_level_ = 0;
 };

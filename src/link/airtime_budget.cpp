@@ -61,6 +61,8 @@ constexpr Growth kGrowthNearCapacity{0.045, 0.7, 2s, 2000};
 constexpr Growth kGrowthBelowCapacity{0.3, 1.2, 700ms, 2000};
 constexpr Growth kCommandGrowth{0.15, 2.4, 700ms, 13'000};
 constexpr Duration kMaxGrowthInterval = 1500ms;
+// Over the mean of the last half second, this lets positions grow by a fifth in a second.
+constexpr double kMaxPositionGrowth = 1.1;
 
 // The precautionary copies of more talkers than this can fill a narrowband medium before any of them learns of it.
 constexpr double kMaxTalkerCount = 4.5;
@@ -92,7 +94,13 @@ AirtimeBudget::Priority AirtimeBudget::get_priority(FrameLabel label, TimePoint 
 }
 
 TimePoint AirtimeBudget::get_ready_time(FrameLabel label, TimePoint now) const {
-  if (!is_limited(now)) return kDistantPast;
+  const bool is_ramped = now < ramp_end_ && label.traffic_class == TrafficClass::kPosition && label.has_data() &&
+                         get_priority(label, now) != Priority::kExempt;
+  return std::max(is_limited(now) ? get_limit_time(label, now) : kDistantPast,
+                  is_ramped ? position_ramp_.get_ready_time() : kDistantPast);
+}
+
+TimePoint AirtimeBudget::get_limit_time(FrameLabel label, TimePoint now) const {
   const TimePoint spare_time = pacer_.get_ready_time() + kOriginalReserve;
   switch (get_priority(label, now)) {
     case Priority::kExempt:
@@ -124,6 +132,8 @@ void AirtimeBudget::add_sent_frame(FrameLabel label, std::size_t wire_size, Time
   const bool is_command = priority == Priority::kCommand;
   DecayingSum& command_cost = is_command ? command_cost_ : command_copy_cost_;
   (priority <= Priority::kCommandCopy ? command_cost : sent_cost_).add_value(cost, now);
+  if (label.has_data() && label.traffic_class == TrafficClass::kPosition && load_.has_group_load(now))
+    charge_position_ramp(cost, now);
   if (!is_limited(now)) return;
   bool is_exhausted = pacer_.get_ready_time() + kOriginalReserve > now;
   if (priority <= Priority::kCommandCopy) {
@@ -135,6 +145,16 @@ void AirtimeBudget::add_sent_frame(FrameLabel label, std::size_t wire_size, Time
     if (priority == Priority::kPosition) charge_pacer(position_pacer_, cost, now);
   }
   if (is_exhausted) limit_end_ = std::max(limit_end_, now + limit_duration_);
+}
+
+void AirtimeBudget::charge_position_ramp(double cost, TimePoint now) {
+  position_cost_.add_value(cost, now);
+  const double growth = get_queue_delay(now) > kTargetQueueDelay ? 1 : kMaxPositionGrowth;
+  position_ramp_.set_rate(std::max(kStreamRate, growth * position_cost_.get_rate(now)), now);
+  if (now < ramp_end_) charge_pacer(position_ramp_, cost, now);
+  if (position_ramp_.get_ready_time() > now || (has_queue(now) && pacer_.get_ready_time() + kOriginalReserve > now)) {
+    ramp_end_ = now + kMinLimitDuration;
+  }
 }
 
 // The congestion controller of positions needs prompt acknowledgements.
@@ -190,7 +210,9 @@ void AirtimeBudget::add_queue_sample(const QueueSample& sample, TimePoint now) {
   const Duration queue_delay = get_queue_delay(now);
   long_queue_start_ = queue_delay > kLongQueueDelay ? std::min(long_queue_start_, now) : kNever;
   const bool is_hub_loaded = hub_report_.is_near_capacity && now - hub_report_time_ < kHubReportLifetime;
-  attribution_.add_sample({queue_delay, load_.get_cost_rate(now), get_own_rate(now), is_hub_loaded}, now);
+  const bool has_group_backlog = load_.has_group_load(now) && (load_.has_known_commands(now) || now < ramp_end_);
+  attribution_.add_sample({queue_delay, load_.get_cost_rate(now), get_own_rate(now), is_hub_loaded, has_group_backlog},
+                          now);
   if (has_yielding_load(now) || (attribution_.is_tolerated() && !is_hub_loaded)) {
     limit_end_ = std::min(limit_end_, now);
     economy_end_ = kDistantPast;
@@ -206,6 +228,13 @@ void AirtimeBudget::add_queue_sample(const QueueSample& sample, TimePoint now) {
     }
   } else if (is_limited(now) && queue_delay <= kTargetQueueDelay && !undo_reductions(sample, now)) {
     raise_rates(now);
+  }
+}
+
+// A sparse sender with its own queue is not delayed even on a full medium, so it cannot show that a queue has ended.
+void AirtimeBudget::add_broadcast_sample(const QueueReport& queue, bool has_voice, TimePoint now) {
+  if (has_voice || queue.delay > kTargetQueueDelay || !has_queue(now)) {
+    add_queue_sample({.is_inbound = true, .queue = queue}, now);
   }
 }
 

@@ -31,6 +31,7 @@ class AirtimeBudget {
  public:
   void add_sent_frame(FrameLabel label, std::size_t wire_size, TimePoint now);
   void add_queue_sample(const QueueSample& sample, TimePoint now);
+  void add_broadcast_sample(const QueueReport& queue, bool has_voice, TimePoint now);
   // Call while the answers to voice are overdue and nothing arrives on the link.
   void handle_silence(TimePoint now);
   // A local voice stream starts. `phase` is random in [0, 1).
@@ -82,7 +83,9 @@ class AirtimeBudget {
   };
 
   [[nodiscard]] Priority get_priority(FrameLabel label, TimePoint now) const;
+  [[nodiscard]] TimePoint get_limit_time(FrameLabel label, TimePoint now) const;
   [[nodiscard]] double get_own_rate(TimePoint now) const;
+  void charge_position_ramp(double cost, TimePoint now);
   void track_economy(const QueueSample& sample, TimePoint now);
   void start_limit(TimePoint now);
   void reduce_rates(Duration queue_delay, TimePoint now);
@@ -104,6 +107,10 @@ class AirtimeBudget {
   // Positions and control frames have a share of the rate even while voice would take all of it.
   Pacer position_pacer_{1, 0ms};
   Pacer control_pacer_{1, 0ms};
+  // The waiting positions of groups regain their rate gradually, also after the limit. All members have a backlog.
+  Pacer position_ramp_{1, 100ms};
+  DecayingSum position_cost_{500ms};
+  TimePoint ramp_end_ = kDistantPast;
   std::optional<Checkpoint> checkpoint_;
   TimePoint limit_end_ = kDistantPast;
   Duration limit_duration_{};  // For how long the limit outlasts a queue.

@@ -26,6 +26,10 @@ class LinkLoad {
     if (has_own_controller(traffic_class, now)) controlled_bytes_.add_value(byte_count, now);
   }
   void mark_command(TimePoint now) { command_time_ = now; }
+  // The node passes on or receives a packet of a group, which the link may carry.
+  void mark_group_packet(TimePoint now) { group_time_ = now; }
+  // Another node on the link has said that it sends or receives commands there.
+  void mark_neighbor_commands(TimePoint now) { neighbor_command_time_ = now; }
   // Call for each received frame with voice. `interval` is the time since its sender's last one.
   void add_voice_frame(Duration interval, TimePoint now) {
     voice_time_ = now;  // The frame may also carry a lower class.
@@ -43,6 +47,12 @@ class LinkLoad {
   void set_node_count(std::size_t node_count) { node_count_ = node_count; }
 
   [[nodiscard]] std::size_t get_node_count() const { return node_count_; }
+  [[nodiscard]] bool has_commands(TimePoint now) const { return now - command_time_ < kCommandMemory; }
+  [[nodiscard]] bool has_known_commands(TimePoint now) const {
+    return has_commands(now) || now - neighbor_command_time_ < kCommandMemory;
+  }
+  // True if a queue may be that of a group's packets.
+  [[nodiscard]] bool has_group_load(TimePoint now) const { return now - group_time_ < kSenderMemory; }
   // True if so many nodes may share the medium that one of them sees little of its load.
   [[nodiscard]] bool has_many_nodes() const { return node_count_ >= kManyNodeCount; }
   // True if the congestion controllers of the paths limit the class. They cannot add up the positions of many nodes,
@@ -64,7 +74,7 @@ class LinkLoad {
   [[nodiscard]] bool has_several_senders(TimePoint now) const { return now - several_senders_time_ < kSenderMemory; }
   // True if a queue may delay a higher class than the one that makes it: commands, or voice behind positions.
   [[nodiscard]] bool may_delay_higher_class(TimePoint now) const {
-    return has_many_nodes() || now - command_time_ < kCommandMemory ||
+    return has_many_nodes() || has_known_commands(now) ||
            (!has_own_controller(TrafficClass::kPosition, now) && position_bytes_.get_rate(now) > kMinSubstantialRate);
   }
   // True if the classes with their own controller have more to give up than `rate`, so that a queue is theirs to
@@ -98,6 +108,8 @@ class LinkLoad {
   TimePoint voice_time_ = kDistantPast;
   TimePoint lower_class_time_ = kDistantPast;  // Of the last frame of a class below positions.
   TimePoint command_time_ = kDistantPast;
+  TimePoint neighbor_command_time_ = kDistantPast;
+  TimePoint group_time_ = kDistantPast;
   TimePoint several_senders_time_ = kDistantPast;
   TimePoint wide_end_ = kDistantPast;
   std::size_t node_count_ = 2;

@@ -32,7 +32,8 @@ constexpr Duration kToleranceLifetime = 10s;
 }  // namespace
 
 void QueueAttribution::add_sample(const Sample& sample, TimePoint now) {
-  if (now - queue_time_ > (is_tolerated_ ? kToleranceLifetime : kPeakLifetime)) {
+  const Duration tolerance_lifetime = sample.has_group_backlog ? kMaxEpisodeGap : kToleranceLifetime;
+  if (now - queue_time_ > (is_tolerated_ ? tolerance_lifetime : kPeakLifetime)) {
     peak_ = {};
     unanswered_duration_ = 0us;
     is_tolerated_ = false;

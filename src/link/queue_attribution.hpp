@@ -19,6 +19,8 @@ class QueueAttribution {
     double load = 0;             // Of all frames that the node sends and receives.
     double own_rate = 0;         // Of those that its budget limits.
     bool is_hub_loaded = false;  // A node that sees more of the load finds it near the capacity.
+    // The senders of a group would fill a tolerated queue again, so the tolerance ends with the queue.
+    bool has_group_backlog = false;
   };
 
   void add_sample(const Sample& sample, TimePoint now);

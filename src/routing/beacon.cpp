@@ -1,5 +1,7 @@
 #include "routing/beacon.hpp"
 
+#include <bit>
+
 namespace kestrel {
 namespace {
 
@@ -16,24 +18,24 @@ GroupHash hash_group(const IpAddress& group) {
 }
 
 void GroupFilter::write_filter(ByteWriter& writer) const {
-  const bool is_sparse = bits_.count() < kBitCount / 8;
-  writer.write_byte(is_sparse ? bits_.count() : kBitmapMarker);
-  std::uint8_t byte = 0;
-  for (std::size_t index = 0; index < kBitCount; ++index) {
-    byte = static_cast<std::uint8_t>(byte << 1 | (bits_[index] ? 1 : 0));
-    if (is_sparse ? bits_[index] : index % 8 == 7) writer.write_byte(is_sparse ? index : byte);
+  std::size_t count = 0;
+  for (const std::uint8_t byte : bytes_) count += std::popcount(byte);
+  if (count >= bytes_.size()) {
+    writer.write_byte(kBitmapMarker);
+    return writer.write_bytes(bytes_);
+  }
+  writer.write_byte(count);
+  for (std::size_t index = 0; index < 8 * bytes_.size(); ++index) {
+    if (has_bit(index)) writer.write_byte(index);
   }
 }
 
 GroupFilter GroupFilter::read_filter(ByteReader& reader) {
   GroupFilter filter;
   if (const std::uint8_t count = reader.read_byte(); count != kBitmapMarker) {
-    for (const std::uint8_t index : reader.read_bytes(count)) filter.bits_.set(index);
-    return filter;
-  }
-  const ByteView bitmap = reader.read_bytes(kBitCount / 8);
-  for (std::size_t index = 0; index < 8 * bitmap.size(); ++index) {
-    filter.bits_[index] = (bitmap[index / 8] >> (7 - index % 8) & 1) != 0;
+    for (const std::uint8_t index : reader.read_bytes(count)) filter.set_bit(index);
+  } else {
+    std::ranges::copy(reader.read_bytes(filter.bytes_.size()), filter.bytes_.begin());
   }
   return filter;
 }

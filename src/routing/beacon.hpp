@@ -3,7 +3,9 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <bitset>
+#include <algorithm>
+#include <array>
+#include <functional>
 
 #include "base/address.hpp"
 #include "base/identifiers.hpp"
@@ -27,18 +29,24 @@ GroupHash hash_group(const IpAddress& group);
 // A Bloom filter of the groups that have a member in a subtree.
 class GroupFilter {
  public:
-  void add_group(GroupHash hash) { bits_.set(hash & 0xff).set(hash >> 8); }
-  void add_groups(const GroupFilter& other) { bits_ |= other.bits_; }
-  [[nodiscard]] bool may_contain(GroupHash hash) const { return bits_[hash & 0xff] && bits_[hash >> 8]; }
+  void add_group(GroupHash hash) {
+    set_bit(hash & 0xff);
+    set_bit(hash >> 8);
+  }
+  void add_groups(const GroupFilter& other) {
+    std::ranges::transform(bytes_, other.bytes_, bytes_.begin(), std::bit_or<std::uint8_t>());
+  }
+  [[nodiscard]] bool may_contain(GroupHash hash) const { return has_bit(hash & 0xff) && has_bit(hash >> 8); }
   bool operator==(const GroupFilter&) const = default;
 
   void write_filter(ByteWriter& writer) const;
   static GroupFilter read_filter(ByteReader& reader);
 
  private:
-  static constexpr std::size_t kBitCount = 256;
+  void set_bit(std::size_t index) { bytes_[index / 8] |= 0x80U >> index % 8; }
+  [[nodiscard]] bool has_bit(std::size_t index) const { return (bytes_[index / 8] & 0x80U >> index % 8) != 0; }
 
-  std::bitset<kBitCount> bits_;
+  std::array<std::uint8_t, 32> bytes_{};
 };
 
 // In ascending order of preference for the root.

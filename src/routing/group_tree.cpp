@@ -54,15 +54,22 @@ bool GroupTree::is_better(const SessionChoice& first, const SessionChoice& secon
          (!has_better_root(second.uplink, first.uplink) && first.score < second.score);
 }
 
-bool GroupTree::handle_position(const TreePosition& position, TimePoint now) {
+bool GroupTree::handle_beacon(const MeshNeighbor& neighbor, TimePoint now) {
+  const TreePosition& position = neighbor.beacon->positions[index_];
   if (gateways_.size() >= kMaxKnownGatewayCount && !gateways_.contains(position.gateway)) return false;
   const auto [entry, is_new] = gateways_.try_emplace(position.gateway);
   Gateway& gateway = entry->second;
-  if (!is_new && position.sequence <= gateway.sequence) return false;
-  const bool has_changed = is_new || now - gateway.progress_time > kGatewayTimeout || gateway.uplink != position.uplink;
-  gateway = {position.uplink, position.sequence, now};
-  if (position.gateway == position_.gateway && position_.depth > 0) position_.sequence = position.sequence;
-  return has_changed;
+  const bool is_own_gateway = position.gateway == position_.gateway;
+  if (is_new || position.sequence > gateway.sequence) {
+    gateway = {position.uplink, position.sequence, now};
+    if (is_own_gateway && position_.depth > 0) position_.sequence = position.sequence;
+  }
+  if (is_own_gateway) return position_.depth > 0 && gateway.uplink != position_.uplink;
+  const bool is_better_offer = neighbor.is_usable() && neighbor.beacon->relays_traffic &&
+                               now - gateway.progress_time <= kGatewayTimeout &&
+                               is_better(gateway.uplink, position_.uplink);
+  has_better_offer_ |= is_better_offer;
+  return is_better_offer;
 }
 
 // Other neighbors still announce the gateway, and would otherwise lead to it until its timeout.
@@ -78,10 +85,17 @@ void GroupTree::withdraw_lost_gateway(const TreeInputs& inputs, TimePoint now) {
 
 GroupTree::MeshChoice GroupTree::select_mesh_parent(const TreeInputs& inputs, const GroupTree* first_tree,
                                                     TimePoint now) const {
-  const MeshNeighbor* current =
-      std::ranges::count(inputs.meshes, parent_mesh_) > 0 ? find_parent(*parent_mesh_) : nullptr;
+  MeshNeighbor* current = std::ranges::count(inputs.meshes, parent_mesh_) > 0 ? find_parent(*parent_mesh_) : nullptr;
   const bool has_parent =
       current != nullptr && current->is_usable() && current->beacon->positions[index_].depth < position_.depth;
+  if (has_parent && now < review_time_ && !has_better_offer_) {
+    const TreePosition& position = current->beacon->positions[index_];
+    const auto entry = gateways_.find(position.gateway);
+    if (position.gateway == position_.gateway && entry != gateways_.end() && current->beacon->relays_traffic &&
+        entry->second.uplink == position_.uplink && now - entry->second.progress_time <= kGatewayTimeout) {
+      return {*std::ranges::find(inputs.meshes, parent_mesh_), current, &entry->second.uplink};
+    }
+  }
   // Neighbors that all changed their parents at once would each act on the others' outdated choices.
   const double hysteresis = has_parent && now < review_time_ ? 2 * kMaxMeshDepth : kParentHysteresis;
   MeshChoice best;
@@ -123,7 +137,7 @@ GroupTree::SessionChoice GroupTree::select_session_parent(const TreeInputs& inpu
   // The second tree must keep its gateway while the first one tries others.
   const bool is_first_gateway =
       other_parent && (position_.depth > 0 || now - first_tree->uplink_time_ > kStableDuration);
-  const bool has_neighbors = std::ranges::any_of(inputs.meshes, &MeshNeighbors::count_heard);
+  const bool has_neighbors = std::ranges::any_of(inputs.meshes, &MeshNeighbors::get_heard_count);
   // After a failure, the quicker paths of idle sessions may have failed too.
   const bool is_pessimistic =
       index_ == 0 && !needs_confirmation && std::ranges::none_of(inputs.edges, [](const SessionEdge* edge) {
@@ -166,7 +180,8 @@ GroupFilter GroupTree::collect_groups(const TreeInputs& inputs) {
     has_children_ = true;
   };
   for (const MeshNeighbors* mesh : inputs.meshes) {
-    for (const auto& [instance, neighbor] : mesh->get_table()) {
+    for (const InstanceId child : mesh->get_children()) {
+      const MeshNeighbor* neighbor = mesh->find_neighbor(child);
       if (neighbor->has_parent(inputs.instance, index_)) add_child(neighbor->beacon->positions[index_].groups);
     }
   }
@@ -177,10 +192,13 @@ GroupFilter GroupTree::collect_groups(const TreeInputs& inputs) {
 }
 
 void GroupTree::update_position(const TreeInputs& inputs, const GroupTree* first_tree, TimePoint now) {
-  std::erase_if(gateways_, [&](const auto& entry) { return now - entry.second.progress_time > kGatewayMemory; });
+  if (now >= review_time_) {
+    absl::erase_if(gateways_, [&](const auto& entry) { return now - entry.second.progress_time > kGatewayMemory; });
+  }
   withdraw_lost_gateway(inputs, now);
   const GroupFilter groups = collect_groups(inputs);
   const MeshChoice mesh_choice = select_mesh_parent(inputs, first_tree, now);
+  has_better_offer_ = false;
   if (now >= review_time_) review_time_ = now + scale_duration(kReviewInterval, 0.5 + inputs.random_share);
   const SessionChoice confirmed = select_session_parent(inputs, first_tree, /*needs_confirmation=*/true, now);
   const SessionChoice candidate = select_session_parent(inputs, first_tree, /*needs_confirmation=*/false, now);

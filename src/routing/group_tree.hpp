@@ -4,8 +4,9 @@
 // other node picks a parent among its neighbors, and prefers one that already forwards.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
-#include <map>
 #include <span>
 
 #include "routing/mesh_neighbors.hpp"
@@ -60,8 +61,8 @@ class GroupTree {
   // Returns true if `first` leads to a better root than `second`.
   [[nodiscard]] bool has_better_root(const Uplink& first, const Uplink& second) const;
 
-  // Call for each beacon. Returns true if its gateway was unknown or had timed out.
-  bool handle_position(const TreePosition& position, TimePoint now);
+  // Call for each beacon of a heard neighbor. Returns true if this node's position may have to change.
+  bool handle_beacon(const MeshNeighbor& neighbor, TimePoint now);
   // Selects the parent, and sets the edges' `is_attached`. `first_tree` is null for the tree with index 0.
   void update_position(const TreeInputs& inputs, const GroupTree* first_tree, TimePoint now);
 
@@ -100,7 +101,8 @@ class GroupTree {
   bool has_children_ = false;
   const MeshNeighbors* parent_mesh_ = nullptr;
   std::optional<NodeTag> session_parent_;
-  std::map<InstanceId, Gateway> gateways_;
+  absl::flat_hash_map<InstanceId, Gateway> gateways_;
+  bool has_better_offer_ = false;      // Since the last update, a neighbor has announced a better uplink.
   TimePoint uplink_time_;              // Since then, this node has been a gateway with the same uplink.
   TimePoint candidacy_time_ = kNever;  // From then on, this node may replace the gateway of its mesh.
   NodeTag trial_peer_{};               // The last that this node has asked to be its parent.

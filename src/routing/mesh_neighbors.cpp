@@ -16,6 +16,7 @@ constexpr int kMaxMissedCount = 8;
 constexpr int kEchoCopyCount = 2;
 // For this long, the echoes of a lost neighbor still correct the nodes that missed the first ones.
 constexpr Duration kLostNeighborLifetime = 20s;
+constexpr Duration kReviewInterval = 1s;
 // Several times the rounding of the timestamps.
 constexpr Duration kMaxClockError = 10ms;
 
@@ -24,10 +25,6 @@ constexpr Duration kMaxClockError = 10ms;
 MeshNeighbor* MeshNeighbors::find_neighbor(InstanceId instance) const {
   const auto entry = table_.find(instance);
   return entry == table_.end() ? nullptr : entry->second.get();
-}
-
-std::size_t MeshNeighbors::count_heard() const {
-  return std::ranges::count_if(table_, [](const auto& entry) { return entry.second->is_heard; });
 }
 
 Duration MeshNeighbors::get_timeout(Duration frame_interval) const {
@@ -82,37 +79,55 @@ MeshNeighbor* MeshNeighbors::add_frame(const NeighborFrame& frame, Beacon* beaco
   neighbor->inbound_delay.add_sample(frame.receive_time - frame.send_time, frame.receive_time);
   if (beacon != nullptr) {
     const auto is_child = [&](const TreePosition& position) { return position.parent == own_instance_; };
-    const bool tracks_sources = neighbor->is_parent || std::ranges::any_of(beacon->positions, is_child);
-    if (!tracks_sources) neighbor->sources = {};
+    const bool names_this_node = std::ranges::any_of(beacon->positions, is_child);
+    names_this_node ? void(children_.insert(frame.instance)) : void(children_.erase(frame.instance));
+    const bool tracks_sources = neighbor->is_parent || names_this_node;
+    if (!tracks_sources && !neighbor->sources.empty()) neighbor->sources = {};
     for (const Echo& echo : std::exchange(beacon->echoes, {})) {
       if (echo.neighbor == own_instance_) add_echo(*neighbor, echo, frame);
+      if (!tracks_sources) continue;
       if (!echo.is_heard || !echo.has_clock_bound) {
         neighbor->sources.erase(echo.neighbor);
-      } else if (tracks_sources && table_.contains(echo.neighbor)) {
+      } else if (table_.contains(echo.neighbor)) {
         neighbor->sources.insert(echo.neighbor);
       }
     }
     neighbor->beacon = std::move(*beacon);
   }
   reset_contradicted_clock(*neighbor, frame);
+  add_to_summary(*neighbor, frame.receive_time);
   return neighbor;
 }
 
+void MeshNeighbors::add_to_summary(const MeshNeighbor& neighbor, TimePoint now) {
+  has_listeners_ |= neighbor.hears_this_node;
+  if (const std::optional<Duration> round_trip = neighbor.get_round_trip(now)) {
+    min_round_trip_ = std::min(*round_trip, min_round_trip_.value_or(*round_trip));
+  }
+  if (neighbor.is_heard) next_expiry_time_ = std::min(next_expiry_time_, neighbor.expiry_time);
+}
+
 void MeshNeighbors::renew_neighbor(MeshNeighbor& neighbor, TimePoint now) {
-  if (!std::exchange(neighbor.is_heard, true)) request_echo(neighbor);
+  if (!std::exchange(neighbor.is_heard, true)) {
+    ++heard_count_;
+    request_echo(neighbor);
+  }
   const Duration interval = neighbor.frame_interval;
   neighbor.expiry_time =
       now + get_timeout(neighbor.is_parent ? std::min(interval, kForwarderBeaconInterval) : interval);
+  next_expiry_time_ = std::min(next_expiry_time_, neighbor.expiry_time);
   renewal_time_ = now;
 }
 
-void MeshNeighbors::mark_parent(MeshNeighbor& neighbor, TimePoint now) const {
+void MeshNeighbors::mark_parent(MeshNeighbor& neighbor, TimePoint now) {
   neighbor.is_parent = true;
   neighbor.expiry_time = std::min(neighbor.expiry_time, now + get_timeout(kForwarderBeaconInterval));
+  add_to_summary(neighbor, now);
 }
 
 void MeshNeighbors::mark_lost(MeshNeighbor& neighbor, TimePoint now) {
   neighbor.is_heard = false;
+  --heard_count_;
   neighbor.expiry_time = now;
   request_echo(neighbor);
 }
@@ -124,6 +139,8 @@ void MeshNeighbors::expire_all_neighbors(TimePoint now) {
 }
 
 std::vector<const MeshNeighbor*> MeshNeighbors::expire_neighbors(Duration extra_timeout, TimePoint now) {
+  if (now < review_time_ && now - extra_timeout < next_expiry_time_) return {};
+  review_time_ = now + kReviewInterval;
   const auto is_expired = [&](const MeshNeighbor& neighbor) { return neighbor.expiry_time + extra_timeout <= now; };
   // If nothing has arrived during most of a parent's timeout, this node has left the medium.
   const bool is_isolated = std::ranges::any_of(table_, [&](const auto& entry) {
@@ -132,16 +149,22 @@ std::vector<const MeshNeighbor*> MeshNeighbors::expire_neighbors(Duration extra_
            now - renewal_time_ > get_timeout(std::min(neighbor.frame_interval, kForwarderBeaconInterval)) / 2;
   });
   std::vector<const MeshNeighbor*> lost_neighbors;
+  has_listeners_ = false;
+  min_round_trip_.reset();
+  next_expiry_time_ = kNever;
   for (auto& [instance, neighbor] : table_) {
-    if (!neighbor->is_heard || !(is_isolated || is_expired(*neighbor))) continue;
-    mark_lost(*neighbor, now);
-    lost_neighbors.push_back(neighbor.get());
+    if (neighbor->is_heard && (is_isolated || is_expired(*neighbor))) {
+      mark_lost(*neighbor, now);
+      lost_neighbors.push_back(neighbor.get());
+    }
+    add_to_summary(*neighbor, now);
   }
   const auto is_obsolete = [&](const auto& entry) {
     return !entry.second->is_heard && now - entry.second->expiry_time > kLostNeighborLifetime &&
            now - entry.second->receive_time > kLostNeighborLifetime;
   };
   if (absl::erase_if(table_, is_obsolete) > 0) {
+    absl::erase_if(children_, [&](InstanceId child) { return !table_.contains(child); });
     for (auto& [instance, neighbor] : table_) {
       absl::erase_if(neighbor->sources, [&](InstanceId source) { return !table_.contains(source); });
     }
@@ -149,16 +172,13 @@ std::vector<const MeshNeighbor*> MeshNeighbors::expire_neighbors(Duration extra_
   return lost_neighbors;
 }
 
-TimePoint MeshNeighbors::get_next_expiry_time() const {
-  TimePoint time = kNever;
-  for (const auto& [instance, neighbor] : table_) {
-    if (neighbor->is_heard) time = std::min(time, neighbor->expiry_time);
-  }
-  return time;
-}
-
 void MeshNeighbors::remove_node(NodeTag tag) {
-  absl::erase_if(table_, [&](const auto& entry) { return entry.second->tag == tag; });
+  absl::erase_if(table_, [&](const auto& entry) {
+    if (entry.second->tag != tag) return false;
+    heard_count_ -= entry.second->is_heard ? 1 : 0;
+    children_.erase(entry.first);
+    return true;
+  });
 }
 
 std::vector<Echo> MeshNeighbors::take_echoes(std::size_t routine_count, std::size_t max_count, TimePoint now) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <optional>
@@ -45,6 +46,7 @@ struct MeshNeighbor {
   std::uint8_t link_sequence = 0;
   Duration frame_interval{};  // The longest that it has announced until its next frame.
   TimePoint receive_time;
+  TimePoint voice_time = kDistantPast;  // Of its last frame with voice.
   TimePoint expiry_time;
   // The nodes whose packets it can deliver. Kept only for a parent or a child.
   absl::flat_hash_set<InstanceId> sources;
@@ -69,7 +71,12 @@ class MeshNeighbors {
 
   [[nodiscard]] const Table& get_table() const { return table_; }
   [[nodiscard]] MeshNeighbor* find_neighbor(InstanceId instance) const;
-  [[nodiscard]] std::size_t count_heard() const;
+  [[nodiscard]] std::size_t get_heard_count() const { return heard_count_; }
+  // Returns the neighbors whose last beacon has named this node as a parent. They may not be usable.
+  [[nodiscard]] const absl::btree_set<InstanceId>& get_children() const { return children_; }
+  // These two notice the loss of a neighbor only when expire_neighbors has reviewed the table.
+  [[nodiscard]] bool has_listeners() const { return has_listeners_; }
+  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.value_or(0us); }
   // Returns the share of broadcasts that are lost.
   [[nodiscard]] double get_loss() const { return lost_per_received_ / (1 + lost_per_received_); }
   [[nodiscard]] bool has_pending_echo() const { return has_pending_echo_; }
@@ -79,13 +86,14 @@ class MeshNeighbors {
   // Call after add_frame if the frame has arrived in time for voice.
   void renew_neighbor(MeshNeighbor& neighbor, TimePoint now);
   // From now on, `neighbor` must send at the rate of a forwarder.
-  void mark_parent(MeshNeighbor& neighbor, TimePoint now) const;
+  void mark_parent(MeshNeighbor& neighbor, TimePoint now);
 
   // Marks the neighbors that have been silent for too long, with `extra_timeout` for the link's queue.
   // The result is valid until the next call.
   std::vector<const MeshNeighbor*> expire_neighbors(Duration extra_timeout, TimePoint now);
   void expire_all_neighbors(TimePoint now);
-  [[nodiscard]] TimePoint get_next_expiry_time() const;
+  // No neighbor expires before then.
+  [[nodiscard]] TimePoint get_next_expiry_time() const { return next_expiry_time_; }
   void remove_node(NodeTag tag);
 
   // Returns the echoes of the next `routine_count` neighbors in turn and those that have changed, at most `max_count`.
@@ -94,12 +102,19 @@ class MeshNeighbors {
  private:
   [[nodiscard]] Duration get_timeout(Duration frame_interval) const;
   void mark_lost(MeshNeighbor& neighbor, TimePoint now);
+  void add_to_summary(const MeshNeighbor& neighbor, TimePoint now);
   void request_echo(MeshNeighbor& neighbor);
   void add_echo(MeshNeighbor& neighbor, const Echo& echo, const NeighborFrame& frame);
   void reset_contradicted_clock(MeshNeighbor& neighbor, const NeighborFrame& frame);
 
   InstanceId own_instance_;
   Table table_;
+  absl::btree_set<InstanceId> children_;
+  std::size_t heard_count_ = 0;
+  bool has_listeners_ = false;
+  std::optional<Duration> min_round_trip_;
+  TimePoint next_expiry_time_ = kNever;
+  TimePoint review_time_ = kDistantPast;  // When the table is next scanned, even if no neighbor may have expired.
   double lost_per_received_ = 0.1;
   bool has_pending_echo_ = false;
   InstanceId echo_cursor_ = 0;

@@ -65,7 +65,7 @@ class GroupTreeTest : public testing::TestWithParam<std::uint64_t> {
           &copy);
       receiver.neighbors.renew_neighbor(*neighbor, receive_time);
       for (std::size_t tree = 0; tree < kTreeCount; ++tree) {
-        receiver.trees[tree].handle_position(beacon.positions[tree], receive_time);
+        receiver.trees[tree].handle_beacon(*neighbor, receive_time);
       }
     }
   }

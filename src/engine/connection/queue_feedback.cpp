@@ -66,17 +66,8 @@ void measure_frame_queue(InboundPath& inbound, std::span<const Record> records, 
 
 void measure_broadcast_queue(InboundPath& inbound, bool has_voice, Duration raw_delay, std::size_t wire_size,
                              TimePoint now) {
-  AirtimeBudget& budget = inbound.reverse->link.get_airtime_budget();
-  budget.get_load().add_frame(wire_size, has_voice ? TrafficClass::kVoice : TrafficClass::kCommand, now);
-  if (has_voice) {
-    budget.get_load().add_voice_frame(now - std::exchange(inbound.voice_time, now), now);
-    budget.get_load().add_urgent_frame(now - std::exchange(inbound.urgent_time, now), now);
-  }
-  const QueueReport queue = measure_queue(inbound, raw_delay, wire_size, now);
-  // A sparse sender with its own queue is not delayed even on a full medium, so it cannot show that a queue has ended.
-  if (has_voice || queue.delay > kTargetQueueDelay || !budget.has_queue(now)) {
-    budget.add_queue_sample({.is_inbound = true, .queue = queue}, now);
-  }
+  inbound.reverse->link.get_airtime_budget().add_broadcast_sample(measure_queue(inbound, raw_delay, wire_size, now),
+                                                                  has_voice, now);
 }
 
 void add_queue_reports(AckRecord& ack, const InboundPath& inbound, const PeerPath& path, TimePoint now) {

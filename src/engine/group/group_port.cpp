@@ -86,7 +86,8 @@ std::size_t GroupPort::get_capacity() const {
 }
 
 std::size_t GroupPort::estimate_node_count() const {
-  return std::max(neighbor_count_, std::min(link_.get_overhead_budget().get_peer_count(), kMaxAssumedNeighborCount));
+  return std::max(neighbors_.get_heard_count(),
+                  std::min(link_.get_overhead_budget().get_peer_count(), kMaxAssumedNeighborCount));
 }
 
 Duration GroupPort::get_routine_interval() const {
@@ -97,12 +98,14 @@ Duration GroupPort::get_routine_interval() const {
 }
 
 Duration GroupPort::get_frame_interval() const {
-  if (node_.now - (children_.empty() ? source_voice_time_ : voice_time_) < kVoiceHangover) return kVoiceFrameInterval;
+  if (node_.now - (children_.empty() ? source_voice_time_ : voice_time_) < kVoiceHangover) {
+    return link_.get_airtime_budget().is_limited(node_.now) ? kForwarderBeaconInterval : kVoiceFrameInterval;
+  }
   return children_.empty() ? get_routine_interval() : kForwarderBeaconInterval;
 }
 
 void GroupPort::request_beacons(Duration delay_per_neighbor) {
-  const auto count = static_cast<std::int64_t>(neighbor_count_ + 1);
+  const auto count = static_cast<std::int64_t>(neighbors_.get_heard_count() + 1);
   requested_beacon_time_ = std::min(requested_beacon_time_, node_.now + draw_delay(delay_per_neighbor * count));
   timer_.schedule(requested_beacon_time_);
 }
@@ -120,6 +123,7 @@ void GroupPort::expire_neighbors() {
   // Frames may have waited in the socket while the daemon was paused or busy.
   if (node_.now - node_.resume_time < kForwarderBeaconInterval) return;
   for (const MeshNeighbor* lost : neighbors_.expire_neighbors(extra_timeout + node_.backlog_age, node_.now)) {
+    if (!state_.is_heard(lost->tag)) state_.agent.set_heard(lost->tag, false);
     if (lost->beacon && lost->beacon->has_session_children) sessions_.announce_loss();
     if (!lost->is_voice_source) continue;
     request_beacons(2 * kUrgentDelayPerNeighbor);
@@ -133,23 +137,19 @@ void GroupPort::handle_tree_update() {
   bool has_new_parent = false;
   bool has_new_forwarder = false;
   const std::vector<InstanceId> previous_children = std::exchange(children_, {});
-  neighbor_count_ = 0;
-  has_listeners_ = false;
-  std::optional<Duration> min_round_trip;
-  for (const auto& [instance, neighbor] : neighbors_.get_table()) {
-    neighbor_count_ += neighbor->is_heard ? 1 : 0;
-    keep_minimum(min_round_trip, neighbor->get_round_trip(node_.now));
-    has_listeners_ |= neighbor->hears_this_node;
-    if (neighbor->has_parent(state_.get_instance())) children_.push_back(instance);
-    const auto is_parent = [&](const GroupTree& tree) { return tree.find_parent(neighbors_) == neighbor.get(); };
-    if (std::ranges::none_of(state_.trees, is_parent)) {
-      neighbor->is_parent = false;
-    } else if (!neighbor->is_parent) {
-      neighbors_.mark_parent(*neighbor, node_.now);
-      has_new_forwarder |= neighbor->beacon->child_count == 0;
-    }
+  for (const InstanceId child : neighbors_.get_children()) {
+    if (neighbors_.find_neighbor(child)->is_usable()) children_.push_back(child);
   }
-  min_round_trip_ = min_round_trip.value_or(0us);
+  const std::array parents{state_.trees[0].find_parent(neighbors_), state_.trees[1].find_parent(neighbors_)};
+  for (const TreePosition& previous : positions_) {
+    MeshNeighbor* neighbor = neighbors_.find_neighbor(previous.parent);
+    if (neighbor != nullptr && std::ranges::count(parents, neighbor) == 0) neighbor->is_parent = false;
+  }
+  for (MeshNeighbor* parent : parents) {
+    if (parent == nullptr || parent->is_parent) continue;
+    neighbors_.mark_parent(*parent, node_.now);
+    has_new_forwarder |= parent->beacon->child_count == 0;
+  }
   if (node_.now >= linger_end_) lingering_groups_ = {};
   if (!std::ranges::includes(children_, previous_children) ||
       positions_[0].parent != state_.trees[0].get_position().parent ||
@@ -169,8 +169,8 @@ void GroupPort::handle_tree_update() {
   }
   const bool has_new_key =
       std::exchange(key_, state_.keys.get_newest().version).id != state_.keys.get_newest().version.id;
-  if (has_new_forwarder || (has_new_groups && neighbor_count_ > 0)) requested_beacon_count_ = kRequestedBeaconCount;
-  if (((has_new_parent || has_new_groups) && neighbor_count_ > 0) ||
+  if (has_new_forwarder || (has_new_groups && has_neighbors())) requested_beacon_count_ = kRequestedBeaconCount;
+  if (((has_new_parent || has_new_groups) && has_neighbors()) ||
       (!children_.empty() && (!had_children || has_new_uplink))) {
     request_beacons(kUrgentDelayPerNeighbor);
   } else if (has_new_key) {
@@ -180,9 +180,16 @@ void GroupPort::handle_tree_update() {
   if (is_congested()) congestion_time_ = node_.now;
   load_.review_load(budget.is_limited(node_.now), budget.has_long_queue(node_.now), node_.now);
   mtu_ = SIZE_MAX;
+  std::vector<Duration> jitters;
   for (const auto& [peer, session] : sessions_.get_table()) {
-    if (session->report.shared_link == link_id_) mtu_ = std::min(mtu_, session->report.mtu);
+    const SessionReport& report = session->report;
+    if (report.shared_link != link_id_) continue;
+    mtu_ = std::min(mtu_, report.mtu);
+    if (report.timing) jitters.push_back(report.timing->reference_delay - report.timing->round_trip);
   }
+  const auto median = jitters.begin() + std::ssize(jitters) / 2;
+  std::ranges::nth_element(jitters, median);
+  jitter_ = jitters.empty() ? kMaxNeighborSpread : *median;
   state_.update_timer.schedule(std::max(neighbors_.get_next_expiry_time(), node_.now + kVoiceFrameInterval / 2));
   if (!broadcasts_.is_empty()) timer_.schedule(node_.now);
 }
@@ -201,13 +208,30 @@ void GroupPort::handle_prompt_frame() {
                                }});
 }
 
+void GroupPort::count_frame(const GroupFrame& frame, std::size_t wire_size, TimePoint& voice_time) {
+  LinkLoad& load = link_.get_airtime_budget().get_load();
+  load.add_frame(wire_size, frame.has_voice() ? TrafficClass::kVoice : TrafficClass::kCommand, node_.now);
+  if (frame.has_commands) load.mark_neighbor_commands(node_.now);
+  if (!frame.has_voice()) return;
+  const Duration interval = node_.now - std::exchange(voice_time, node_.now);
+  load.add_voice_frame(interval, node_.now);
+  load.add_urgent_frame(interval, node_.now);
+}
+
+void GroupPort::measure_queue(const MeshNeighbor& neighbor, const GroupFrame& frame, std::size_t wire_size) {
+  AirtimeBudget& budget = link_.get_airtime_budget();
+  const Duration delay = neighbor.receive_time - frame.send_time - neighbor.inbound_delay.get_value(node_.now) -
+                         jitter_ - budget.get_load().get_max_transfer_time(wire_size, node_.now);
+  budget.add_broadcast_sample({.delay = std::max(0us, delay)}, frame.has_voice(), node_.now);
+}
+
 void GroupPort::handle_voice(int priority) {
   if (node_.now - std::exchange(voice_time_, node_.now) >= kVoiceHangover) timer_.schedule(node_.now);
   priority_times_[priority + kMaxPriority] = node_.now;
 }
 
 bool GroupPort::needs_broadcast(const GroupPacket& packet, const MeshNeighbor* sender, bool is_source) const {
-  if (packet.stream.origin == state_.tag) return has_listeners_ && link_.is_up();
+  if (packet.stream.origin == state_.tag) return neighbors_.has_listeners() && link_.is_up();
   if (!(sender != nullptr && is_source) && lingering_groups_.may_contain(packet.stream.group)) return true;
   const auto lacks_packet = [&](const MeshNeighbor* neighbor) {
     return neighbor != nullptr && neighbor != sender && neighbor->tag != packet.stream.origin &&
@@ -246,6 +270,7 @@ void GroupPort::queue_broadcast(const SharedPacket& packet, const RouteState& ro
                            .repeat_interval = is_voice ? kVoiceRepeatInterval : kPositionRepeatInterval,
                            .due_time = node_.now + (!is_voice && route.is_forwarded ? kBatchDelay : 0us),
                            .expiry_time = expiry_time};
+  if (!is_voice && route.is_forwarded && has_many_origins_) entry.copy_count = is_source ? kForwardedCopyCount : 1;
   // On a full link, consecutive packets share a frame.
   if (is_voice && !route.is_forwarded && link_.get_airtime_budget().is_limited(node_.now) &&
       !load_.is_proven(node_.now)) {
@@ -293,7 +318,7 @@ void GroupPort::queue_directed(const SharedPacket& packet, const RouteState& rou
 
 void GroupPort::handle_duplicate(const GroupPacket& packet) {
   if (packet.stream.traffic_class == TrafficClass::kPosition && packet.stream.kind == StreamKind::kOrdered) {
-    broadcasts_.limit_copies(packet, kForwardedCopyCount);
+    broadcasts_.limit_copies(packet, has_many_origins_ ? 1 : kForwardedCopyCount);
   }
 }
 
@@ -367,6 +392,7 @@ std::size_t GroupPort::send_frame(GroupFrame& frame, std::vector<RepeatQueue::En
     packet_bytes += entry.stored->bytes.size();
   }
   frame.send_time = node_.now;
+  frame.has_commands = link_.get_airtime_budget().get_load().has_commands(node_.now);
   KeyRing::Entry& key = state_.keys.get_send_key();
   const GroupFrameHeader header{key.version.id, state_.tag, state_.sender_nonce, ++state_.frame_counter};
   std::vector<Bytes> datagrams{seal_group_frame(header, frame, key.seal_cipher)};

@@ -7,6 +7,9 @@
 
 namespace kestrel {
 
+// The delays to the neighbors on one link differ by at most this much, apart from queues.
+inline constexpr Duration kMaxNeighborSpread = 10ms;
+
 class GroupPort {
  public:
   GroupPort(GroupState& state, GroupSessions& sessions, Link& link);
@@ -20,9 +23,7 @@ class GroupPort {
 
   // The same shortly afterwards, when the budget may have taken the queue for the link's own delay.
   [[nodiscard]] bool was_congested() const { return is_congested() || node_.now - congestion_time_ < 1500ms; }
-  [[nodiscard]] bool has_neighbors() const { return neighbor_count_ > 0; }
-  // Of all neighbors, as of the last update of the trees.
-  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
+  [[nodiscard]] bool has_neighbors() const { return neighbors_.get_heard_count() > 0; }
   // True while the neighbors that have been heard since the start may not have been found yet.
   [[nodiscard]] bool is_settling() const { return broadcast_time_ != kDistantPast && node_.now < settling_end_; }
   // True if the link has long carried no broadcast.
@@ -34,6 +35,10 @@ class GroupPort {
     broadcast_time_ = node_.now;
     load_.add_frame(size, node_.now);
   }
+  // Adds a received frame to the link's load. `voice_time` is that of its sender's last voice, and is updated.
+  void count_frame(const GroupFrame& frame, std::size_t wire_size, TimePoint& voice_time);
+  // Gives the link's budget a sample of the queue from a neighbor that has no session on this link.
+  void measure_queue(const MeshNeighbor& neighbor, const GroupFrame& frame, std::size_t wire_size);
   // A broadcast has shown that the link is fast.
   void handle_prompt_frame();
 
@@ -42,6 +47,7 @@ class GroupPort {
   void handle_tree_update();
   // The children that get directed frames in place of copies on their sessions.
   void set_directed_children(std::vector<PeerId> children) { directed_children_ = std::move(children); }
+  void set_many_origins(bool has_many_origins) { has_many_origins_ = has_many_origins; }
   // Call for each beacon of a neighbor.
   void handle_beacon(const MeshNeighbor& neighbor);
   void handle_voice(int priority);
@@ -99,10 +105,9 @@ class GroupPort {
   std::vector<InstanceId> children_;
   GroupFilter lingering_groups_;
   TimePoint linger_end_ = kDistantPast;
-  std::size_t neighbor_count_ = 0;
-  Duration min_round_trip_{};
-  bool has_listeners_ = false;
-  std::size_t mtu_ = SIZE_MAX;  // The lowest of the sessions' paths.
+  bool has_many_origins_ = false;  // As in StreamTable.
+  Duration jitter_{};              // What the sessions on the link have verified above their lowest delays.
+  std::size_t mtu_ = SIZE_MAX;     // The lowest of the sessions' paths.
 
   const TimePoint settling_end_ = node_.now + 1s;
   TimePoint broadcast_time_ = kDistantPast;

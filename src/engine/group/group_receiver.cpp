@@ -171,8 +171,8 @@ Peer* GroupReceiver::find_peer(PeerId id) const {
 void GroupReceiver::retire_origins() {
   if (node_.now < retire_time_) return;
   retire_time_ = node_.now + kIdleOriginLifetime / 4;
-  std::erase_if(origins_,
-                [&](const auto& entry) { return node_.now - entry.second.receive_time > kIdleOriginLifetime; });
+  absl::erase_if(origins_,
+                 [&](const auto& entry) { return node_.now - entry.second.receive_time > kIdleOriginLifetime; });
 }
 
 void GroupReceiver::deliver_packet(const Delivery& delivery) {
@@ -183,10 +183,11 @@ void GroupReceiver::deliver_packet(const Delivery& delivery) {
     counters.delivered_bytes += reason ? 0 : delivery.bytes.size();
   };
   count_packet(node_.counters);
-  const Peer* peer = find_peer(delivery.peer);
+  Peer* peer = find_peer(delivery.peer);
   Connection* connection = peer != nullptr ? peer->get_connection() : nullptr;
   if (connection == nullptr) return;
   count_packet(connection->get_state().counters);
+  if (!reason && !delivery.is_own_copy) peer->exclude_from_use(delivery.bytes.size());
   if (!reason) {
     connection->record_delivery_window(delivery.traffic_class,
                                        {delivery.ingress_time, node_.now, delivery.expiry_time});

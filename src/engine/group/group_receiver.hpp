@@ -4,6 +4,8 @@
 // gets no longer deadline from its route, and the origin is asked for copies of its own.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <list>
 
 #include "engine/group/stream_merger.hpp"
@@ -70,7 +72,7 @@ class GroupReceiver {
   NodeContext& node_;
   const PeerList& peers_;
   DeliverFunction deliver_;
-  std::map<NodeTag, Origin> origins_;
+  absl::node_hash_map<NodeTag, Origin> origins_;
   TimePoint retire_time_ = kDistantPast;
 };
 

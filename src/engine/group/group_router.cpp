@@ -12,7 +12,6 @@ constexpr Duration kRecentPacketLifetime = 500ms;
 constexpr std::size_t kMaxRecentPacketCount = 256;
 // After this silence within speech, a child tests its paths to the parent.
 constexpr Duration kMaxVoiceSilence = 150ms;
-constexpr Duration kMaxNeighborSpread = 10ms;
 constexpr std::size_t kMaxSealedPacketCount = 128;
 constexpr Duration kMaxUnknownSecretGap = 30s;
 constexpr Duration kSecretRequestDelayPerPeer = 1ms;
@@ -21,12 +20,6 @@ constexpr Duration kMaxLateDirectedDuration = 300ms;
 constexpr Duration kDirectedRefusalDuration = 10s;
 // A quicker route of a stream counts for this many deadlines after its last packet.
 constexpr int kRouteMemoryFactor = 2;
-
-bool has_voice(const GroupFrame& frame) {
-  return std::ranges::any_of(frame.entries, [](const GroupFrame::Entry& entry) {
-    return entry.packet.stream.traffic_class == TrafficClass::kVoice;
-  });
-}
 
 }  // namespace
 
@@ -80,6 +73,7 @@ void GroupRouter::handle_tree_update() {
     std::vector<PeerId>& children = children_by_link[port->get_link_id()];
     if (children.size() <= kMaxDuplicatedCount) children.clear();
     directed_children_.insert(directed_children_.end(), children.begin(), children.end());
+    port->set_many_origins(streams_.has_many_origins());
     port->set_directed_children(std::move(children));
   }
   std::ranges::sort(directed_children_);
@@ -169,10 +163,15 @@ void GroupRouter::send_on_edge(const GroupSession& session, const StoredPacket& 
   }
 }
 
+void GroupRouter::mark_group_load() {
+  for (const auto& port : state_.ports) port->get_link().get_airtime_budget().get_load().mark_group_packet(node_.now);
+}
+
 bool GroupRouter::forward_packet(const SharedPacket& stored, const Source& source, TimePoint expiry_time,
                                  PacketTraits traits) {
   const GroupPacket& packet = stored->packet;
   const bool is_ordered = packet.stream.kind == StreamKind::kOrdered;
+  mark_group_load();
   if (recent_packets_.size() == kMaxRecentPacketCount) recent_packets_.pop_front();
   recent_packets_.push_back({stored, source.peer, is_ordered ? node_.now + kRecentPacketLifetime : expiry_time});
   bool has_receiver = false;
@@ -185,7 +184,10 @@ bool GroupRouter::forward_packet(const SharedPacket& stored, const Source& sourc
     }
   }
   std::set<GroupPort*> directed_ports;
-  for (const PeerId peer : edges_) {
+  // The first peers get the rate of a full link, so they take turns.
+  const std::size_t first_index = packet.stream.traffic_class == TrafficClass::kPosition ? ++position_count_ : 0;
+  for (std::size_t index = 0; index < edges_.size(); ++index) {
+    const PeerId peer = edges_[(first_index + index) % edges_.size()];
     const GroupSession* session = sessions_.find_session(peer);
     if (session == nullptr || peer == source.peer || !needs_packet(*session, *stored)) continue;
     has_receiver = true;
@@ -345,6 +347,7 @@ bool GroupRouter::accept_packet(const GroupPacket& packet, const RouteState& rou
   if (is_late || !is_new) return is_new;
   record->mark_seen(packet.sequence);
   record->is_remote = route.is_remote;
+  mark_group_load();
   if (state_.has_children[0] || state_.has_children[1]) {
     RouteState next_route = route;
     next_route.is_forwarded = true;
@@ -396,13 +399,16 @@ bool GroupRouter::is_prompt(const HopTiming& timing, const GroupFrame& frame, Ti
          compute_expiry_time({.traffic_class = TrafficClass::kVoice}, route, deadlines, delay);
 }
 
-void GroupRouter::handle_broadcast(GroupPort& port, const GroupFrameHeader& header, GroupFrame& frame,
-                                   TimePoint receive_time) {
+MeshNeighbor* GroupRouter::handle_broadcast(GroupPort& port, const GroupFrameHeader& header, GroupFrame& frame,
+                                            TimePoint receive_time) {
   MeshNeighbors& neighbors = port.get_neighbors();
   const MeshNeighbor* known = neighbors.find_neighbor(header.get_instance());
-  const auto summarize = [](const MeshNeighbor* neighbor) {
+  // The position of any other neighbor matters only if it leads to a better uplink.
+  const auto summarize = [&](const MeshNeighbor* neighbor) {
     std::array<std::tuple<InstanceId, InstanceId, std::uint8_t, GroupFilter>, kTreeCount> summary{};
-    for (std::size_t index = 0; index < kTreeCount && neighbor != nullptr && neighbor->is_usable(); ++index) {
+    const bool is_relative = neighbor != nullptr && neighbor->is_usable() &&
+                             (neighbor->is_parent || neighbor->has_parent(state_.get_instance()));
+    for (std::size_t index = 0; index < kTreeCount && is_relative; ++index) {
       const TreePosition& position = neighbor->beacon->positions[index];
       summary[index] = {position.gateway, position.parent, position.depth, position.groups};
     }
@@ -413,16 +419,17 @@ void GroupRouter::handle_broadcast(GroupPort& port, const GroupFrameHeader& head
                                               frame.frame_interval, frame.send_time, receive_time},
                                              frame.beacon ? &*frame.beacon : nullptr);
   const MeshNeighbor* neighbor = newest != nullptr ? newest : known;
-  if (neighbor == nullptr) return;
+  if (neighbor == nullptr) return nullptr;
   std::optional<HopTiming> timing;
   if (const std::optional<Duration> round_trip = neighbor->get_round_trip(node_.now)) {
     // The neighbor's few frames so far may all have met a queue, which is no part of the link's delay.
-    const Duration link_round_trip = std::min(*round_trip, port.get_min_round_trip() + kMaxNeighborSpread);
+    const Duration link_round_trip = std::min(*round_trip, neighbors.get_min_round_trip() + kMaxNeighborSpread);
     timing = {link_round_trip, link_round_trip, neighbor->outbound_delay.get_value(node_.now)};
   }
   if (newest != nullptr) {
     // A neighbor whose frames are late counts as lost, and its session then verifies the longer delay.
     if (!timing || is_prompt(*timing, frame, receive_time) || (newest->is_heard && port.was_congested())) {
+      if (!newest->is_heard) state_.agent.set_heard(newest->tag, true);
       neighbors.renew_neighbor(*newest, node_.now);
     }
     if (timing && is_prompt(*timing, frame, receive_time)) port.handle_prompt_frame();
@@ -434,7 +441,7 @@ void GroupRouter::handle_broadcast(GroupPort& port, const GroupFrameHeader& head
     bool needs_update = summarize(newest) != previous_summary;
     if (frame.beacon) {
       for (std::size_t index = 0; index < kTreeCount && newest->is_heard; ++index) {
-        needs_update |= state_.trees[index].handle_position(newest->beacon->positions[index], node_.now);
+        needs_update |= state_.trees[index].handle_beacon(*newest, node_.now);
       }
       sessions_.handle_beacon(*newest, frame.newest_key);
       port.handle_beacon(*newest);
@@ -442,21 +449,20 @@ void GroupRouter::handle_broadcast(GroupPort& port, const GroupFrameHeader& head
     if (needs_update) state_.schedule_update();
   }
   if (timing) accept_entries(frame, *timing, {.link = port.get_link_id(), .port = &port, .neighbor = neighbor});
+  return newest;
 }
 
-void GroupRouter::handle_directed_frame(const GroupFrameHeader& header, const GroupFrame& frame,
-                                        const ReceivedFrame& received) {
-  GroupSession* session = sessions_.find_session(header.sender);
-  if (session == nullptr || session->remote.instance != header.get_instance() || !session->report.timing) return;
+void GroupRouter::handle_directed_frame(GroupSession& session, const GroupFrame& frame, const ReceivedFrame& received) {
+  if (!session.report.timing) return;
   const GroupPort* port = state_.find_port(received.link.get_id());
-  if (is_prompt(*session->report.timing, frame, received.receive_time) || session->voice_time == kNever ||
+  if (is_prompt(*session.report.timing, frame, received.receive_time) || session.voice_time == kNever ||
       (port != nullptr && port->is_congested())) {
-    session->prompt_directed_time = node_.now;
-  } else if (node_.now - session->prompt_directed_time > kMaxLateDirectedDuration) {
-    session->directed_refusal_end = node_.now + kDirectedRefusalDuration;
+    session.prompt_directed_time = node_.now;
+  } else if (node_.now - session.prompt_directed_time > kMaxLateDirectedDuration) {
+    session.directed_refusal_end = node_.now + kDirectedRefusalDuration;
   }
-  if (has_voice(frame)) session->voice_time = node_.now;
-  accept_entries(frame, *session->report.timing, {received.link.get_id(), session->peer});
+  if (frame.has_voice()) session.voice_time = node_.now;
+  accept_entries(frame, *session.report.timing, {received.link.get_id(), session.peer});
 }
 
 void GroupRouter::handle_frame(const ReceivedFrame& received) {
@@ -479,15 +485,25 @@ void GroupRouter::handle_frame(const ReceivedFrame& received) {
   std::array<std::uint8_t, kMaxGroupFrameSize> plaintext;
   std::optional<GroupFrame> frame = open_group_frame(bytes, *cipher, plaintext);
   if (!frame) return node_.count_rejected_frame(FrameError::kForged);
-  if (GroupSession* session = sessions_.find_session(header->sender);
-      session != nullptr && session->remote.instance == header->get_instance() &&
-      static_cast<std::int32_t>(header->counter - session->frame_counter) > 0) {
+  const std::size_t wire_size = bytes.size() + received.link.get_overhead(received.source);
+  GroupSession* session = sessions_.find_session(header->sender);
+  if (session != nullptr && session->remote.instance != header->get_instance()) session = nullptr;
+  if (session != nullptr && static_cast<std::int32_t>(header->counter - session->frame_counter) > 0) {
     session->frame_counter = header->counter;
-    state_.agent.measure_frame(session->peer, received, frame->send_time, has_voice(*frame));
+    if (frame->is_directed) port->count_frame(*frame, wire_size, session->directed_voice_time);
+    state_.agent.measure_frame(session->peer, received, frame->send_time, frame->has_voice());
   }
-  if (!frame->is_directed) port->handle_broadcast(bytes.size());
-  frame->is_directed ? handle_directed_frame(*header, *frame, received)
-                     : handle_broadcast(*port, *header, *frame, received.receive_time);
+  if (frame->is_directed) {
+    if (session != nullptr) handle_directed_frame(*session, *frame, received);
+    return;
+  }
+  port->handle_broadcast(bytes.size());
+  if (MeshNeighbor* sender = handle_broadcast(*port, *header, *frame, received.receive_time)) {
+    port->count_frame(*frame, wire_size, sender->voice_time);
+    if (session == nullptr || session->report.shared_link != port->get_link_id()) {
+      port->measure_queue(*sender, *frame, wire_size);
+    }
+  }
 }
 
 }  // namespace kestrel

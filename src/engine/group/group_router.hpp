@@ -43,8 +43,10 @@ class GroupRouter {
 
   [[nodiscard]] ClassDeadlines get_deadlines(TrafficClass traffic_class) const;
   [[nodiscard]] bool is_prompt(const HopTiming& timing, const GroupFrame& frame, TimePoint receive_time) const;
-  void handle_broadcast(GroupPort& port, const GroupFrameHeader& header, GroupFrame& frame, TimePoint receive_time);
-  void handle_directed_frame(const GroupFrameHeader& header, const GroupFrame& frame, const ReceivedFrame& received);
+  // Returns the sender if this is its newest frame.
+  MeshNeighbor* handle_broadcast(GroupPort& port, const GroupFrameHeader& header, GroupFrame& frame,
+                                 TimePoint receive_time);
+  void handle_directed_frame(GroupSession& session, const GroupFrame& frame, const ReceivedFrame& received);
   void accept_entries(const GroupFrame& frame, const HopTiming& timing, Source source);
   // Returns false if the packet is a duplicate.
   bool accept_packet(const GroupPacket& packet, const RouteState& route, const Source& source,
@@ -58,6 +60,7 @@ class GroupRouter {
   // Returns the route with which the packet leaves the origin's mesh, or nothing if it is thinned out.
   [[nodiscard]] std::optional<RouteState> thin_packet(const StoredPacket& stored, bool leaves_mesh) const;
   [[nodiscard]] bool needs_packet(const GroupSession& session, const StoredPacket& stored) const;
+  void mark_group_load();
   bool forward_packet(const SharedPacket& stored, const Source& source, TimePoint expiry_time, PacketTraits traits);
   void send_on_edge(const GroupSession& session, const StoredPacket& stored, PacketTraits traits);
   void send_on_session(const GroupSession& session, const GroupPacket& packet, const RouteState& route,
@@ -73,6 +76,7 @@ class GroupRouter {
   const TimePoint start_time_;
   TimePoint member_ping_time_ = kDistantPast;
   StreamTable streams_;
+  std::size_t position_count_ = 0;            // Of those that were passed on.
   std::vector<SealedPacket> sealed_packets_;  // They wait for their secret.
   TimePoint unknown_secret_time_ = kDistantPast;
   TimePoint secret_request_time_;

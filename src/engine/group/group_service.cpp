@@ -9,6 +9,9 @@ namespace {
 constexpr std::size_t kMaxStreamCount = 256;
 constexpr Duration kIdleStreamLifetime = 20s;
 constexpr Duration kUpdateInterval = 125ms;
+constexpr Duration kMinUpdateInterval = 5ms;
+// An update visits every session, so this bounds its share of the CPU.
+constexpr Duration kUpdateIntervalPerSession = 50us;
 constexpr Duration kSolicitationInterval = 2s;
 // Well below the time after which an idle connection may be released.
 constexpr Duration kKeepaliveInterval = 5s;
@@ -175,7 +178,8 @@ void GroupService::apply_settings() {
 void GroupService::update_trees() {
   auto& [state, sessions, video, router, next_stream_id] = *active_;
   const TimePoint now = node_.now;
-  state.update_time = now;
+  const auto session_count = static_cast<std::int64_t>(sessions.get_table().size());
+  state.min_update_time = now + std::max(kMinUpdateInterval, kUpdateIntervalPerSession * session_count);
   const bool was_switch_pending = state.keys.is_switch_pending();
   if (state.keys.run_timeouts(now)) sessions.handle_own_key();
   TreeInputs inputs{state.tag, state.get_instance(), state.get_rank(), state.group_filter, node_.jitter.draw_uniform()};

@@ -246,6 +246,11 @@ std::vector<SessionEdge*> GroupSessions::update_edges() {
   std::vector<SessionEdge*> edges;
   direct_origins_.clear();
   viewed_origins_.clear();
+  const bool has_parent = std::ranges::any_of(table_, [&](const auto& entry) {
+    const GroupSession& session = *entry.second;
+    return session.edge.is_attached() && (session.report.state == PathState::kAlive ||
+                                          (session.report.state == PathState::kSuspect && is_congested(session)));
+  });
   for (const auto& [peer, session] : table_) {
     SessionEdge& edge = session->edge;
     const SessionReport& report = session->report;
@@ -253,9 +258,9 @@ std::vector<SessionEdge*> GroupSessions::update_edges() {
     const bool is_neighbor = state_.is_neighbor(session->remote.instance);
     if (!std::exchange(session->is_neighbor, is_neighbor) && is_neighbor) session->own_copies_end = kDistantPast;
     GroupPort* port = report.shared_link ? state_.find_port(*report.shared_link) : nullptr;
-    // Sessions would add to the queue that may be hiding the neighbors.
+    // Sessions would add to the queue that may be hiding the neighbors, and that makes an idle one look quicker.
     const bool may_attach = edge.is_attached() || port == nullptr ||
-                            !(port->is_settling() || (port->is_congested() && port->has_neighbors()));
+                            !(port->is_settling() || (port->was_congested() && (has_parent || port->has_neighbors())));
     edge.is_usable = is_live && !session->is_neighbor && may_attach;
     if (report.state != PathState::kSuspect) {
       session->prefers_own_copies = port != nullptr && port->lacks_broadcasts() && !state_.groups.empty();

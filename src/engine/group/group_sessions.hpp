@@ -49,6 +49,7 @@ struct GroupSession {
   // As the peer's child.
   TimePoint parent_time = kDistantPast;  // When it was last a confirmed parent.
   TimePoint voice_time = kNever;         // Of its last voice packet, until a silence has been tested.
+  TimePoint directed_voice_time = kDistantPast;
   TimePoint prompt_directed_time = kDistantPast;
   TimePoint directed_refusal_end = kDistantPast;
   TimePoint own_copies_end = kDistantPast;

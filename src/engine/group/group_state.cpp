@@ -37,6 +37,14 @@ GroupPort* GroupState::find_port(LinkId link) const {
   return port == ports.end() ? nullptr : port->get();
 }
 
+bool GroupState::is_heard(NodeTag sender) const {
+  return std::ranges::any_of(ports, [&](const auto& port) {
+    return std::ranges::any_of(port->get_neighbors().get_table(), [&](const auto& entry) {
+      return entry.second->is_heard && entry.second->tag == sender;
+    });
+  });
+}
+
 bool GroupState::is_neighbor(InstanceId instance) const {
   return std::ranges::any_of(ports, [&](const auto& port) {
     const MeshNeighbor* neighbor = port->get_neighbors().find_neighbor(instance);

@@ -35,10 +35,8 @@ struct GroupState {
   [[nodiscard]] GroupPort* find_port(LinkId link) const;
   // Returns true if broadcasts work in both directions between this node and `instance`.
   [[nodiscard]] bool is_neighbor(InstanceId instance) const;
-  // Changes that follow each other closely share one update.
-  void schedule_update() { update_timer.schedule(std::max(node.now, update_time + kMinUpdateInterval)); }
-
-  static constexpr Duration kMinUpdateInterval = 5ms;
+  [[nodiscard]] bool is_heard(NodeTag sender) const;
+  void schedule_update() { update_timer.schedule(std::max(node.now, min_update_time)); }
 
   NodeContext& node;
   SessionAgent& agent;
@@ -58,7 +56,7 @@ struct GroupState {
   std::array<TimePoint, kTreeCount> child_times{kDistantPast, kDistantPast};
   std::vector<std::unique_ptr<GroupPort>> ports;
   Timer update_timer;
-  TimePoint update_time = kDistantPast;
+  TimePoint min_update_time = kDistantPast;  // Changes that follow each other closely share one update.
 };
 
 }  // namespace kestrel

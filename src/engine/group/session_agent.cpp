@@ -206,6 +206,18 @@ void SessionAgent::measure_frame(PeerId peer, const ReceivedFrame& frame, TimePo
   run_with_peer(peer, TrafficClass::kDefault, measure);
 }
 
+void SessionAgent::set_heard(NodeTag node, bool is_heard) {
+  const ShardTask task{.run = [node, is_heard](const ShardComponents& shard) {
+    NodeContext& context = shard.group_agent.node_;
+    if (!is_heard) return void(context.heard_nodes.erase(node));
+    context.heard_nodes.insert(node);
+    const std::optional<PeerId> peer = context.directory.find_peer(node);
+    if (peer && context.shards.owns_peer(*peer)) shard.group_agent.run_with_peer(*peer, {}, &Peer::schedule_pass);
+  }};
+  node_.shards.run_on_primary(task);
+  node_.shards.post_to_others(task);
+}
+
 void SessionAgent::record_discard(PeerId peer, TrafficClass traffic_class) {
   run_with_peer(peer, traffic_class, [traffic_class](Peer& target) {
     if (target.get_connection() != nullptr) target.get_connection()->record_discard(traffic_class);

@@ -57,6 +57,8 @@ class SessionAgent {
   // Tests the paths that have been idle, because the peer may have failed.
   void ping_paths(PeerId peer);
   // Lets the session measure the queue that a group frame of the peer has met. `send_time` is on the peer's clock.
+  // Tells all shards whether the beacons of `node` arrive.
+  void set_heard(NodeTag node, bool is_heard);
   void measure_frame(PeerId peer, const ReceivedFrame& frame, TimePoint send_time, bool has_voice);
   // A packet that the peer has forwarded was late, so the session should verify a rise of its delay.
   void record_discard(PeerId peer, TrafficClass traffic_class);

@@ -37,7 +37,7 @@ void ConnectionPool::update_peers() {
   };
   const auto is_shared = [&](const IpPrefix& prefix) { return get_peer_count(prefix) > 1; };
   const std::size_t configured_count = std::ranges::count(settings.peers, false, &PeerSettings::is_certified);
-  has_unpinned_peers_ = false;
+  needs_reviews_ = false;
   for (const auto& peer : peers_) {
     if (!peer) continue;
     if (peer->get_settings().is_certified) {
@@ -50,9 +50,11 @@ void ConnectionPool::update_peers() {
                            std::ranges::any_of(peer->get_settings().paths, has_few_peers) ||
                            std::ranges::any_of(peer->get_settings().allowed_ips, is_shared);
     peer->set_pinned(is_pinned);
-    has_unpinned_peers_ |= !is_pinned;
+    needs_reviews_ |= !is_pinned;
   }
-  if (has_unpinned_peers_) timer_.schedule(node_.now);
+  // A pinned peer of a large fleet may leave the range of the beacons, and only the reviews show that it is idle.
+  needs_reviews_ |= configured_count > settings.idle_peer_count && !settings.groups.empty();
+  if (needs_reviews_) timer_.schedule(node_.now);
 }
 
 void ConnectionPool::update_certified_peer(Peer& peer) {
@@ -61,15 +63,15 @@ void ConnectionPool::update_certified_peer(Peer& peer) {
     peer.set_pinned(true);
     peer.schedule_pass();
   }
-  if (!std::exchange(has_unpinned_peers_, true)) timer_.schedule(node_.now);
+  if (!std::exchange(needs_reviews_, true)) timer_.schedule(node_.now);
 }
 
 void ConnectionPool::handle_connection() {
-  if (has_unpinned_peers_ && node_.pool.seeks_neighbors()) timer_.schedule(node_.now + kConnectionReviewDelay);
+  if (needs_reviews_ && node_.pool.seeks_neighbors()) timer_.schedule(node_.now + kConnectionReviewDelay);
 }
 
 void ConnectionPool::review_connections() {
-  if (!has_unpinned_peers_) return;
+  if (!needs_reviews_) return;
   timer_.schedule(node_.now + kReviewInterval);
   const std::size_t target_count = (node_.settings.idle_peer_count + node_.shards.count - 1) / node_.shards.count;
   const auto is_counted = [](const auto& peer) {

@@ -33,7 +33,7 @@ class ConnectionPool {
   NodeContext& node_;
   const PeerList& peers_;
   Timer timer_;
-  bool has_unpinned_peers_ = false;
+  bool needs_reviews_ = false;
 };
 
 }  // namespace kestrel

@@ -1,6 +1,8 @@
 // What the peers and links of one node share.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/timer_queue.hpp"
 #include "congestion/pacer.hpp"
 #include "crypto/session_table.hpp"
@@ -80,6 +82,7 @@ struct NodeContext {
   SessionTable sessions;
   TimerQueue timers;
   Classifier classifier{{}};
+  absl::flat_hash_set<NodeTag> heard_nodes;  // Those whose group beacons arrive.
   PoolCounts pool;
   std::uint64_t rule_version = 0;  // Counts the reloads that changed the rules.
 

@@ -26,6 +26,7 @@ constexpr unsigned kPromptRestoreAttemptCount = 8;
 constexpr unsigned kMaxRestoreAttemptCount = 40;
 // No daemon restarts within this time.
 constexpr Duration kMinRestartDuration = 20ms;
+constexpr Duration kMaxBeaconSilence = 30s;
 constexpr Duration kMinSparseGap = 1s;
 // The bulk channel of a new connection sends less than this without any message.
 constexpr std::uint64_t kMaxGreetingSize = 256;
@@ -500,6 +501,9 @@ TimePoint Peer::send_initiations() {
 }
 
 TimePoint Peer::send_initiation(Link& link, std::span<const ConfiguredPath> targets) {
+  if (!connection_ && node_.now - link.prompt_broadcast_time < kMaxBeaconSilence && is_out_of_range()) {
+    return node_.now + kMaxBeaconSilence;
+  }
   Attempts& attempts = find_attempts(link);
   const std::optional<TrafficClass> waiting_class = get_waiting_class();
   const bool is_routine = is_reachable() && node_.now - handshake_request_time_ >= kHandshakeRequestLifetime;

@@ -107,6 +107,8 @@ class Peer {
   // A peer that is not pinned is connected on demand. See ConnectionPool.
   void set_pinned(bool is_pinned);
   [[nodiscard]] bool is_pinned() const { return is_pinned_ && is_present(); }
+  // True in a large fleet whose beacons show the neighbors, where routes to all idle peers would fill a mesh.
+  [[nodiscard]] bool is_on_demand() const;
   // True if a direct path is alive.
   [[nodiscard]] bool is_neighbor() const;
   // True if the node should search for relays to this peer while there is no connection.
@@ -117,6 +119,8 @@ class Peer {
   void run_after_connection(std::function<void()> callback);
   // Call periodically, so that the use time follows the traffic counters.
   void review_use();
+  // Packets of `byte_count` bytes were counted for this peer, but did not need its connection.
+  void exclude_from_use(std::size_t byte_count) { traffic_count_ += byte_count; }
   void mark_used() { use_time_ = node_.now; }
   [[nodiscard]] TimePoint get_use_time() const { return use_time_; }
   // True if both ends need the connection only while it has traffic, and this one could open it again.
@@ -177,6 +181,8 @@ class Peer {
 
   static bool is_direct_path(const ConfiguredPath& path) { return !path.link->is_relayed(); }
   [[nodiscard]] bool is_present() const;
+  // True for an idle peer on demand whose beacons do not arrive. A radio would spend all its retries on each frame.
+  [[nodiscard]] bool is_out_of_range() const;
   [[nodiscard]] std::uint64_t count_traffic() const;
   [[nodiscard]] bool is_used_within(Duration duration) const;
   // True if the node should send handshakes while there is no connection.
@@ -214,7 +220,7 @@ class Peer {
   std::optional<std::uint32_t> remote_index_;
   Timer timer_;
   // What waits for the first handshake, so that a program's first packet is not lost.
-  std::deque<HeldPacket> held_packets_;
+  std::vector<HeldPacket> held_packets_;
   // A packet that followed a silence, until the peer is heard. If the peer has restarted, this packet finds that out.
   std::optional<HeldPacket> unconfirmed_packet_;
   std::array<TimePoint, kClassCount> offer_times_;

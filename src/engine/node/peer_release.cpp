@@ -4,7 +4,7 @@
 // end with a connection that the other does not have, which is the state after a restart, and ends in the same way.
 #include <fmt/core.h>
 
-#include "engine/node/peer.hpp"
+#include "engine/node/connection_pool.hpp"
 
 namespace kestrel {
 namespace {
@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMinIdleDuration = 30s;
 // The two ends note the last packet at different times.
 constexpr Duration kMinAcceptedIdleDuration = kMinIdleDuration / 2;
+// The sessions of all nodes of a mesh with random other peers join the meshes of a fleet that has no post.
+constexpr std::size_t kMinRemoteConnectionCount = 2;
 constexpr Duration kReleaseInterval = 500ms;
 constexpr Duration kReleaseTimeout = 3s;
 constexpr Duration kRefusalLifetime = 600s;
@@ -45,17 +47,32 @@ bool Peer::is_neighbor() const {
          });
 }
 
+bool Peer::is_on_demand() const {
+  const ClassCounters& commands = counters_[to_index(TrafficClass::kCommand)];
+  return !node_.heard_nodes.empty() && node_.directory.get_entries().size() > node_.settings.idle_peer_count &&
+         !is_essential_role(node_.settings.role, settings_.role) && node_.settings.role != Role::kPost &&
+         commands.offered_packets + commands.delivered_packets == 0;
+}
+
+bool Peer::is_out_of_range() const {
+  return is_on_demand() && !node_.heard_nodes.contains(make_node_tag(settings_.public_key)) &&
+         node_.now >= contact_end_ && !is_used_within(kMinIdleDuration);
+}
+
 bool Peer::needs_route() const {
-  return (is_present() && (is_pinned_ || node_.pool.seeks_routes())) || is_used_within(kMinIdleDuration);
+  return (is_present() && (is_pinned_ || node_.pool.seeks_routes()) && !is_on_demand()) ||
+         is_used_within(kMinIdleDuration);
 }
 
 bool Peer::needs_contact() const {
-  return needs_route() || (is_present() && node_.pool.seeks_neighbors()) || node_.now < contact_end_ ||
+  const bool is_sought =
+      is_out_of_range() ? node_.pool.connection_count < kMinRemoteConnectionCount : node_.pool.seeks_neighbors();
+  return needs_route() || (is_present() && (is_pinned_ || is_sought)) || node_.now < contact_end_ ||
          has_inherited_paths();
 }
 
 void Peer::request_contact() {
-  if (connection_ || needs_contact()) return;
+  if (connection_ || (needs_contact() && !is_out_of_range())) return;
   contact_end_ = node_.now + kWaitingDataLifetime;
   schedule_pass();
 }
@@ -88,6 +105,10 @@ void Peer::handle_extension(const Extension& extension) {
 }
 
 TimePoint Peer::review_release() {
+  if (!is_reachable() && node_.now - connection_->get_state().start_time > kReleaseTimeout && is_out_of_range()) {
+    close_connection();
+    return kNever;
+  }
   if (release_ && (is_pinned_ || is_used_within(kMinIdleDuration))) release_.reset();
   if (std::exchange(has_release_request_, false)) {
     // A node that fell below its target would connect again.

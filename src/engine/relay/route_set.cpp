@@ -64,7 +64,8 @@ bool RouteSet::needs_standby() const {
 // Some direct path is alive, and each class with traffic has one that is fast and not mostly lossy. An idle peer that
 // is connected on demand needs no path, or the searches would grow with the size of the fleet.
 bool RouteSet::has_adequate_direct_paths() const {
-  if (!peer_.is_pinned() && !has_traffic(kStandbyLifetime) && !peer_.has_stranded_backlog()) return true;
+  const bool needs_idle_route = peer_.is_pinned() && !peer_.is_on_demand();
+  if (!needs_idle_route && !has_traffic(kStandbyLifetime) && !peer_.has_stranded_backlog()) return true;
   if (peer_.get_connection() == nullptr) return !peer_.needs_route();
   const ConnectionState& state = peer_.get_connection()->get_state();
   const auto is_direct = [](const auto& path) { return !path->link.is_relayed() && path->is_alive(); };
