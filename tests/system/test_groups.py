@@ -36,14 +36,19 @@ class GroupTest(unittest.TestCase):
         return self.fleet.run_command("exec", node, *command).stdout
 
     def start_sender(self, node, port, payload_size):
+        self.wait_for_daemon(node)
         self.fleet.start_command("exec", node, "python3", "-c", SENDER, self.group, port, payload_size)
 
     def assert_receives_once_and_in_order(self, node, port):
+        self.wait_for_daemon(node)
         numbers = list(map(int, self.run_on_node(node, "python3", "-c", RECEIVER, self.group, port).split()))
         self.assertEqual(numbers, sorted(set(numbers)))
 
-    def get_peers(self, node):
+    def wait_for_daemon(self, node):
         self.run_on_node(node, "kestrel", "wait", "--timeout", TIMEOUT_S)
+
+    def get_peers(self, node):
+        self.wait_for_daemon(node)
         return {peer["name"]: peer for peer in self.fleet.get_status(node)["peers"]}
 
     def test_a_listener_hears_a_talker_that_it_has_never_met(self):
