@@ -132,8 +132,9 @@ void AirtimeBudget::add_sent_frame(FrameLabel label, std::size_t wire_size, Time
   const bool is_command = priority == Priority::kCommand;
   DecayingSum& command_cost = is_command ? command_cost_ : command_copy_cost_;
   (priority <= Priority::kCommandCopy ? command_cost : sent_cost_).add_value(cost, now);
-  if (label.has_data() && label.traffic_class == TrafficClass::kPosition && load_.has_group_load(now))
+  if (label.has_data() && label.traffic_class == TrafficClass::kPosition && load_.has_group_load(now)) {
     charge_position_ramp(cost, now);
+  }
   if (!is_limited(now)) return;
   bool is_exhausted = pacer_.get_ready_time() + kOriginalReserve > now;
   if (priority <= Priority::kCommandCopy) {

@@ -7,6 +7,7 @@ namespace {
 
 // In bytes per second, for the routine beacons of all neighbors together.
 constexpr double kBeaconRate = 15'000;
+constexpr double kEconomyBeaconRate = 2500;  // While the link may be nearly full.
 constexpr double kBeaconSize = 130;
 constexpr double kEchoSize = 9;
 constexpr Duration kMinRoutineInterval = 500ms;
@@ -93,8 +94,8 @@ std::size_t GroupPort::estimate_node_count() const {
 Duration GroupPort::get_routine_interval() const {
   const std::size_t count = estimate_node_count();
   const double size = kBeaconSize + kEchoSize * static_cast<double>(std::min(count, kMaxEchoCount));
-  return std::clamp(from_seconds(static_cast<double>(count) * size / kBeaconRate), kMinRoutineInterval,
-                    kMaxRoutineInterval);
+  const double rate = link_.get_airtime_budget().is_economizing(node_.now) ? kEconomyBeaconRate : kBeaconRate;
+  return std::clamp(from_seconds(static_cast<double>(count) * size / rate), kMinRoutineInterval, kMaxRoutineInterval);
 }
 
 Duration GroupPort::get_frame_interval() const {
