@@ -115,6 +115,11 @@ TEST_F(MulticastTest, MovesAMemberToUnicastAndBack) {
   send_stream(kVoicePort, 200);
   network_.expect_arrivals(1, 200, 150ms);
   network_.expect_arrivals(3, 165, 150ms);
+  EXPECT_FALSE(std::ranges::any_of(
+      unicasts_, [](const Datagram& datagram) { return datagram.source == 0 && datagram.destination != 3; }));
+  // Node 3 may have been a forwarder, and has then served its new parents for a moment.
+  send_stream(kVoicePort, 50);
+  for (const int member : {1, 2, 3}) network_.expect_arrivals(member, 50, 150ms);
   EXPECT_THAT(list_unicast_destinations(), testing::ElementsAre(3));
   is_heard_ = [](const Datagram&) { return true; };
   send_stream(kVoicePort, 50);
