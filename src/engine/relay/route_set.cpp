@@ -80,12 +80,16 @@ bool RouteSet::has_adequate_direct_paths() const {
   return std::ranges::any_of(state.paths, is_direct);
 }
 
-// A peer that is still heard on a congested link is in range, and a route over that link would double its load.
+// A peer that is still heard on a congested link is in range, and a route over that link would double its load. A path
+// that is slow without any queue, such as a satellite's, may have a bottleneck that the route avoids.
 bool RouteSet::is_delayed_by_congestion(Link& link) const {
   if (peer_.get_connection() == nullptr) return false;
   if (link.policer.get_excess_loss() > 0) return true;
   return std::ranges::any_of(peer_.get_connection()->get_state().inbound_paths, [&](const auto& inbound) {
-    if (!inbound || inbound->reverse == nullptr || &inbound->reverse->link != &link) return false;
+    if (!inbound || inbound->reverse == nullptr || &inbound->reverse->link != &link ||
+        inbound->reverse->model.delay.get_min_round_trip() > 2 * kSlowPathDelay) {
+      return false;
+    }
     if (link.get_airtime_budget().has_long_queue(node_.now) &&
         node_.now - inbound->receive_time < kRoutineSearchDelay) {
       return true;
