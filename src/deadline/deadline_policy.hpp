@@ -60,6 +60,8 @@ class DeadlinePolicy {
   [[nodiscard]] bool is_certainly_slow(const PathDelay& path) const;
   // Returns the highest reference that makes no packet late on a path that certainly has only `verified_delay`.
   [[nodiscard]] Duration get_max_reference(Duration verified_delay, Duration max_round_trip = Duration::max()) const;
+  // Returns `reference`, raised as far as the route's hops prove to be safe, or lowered if a fast route may exist.
+  [[nodiscard]] Duration adjust_route_reference(Duration reference, const IdleRouteDelay& route) const;
 
   // `live_paths` are those that work in the packet's direction. `allowance` is its stream's KeyframeAllowance.
   [[nodiscard]] AgeLimit compute_limit(std::span<const PathDelay> live_paths, Duration allowance = {}) const;

@@ -5,10 +5,14 @@
 
 namespace kestrel {
 
+// Exceeds every deadline.
+inline constexpr Duration kUnknownDelayError = 1min;
+
 struct RouteDelay {
   RouteDelay& operator+=(const RouteDelay& hop) {
     excess_delay += hop.excess_delay;
     idle_delay += hop.idle_delay;
+    max_error += hop.max_error;
     return *this;
   }
   bool operator==(const RouteDelay&) const = default;
@@ -17,12 +21,16 @@ struct RouteDelay {
   Duration excess_delay{};
   // The verified delay plus jitter, if both directions of each hop take equally long.
   Duration idle_delay{};
+  // By how much idle_delay is too low if they do not.
+  Duration max_error{};
 };
 
 // What the destination concludes from them.
 struct IdleRouteDelay {
   Duration raw_delay{};  // With the clock offset.
   Duration one_way_delay{};
+  Duration max_error{};
+  std::size_t relay_count = 0;
 };
 
 }  // namespace kestrel

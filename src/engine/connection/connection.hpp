@@ -17,7 +17,9 @@ struct ReceivedFrame {
   ByteView bytes;
   TimePoint receive_time;
   bool is_on_alternate_port = false;
-  RouteDelay route_delay;  // Of a relayed frame.
+  // Of a relayed frame.
+  RouteDelay route_delay;
+  std::size_t relay_count = 0;
 };
 
 class Connection final : private FrameWriter::Piggyback {

@@ -23,7 +23,7 @@ RouteDelay measure_hop_delay(const ConnectionState& state, InboundPath& inbound,
   const Duration raw_delay = inbound.reference.get_value(now) + inbound.excess_delay;
   const Duration own_delay = get_idle_raw_delay(inbound, now);
   const std::optional<OffsetBounds> bounds = state.clock.get_inbound_bounds(now);
-  if (!bounds) return {.excess_delay = raw_delay - own_delay};
+  if (!bounds) return {.excess_delay = raw_delay - own_delay, .max_error = kUnknownDelayError};
   const DeadlinePolicy policy = state.make_policy(TrafficClass::kCommand, *bounds);
   Duration idle_delay = own_delay;
   for (const PathDelay& path : state.list_inbound_delays(policy, receive_time - raw_delay, now)) {
@@ -38,8 +38,12 @@ RouteDelay measure_hop_delay(const ConnectionState& state, InboundPath& inbound,
   } else if (raw_delay - own_delay <= policy.get_repair_window()) {
     inbound.late_relay_start = kNever;
   }
+  // Both directions of a mesh use one medium, so neither takes more than twice as long as the other.
+  const bool is_symmetric =
+      idle_delay >= own_delay - kMinExcess && inbound.reverse != nullptr && inbound.reverse->is_on_link();
   return {.excess_delay = raw_delay - idle_delay,
-          .idle_delay = std::max(0us, idle_delay - bounds->delay + bounds->get_round_trip() / 2)};
+          .idle_delay = std::max(0us, idle_delay - bounds->delay + bounds->get_round_trip() / 2),
+          .max_error = std::max(0us, bounds->get_round_trip()) / (is_symmetric ? 6 : 2)};
 }
 
 }  // namespace kestrel

@@ -66,12 +66,16 @@ void write_delay(ByteWriter& writer, const RouteDelay& delay) {
   const std::int64_t magnitude = std::min(count_units(abs(delay.excess_delay)), kMaxDelayCode / 2);
   writer.write_varint(2 * magnitude + (delay.excess_delay < 0us ? 1 : 0));
   writer.write_varint(std::min(count_units(delay.idle_delay), kMaxDelayCode));
+  writer.write_byte(std::min<std::int64_t>(count_units(delay.max_error), UINT8_MAX));
 }
 
 RouteDelay read_delay(ByteReader& reader) {
   const auto excess_code = static_cast<std::int64_t>(reader.read_varint(kMaxDelayCode));
-  return {.excess_delay = (excess_code % 2 == 0 ? 1 : -1) * (excess_code / 2) * kDelayUnit,
-          .idle_delay = static_cast<std::int64_t>(reader.read_varint(kMaxDelayCode)) * kDelayUnit};
+  RouteDelay delay{.excess_delay = (excess_code % 2 == 0 ? 1 : -1) * (excess_code / 2) * kDelayUnit,
+                   .idle_delay = static_cast<std::int64_t>(reader.read_varint(kMaxDelayCode)) * kDelayUnit};
+  const std::uint8_t error_code = reader.read_byte();
+  delay.max_error = error_code == UINT8_MAX ? kUnknownDelayError : error_code * kDelayUnit;
+  return delay;
 }
 
 void write_hops(ByteWriter& writer, const HopList& hops) {

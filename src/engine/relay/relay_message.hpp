@@ -74,7 +74,7 @@ struct RelayMessage {
 };
 
 // A kFrame message grows by at most this much on its way.
-inline constexpr std::size_t kMaxRouteDelaySize = 4;
+inline constexpr std::size_t kMaxRouteDelaySize = 5;
 
 // Returns the size of a kFrame message without its frame, delay and extensions.
 constexpr std::size_t get_relay_header_size(std::size_t relay_count) { return 5 + relay_count * (sizeof(NodeTag) + 1); }

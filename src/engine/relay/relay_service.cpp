@@ -269,7 +269,8 @@ void RelayService::deliver_message(const RelayMessage& message, TrafficClass tra
   RouteSet& routes = states_[to_index(*origin)]->routes;
   if (message.kind == Kind::kOffer) return routes.handle_offer(message.return_hops, message);
   if (RelayLink* link = routes.handle_frame(message.return_hops, message)) {
-    handle_frame_({*link, {}, message.frame, receive_time, false, message.delay}, *origin);
+    handle_frame_({*link, {}, message.frame, receive_time, false, message.delay, message.return_hops.size() - 1},
+                  *origin);
   }
 }
 
