@@ -52,6 +52,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [certificates.md](certificates.md) | How should a vehicle join, and be revoked, from one node? |
 | [long-routes.md](long-routes.md) | How are routes of up to eight hops found, and what do they cost? |
 | [hop-delays.md](hop-delays.md) | How does a route tell its delay from the queues of its hops? |
+| [route-airtime.md](route-airtime.md) | Why did video on several routes cost commands? |
 | [moving-routes.md](moving-routes.md) | Why did commands fail among moving nodes, and what does a post's death cost? |
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How did a group packet reach every member over pairwise sessions? |

@@ -19,6 +19,8 @@ its delay, and its deadline grows; that was not traced. Longer routes make it wo
 With the airtime budget, cheaper routes and [hops that report their queues](../moving-routes.md#a-hops-queue), six seeds gave 82% of the commands on time, and 126 late. A trace confirmed the cause: most were
 late by under 40 ms, on routes whose jitter had been measured behind the queue. Unicast video and uploads that fill such a mesh do the same.
 
-**Fix.** Groups need [forwarding without pairwise copies](../tree.md), and a route must not extend its deadline on a delay that it has not verified.
+**Fixed so far.** [The hops verify a route's delay](../hop-delays.md), so their queues extend no deadline, and [video takes one route](../route-airtime.md).
+
+**Left.** Groups need [forwarding without pairwise copies](../tree.md). A slow path still extends the deadline while the search for a fast route goes on.
 
 **Test.** The case `overload-groups-on-multihop-mesh` is expected to fail.

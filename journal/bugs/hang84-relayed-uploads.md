@@ -45,6 +45,8 @@ Before the fix, the queue stood at 5 s, beyond every deadline, so none arrived a
 Both routes carried every command, because of the loss or because the queue had failed them. A congested thin route now sends a packet once below 10% loss, and only one route on a link carries it.
 Over 12 seeds the median is 58 late commands, but three seeds still have 766 to 2,543, by up to 1.5 s. Ending repeats only behind a queue of over 100 ms had made it worse.
 
+**The late commands (WRONG110) are fixed** by [hops that verify a route's delay](../hop-delays.md). Neither case had one on 16 seeds.
+
 **Cost.** Uploads that yield are slower: 73 against 177 kbit/s for two drones with 10 ms of jitter, whose commands rose from 90% to 99.95%. On a lightly loaded link, a direct path that
 returns beside a working route is found by its pings, within 0.3 s instead of 45 ms.
 

@@ -34,6 +34,25 @@ RC_GTEST_PROP(DeadlinePolicyTest, FastPathKeepsTheDeadlineUnderAnyAsymmetry, ())
   RC_ASSERT(!limit.is_extended);
 }
 
+// Returns the true age up to which commands are delivered on a route that takes `delay` in each direction.
+Duration compute_route_limit(Duration delay, Duration max_error, std::size_t relay_count) {
+  const DeadlinePolicy policy(TrafficClass::kCommand, 80ms, 1500ms, {delay + kOffset, delay - kOffset});
+  const Duration reference =
+      policy.adjust_route_reference(delay + kOffset, {delay + kOffset, delay, max_error, relay_count});
+  return policy.compute_limit(std::array{PathDelay{reference, true}}).raw_age - kOffset + kDeliveryMargin;
+}
+
+TEST(DeadlinePolicyTest, ARouteKeepsOnlyTheErrorOfItsHopsInReserve) {
+  EXPECT_EQ(compute_route_limit(24ms, 8ms, 4), 72ms);
+  EXPECT_EQ(compute_route_limit(24ms, kUnknownDelayError, 4), 56ms);
+}
+
+TEST(DeadlinePolicyTest, ALongRouteThatIsBarelySlowKeepsTheDeadline) {
+  EXPECT_EQ(compute_route_limit(70ms, 30ms, 5), 80ms);
+  EXPECT_EQ(compute_route_limit(70ms, 70ms, 1), 90ms);
+  EXPECT_EQ(compute_route_limit(90ms, 30ms, 5), 110ms);
+}
+
 RC_GTEST_PROP(DeadlinePolicyTest, CommandsFlowAfterAnyRiseWhileHalfTheRoundTripFits, ()) {
   const Duration delay = 1ms * *rc::gen::inRange(0, 1400);
   const Duration risen_delay = std::max<Duration>(delay, 1ms * *rc::gen::inRange(0, 1400));

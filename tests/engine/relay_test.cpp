@@ -295,7 +295,7 @@ TEST(RelayMessageTest, RoundTripsAFrame) {
   const Bytes frame{1, 2, 3};
   const RelayMessage message{.onward_hops = {{NodeTag{7}, 3}},
                              .return_hops = {{NodeTag{9}, 15}},
-                             .properties = {200, 64, true},
+                             .properties = {200, 64, true, true},
                              .renews_route = true,
                              .remaining_time = 30ms,
                              .frame = frame};
@@ -306,17 +306,17 @@ TEST(RelayMessageTest, RoundTripsAFrame) {
   EXPECT_EQ(decoded.return_hops, message.return_hops);
   EXPECT_EQ(decoded.properties.max_message_size, 200);
   EXPECT_EQ(decoded.properties.serial_rate_kbit, 64);
-  EXPECT_TRUE(decoded.properties.is_metered && decoded.renews_route);
+  EXPECT_TRUE(decoded.properties.is_metered && decoded.properties.leaves_mesh && decoded.renews_route);
   EXPECT_EQ(decoded.remaining_time, 32ms);
   EXPECT_THAT(decoded.frame, ElementsAre(1, 2, 3));
 
   RelayMessage delayed = decoded;
-  delayed.delay = {.excess_delay = -90ms, .idle_delay = 300ms};
+  delayed.delay = {.excess_delay = -90ms, .idle_delay = 300ms, .max_error = 9ms};
   add_wait(delayed, 20ms);
   const Bytes delayed_bytes = encode_relay_message(delayed);
   EXPECT_EQ(delayed_bytes.size(), bytes.size() + kMaxRouteDelaySize);
   delayed = decode_relay_message(delayed_bytes).value();
-  EXPECT_EQ(delayed.delay, (RouteDelay{.excess_delay = -70ms, .idle_delay = 300ms}));
+  EXPECT_EQ(delayed.delay, (RouteDelay{.excess_delay = -70ms, .idle_delay = 300ms, .max_error = 9ms}));
   EXPECT_EQ(delayed.remaining_time, 16ms);
   EXPECT_THAT(delayed.frame, ElementsAre(1, 2, 3));
 }

@@ -7,11 +7,13 @@
 #include "congestion/tuning.hpp"
 #include "engine/connection/queue_feedback.hpp"
 #include "engine/connection/route_load.hpp"
+#include "engine/relay/route_cost.hpp"
 
 namespace kestrel {
 namespace {
 
 constexpr Duration kIdleInterval = 1200ms;
+constexpr int kPassiveIntervalFactor = 4;
 // All idle spokes of a hub together ping it this often.
 constexpr Duration kHubPingInterval = 25ms;
 // Within the shortest common NAT timeouts, and about 1 MB a day.
@@ -54,6 +56,12 @@ std::uint64_t count_bulk_bytes(const ConnectionState& state) {
   return counters.offered_bytes + counters.delivered_bytes;
 }
 
+// A route that fails for a queue adds pings, copies and a search to that queue.
+void check_liveness(ConnectionState& state, PeerPath& path) {
+  const Duration allowance = state.node.backlog_age + kHopQueueAllowance * std::max(0, count_costly_hops(path) - 1);
+  state.schedule_wakeup(path.model.check_liveness(state.get_now() - allowance) + allowance);
+}
+
 }  // namespace
 
 PathProber::PathProber(ConnectionState& state, FrameWriter& writer, PathSelector& selector)
@@ -84,7 +92,7 @@ void PathProber::check_paths() {
     if (has_resumed) path->model.liveness.excuse_silence(resume_time_);
     path->model.mtu.set_link_mtu(path->link.get_mtu());
     if (!path->can_send() && path->model.liveness.is_alive()) path->model.mark_failed(now);
-    state_.schedule_wakeup(path->model.check_liveness(now - state_.node.backlog_age) + state_.node.backlog_age);
+    check_liveness(state_, *path);
     check_link_silence(*path, state_.node.backlog_age, now);
     log_state_change(*path);
     report_queue_delay(*path);
@@ -228,8 +236,12 @@ TimePoint PathProber::get_ping_time(const PeerPath& path, const Needs& needs) co
                                                          now - state_.offer_times[to_index(TrafficClass::kVideo)] < 1s);
   const bool carries_video = now - state_.offer_times[to_index(TrafficClass::kVideo)] < 1s && !is_slow &&
                              !path.link.get_traits().is_reserved_for_commands;
-  const Duration min_interval =
-      path.link.get_traits().is_reserved_for_commands ? (path.link.get_settings().is_multipoint ? 400ms : 100ms) : 0ms;
+  // A ping and its answer take airtime on every hop.
+  Duration min_interval = kFailoverInterval * count_costly_hops(path);
+  if (min_interval > 0us && get_evidence_interval(path) < kFailoverInterval) min_interval = 0us;
+  if (path.link.get_traits().is_reserved_for_commands) {
+    min_interval = path.link.get_settings().is_multipoint ? 400ms : 100ms;
+  }
   // A failed path may be an MTU black hole, so a large frame does not replace its ping.
   const TimePoint ping_time = schedules_[path.id].ping_time;
   const TimePoint send_time =
@@ -267,13 +279,19 @@ TimePoint PathProber::get_ping_time(const PeerPath& path, const Needs& needs) co
       {liveness.get_overdue_time() + state_.node.backlog_age, ping_time + std::max(overdue_interval, min_interval),
        std::min(get_time(overdue_interval), liveness.get_overdue_time() + 2 * overdue_interval + min_interval)});
   Duration interval = idle_interval;
+  // The other end's pings show that the route works. This end has only reports to send on it.
+  if (is_costly_route(path) && !is_metered && !has_recent_offer(TrafficClass::kDefault, kMeteredIdleInterval)) {
+    interval *= kPassiveIntervalFactor;
+  }
   if (path.elastic_bytes.get_rate(now) > kMinElasticRate) interval = 450ms;
   // Hundreds of shed streams can wait for one link, and their pings must not fill it.
   const bool is_waiting =
       needs.is_shedding && path.model.get_contention() > 1ms && path.model.get_send_rate(now) < 10'000;
   if (carries_video && !is_metered) interval = is_waiting ? 800ms : 200ms;
-  if ((path.model.delay.can_refine_jitter(now) && path.link.get_overhead_budget().get_peer_count() <= 4) ||
-      path.model.delay.needs_samples()) {
+  const bool may_measure = !is_costly_route(path) || has_recent_offer(TrafficClass::kBulk, kMeasurementPeriod);
+  if (may_measure &&
+      ((path.model.delay.can_refine_jitter(now) && path.link.get_overhead_budget().get_peer_count() <= 4) ||
+       path.model.delay.needs_samples())) {
     interval = 70ms;
   }
   interval = std::min(interval, get_evidence_interval(path));
@@ -403,7 +421,7 @@ void PathProber::send_train(PeerPath& path, const Needs& needs) {
                                                   kMinThinTrainFrameSize, kTrainFrameSize);
   int count = 0;
   // The first train must exceed the initial estimate, which is too low for any video.
-  while (count < kMaxTrainFrameCount &&
+  while (count < kMaxTrainFrameCount / std::max(1, count_costly_hops(path)) &&
          ((count > 0 && count < min_count) || selector_.is_ready(path, TrafficClass::kVideo))) {
     writer_.send_padding(path, std::min(frame_size, path.model.mtu.get_mtu()), Tier::kVideo);
     ++count;
@@ -477,7 +495,7 @@ void PathProber::send_padding_probes(const Needs& needs) {
       path->link.is_sending_train = false;
     }
     if (path->is_alive()) state_.schedule_wakeup(std::min(mtu.get_probe_time(), envelope.get_probe_time()));
-    state_.schedule_wakeup(path->model.check_liveness(now - state_.node.backlog_age) + state_.node.backlog_age);
+    check_liveness(state_, *path);
   }
   if (!state_.node.settings.controls_congestion) return;
   if (needs.video_demand == 0) return send_elastic_trains();

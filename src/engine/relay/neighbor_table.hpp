@@ -23,6 +23,7 @@ struct HopState {
   std::size_t max_message_size = 0;
   Duration cost{};
   TimePoint answer_time;  // Of the last acknowledgement.
+  bool is_on_link = false;
 };
 
 class NeighborTable {

@@ -15,6 +15,7 @@ enum Flag : std::uint8_t {
   kUrgent = 0x10,
   kHasDelay = 0x10,  // In a frame, which is never kUrgent.
   kAllowsSerial = 0x20,
+  kLeavesMesh = 0x20,  // In a frame or an offer, which is never kAllowsSerial.
   kAllowsMetered = 0x40,
   kTrainPing = 0x80,
 };
@@ -95,6 +96,8 @@ HopList read_hops(ByteReader& reader, std::size_t count) {
   return hops;
 }
 
+bool is_query(Kind kind) { return kind == Kind::kQuery || kind == Kind::kDirectedQuery; }
+
 bool has_valid_route(const RelayMessage& message) {
   const std::size_t count = message.onward_hops.size() + message.return_hops.size();
   // The last relay may pass a query to its target, which answers without a relay before it.
@@ -114,7 +117,9 @@ Bytes encode_relay_message(const RelayMessage& message) {
   const bool has_delay = is_frame && message.delay != RouteDelay{};
   writer.write_byte(static_cast<std::uint8_t>(message.kind) | (properties.is_metered ? kMetered : 0) |
                     (message.renews_route ? kRenewsRoute : 0) | (!is_frame && message.is_urgent ? kUrgent : 0) |
-                    (has_delay ? kHasDelay : 0) | (message.allows_serial ? kAllowsSerial : 0) |
+                    (has_delay ? kHasDelay : 0) |
+                    (is_query(message.kind) ? (message.allows_serial ? kAllowsSerial : 0)
+                                            : (properties.leaves_mesh ? kLeavesMesh : 0)) |
                     (message.allows_metered ? kAllowsMetered : 0) | (message.is_train_ping ? kTrainPing : 0));
   const std::size_t extensions_flag = message.extensions.is_empty() ? 0 : kHasExtensionsFlag;
   if (message.kind == Kind::kQuery) {
@@ -173,6 +178,7 @@ std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
                        .is_urgent = (flags & kUrgent) != 0,
                        .allows_serial = (flags & kAllowsSerial) != 0,
                        .allows_metered = (flags & kAllowsMetered) != 0};
+  message.properties.leaves_mesh = !is_query(message.kind) && (flags & kLeavesMesh) != 0;
   if ((counts & ~kHasExtensionsFlag) >> 2 * kCountBits != 0) return std::nullopt;
   const std::size_t upper_count = counts >> kCountBits & kMaxRelayCount;
   if (message.kind == Kind::kQuery) {

@@ -36,6 +36,7 @@ struct RouteProperties {
   std::size_t max_message_size = kMaxRelayMessageSize;
   double serial_rate_kbit = 0;  // Of the slowest serial hop, or 0 if there is none.
   bool is_metered = false;
+  bool leaves_mesh = false;  // Some hop joins two nodes that are not in one subnet.
 };
 
 struct RelayMessage {

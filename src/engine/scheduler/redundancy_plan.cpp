@@ -112,7 +112,12 @@ Entry make_entry(const ConnectionState& state, const ClassPaths& paths, TrafficC
   if (!path.link.get_traits().has_fixed_rate && (is_costly_route(path) || is_thin)) {
     entry.price = std::max(entry.price, kMinCostlyPrice);
   }
-  const double loss = std::clamp(path.model.loss.get_loss(), entry.price > 0us ? kMinCostlyLoss : kMinFreeLoss, 0.9);
+  // A route is replaced too often for the prior of its estimate to vanish.
+  const LossEstimator& estimator = path.model.loss;
+  const bool ignores_prior =
+      is_costly_route(path) && estimator.get_loss() - estimator.get_observed_loss() < kMaxRemainingPrior;
+  const double loss = std::clamp(ignores_prior ? estimator.get_observed_loss() : estimator.get_loss(),
+                                 entry.price > 0us ? kMinCostlyLoss : kMinFreeLoss, 0.9);
   // Transmissions that share a fade, or a parity symbol, are worth less than independent copies.
   entry.score = -std::log(loss) * (path.model.loss.has_fades() ? 0.6 : 1) *
                 (path.link.get_traits().repeats_with_parity ? 0.8 : 1);

@@ -1,0 +1,50 @@
+# Routes that share one channel
+
+Figures are from the simulator. "Campaigns" are ten draws of the family `campaign` with up to 110 nodes, without groups, and with uploads, the overload and each drone's video to its pilot. They were used for tuning. Differences under 0.4 points are noise.
+
+## Problem
+
+With [verified hops](hop-delays.md), almost no command was late, but 3% were still missed. The receiver had discarded 97% of those, at a true age of 50 to 150 ms, so the queues were real.
+
+I expected the steady overhead to be the cause: in one draw, the first transmissions of commands took 43,000 frames on hops, their copies 117,000, and pings and acknowledgements 230,000. Cutting that by a fifth gained little.
+Counting the frames of each 100 ms showed the cause instead. After a keyframe, the load tripled for half a second:
+
+1. The video was spread over four routes on one channel. Each route filled a queue limit of its own, and each standby was measured with trains of up to 24 full frames.
+2. When the common queue delayed one route, its frames counted as overtaken, and were repaired on another.
+3. The routes then failed for missing acknowledgements, and each was pinged every 50 ms, with answers on every other route.
+
+## Changes
+
+They apply to costly routes: those with over two relays, or on a link with six or more nodes. Each row adds to those above it.
+
+| Change | Commands on time | Worst pair | Longest blackout, ms | Frames decodable |
+| --- | --- | --- | --- | --- |
+| None | 96.9% | 88.7% | 810 | 91.3% |
+| Fewer pings from an end without traffic, one answer to a ping, no copies for the prior of the loss estimate, and the wider window below | 97.7% | 91.0% | 870 | 93.3% |
+| Video takes one of the routes that share their bottlenecks | 98.7% | 93.3% | 590 | 96.1% |
+| Elastic traffic too. A route fails 15 ms later for each relay, and the intervals of its pings and the length of its trains scale with its hops | 99.0% | 95.3% | 425 | 97.6% |
+| Final: routes through different gateways do not count as sharing, and no cap on copies | 99.0% | 95.0% | 405 | 97.6% |
+
+The changes within one row were not measured apart. On 20 seeds of `relay-mesh-video`, commands rose from 93.9% to 99.94%, and decodable frames from 89% to 99%. On six seeds of five hops, commands rose from 99.0% to 100%.
+
+**The window.** A route's round trip says nothing about its two directions, so a command had only the deadline less the whole round trip for its queues. Both directions of a mesh hop use one medium. Each hop now adds how far its
+one-way delay can be wrong: a sixth of the round trip on a mesh, and half elsewhere. Five hops of 5 ms leave a command 69 ms, not 52. Cellular hops get no such assumption, because their uplinks can be several times slower.
+
+**Barely slow routes.** A route of six hops and 70 ms delivered commands at 81 to 84 ms, while one of five hops was fast. A route of three or more relays that is slow by under 15 ms now keeps the class's deadline, and pays with a shorter window.
+
+## What failed
+
+| Trial | Result |
+| --- | --- |
+| A queue limit of 5 or 8 ms for video on routes | No gain, and about one point fewer frames |
+| A hop asks for one acknowledgement of video or bulk in 50 ms | Half a point fewer commands, and a third less bulk. The hop's model probably takes the silence for a queue. |
+| Handshakes to peers out of range every 20 s | No change |
+
+## Cost
+
+Where relayed commands alone exceed a thin mesh (`relayed-commands-exceed-shared-mesh`), 21% are on time instead of 33%, and uploads get a third more. The other two overloads of a thin mesh gained.
+
+## What remains
+
+A post's death costs each pair that sends to it about eight commands. Most other misses are on routes of a cellular hop and three or more mesh hops, which tolerate a queue of only 20 ms, while a keyframe of 46 kB takes 50 ms of the channel on four hops.
+Only a queue with priorities in the radio, or synchronized clocks, would let those commands pass.
