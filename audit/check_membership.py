@@ -4,7 +4,7 @@ import bisect
 import itertools
 from pathlib import Path
 
-from audit.availability import SETTLE_TIME, find_fault_intervals
+from audit.availability import SETTLE_TIME, find_fault_intervals, find_working_intervals
 from audit.check_flow import FlowChecker
 from audit.findings import Findings, describe_time
 from audit.intervals import MAX_TIME, IntervalSet
@@ -30,6 +30,8 @@ def find_disturbances(faults: list[Fault]) -> IntervalSet:
 
 def find_due_intervals(directory: Path, revocation: Event, node: str) -> IntervalSet:
     """Returns the times at which node and the one that applied revocation had been undisturbed for long enough."""
+    if node.startswith("scout-"):  # The faults of other nodes can break its route.
+        return IntervalSet()
     origin_faults = read_faults(directory, revocation["node"])
     losses = [fault.start for fault in origin_faults if may_lose_policy(fault, origin_faults)]
     end = min((time for time in losses if time > revocation["start"]), default=MAX_TIME)
@@ -53,6 +55,9 @@ def check_join(checker: FlowChecker, join: Event, peer_faults: list[Fault]) -> F
     start = max(join["end"], checker.send_times[0])
     end = start + MAX_JOIN_TIME
     if (find_disturbances(peer_faults) & IntervalSet([(start - SETTLE_TIME, end)])).bounds:
+        return findings
+    connected_intervals = find_working_intervals(checker.pair.forward_links) | checker.pair.relayed_intervals
+    if (IntervalSet([(start, end)]) - connected_intervals).bounds:
         return findings
     delay = min((time - start for time in checker.arrival_times.values() if time > join["start"]), default=MAX_TIME)
     findings.counts["membership.joins"] += 1
@@ -103,7 +108,7 @@ def check_guest_flow(plan: Plan, directory: Path, checker: FlowChecker) -> Findi
 
 
 def check_policies(plan: Plan, directory: Path) -> Findings:
-    """Checks each node's count of revocations. A scout's route can be broken by the faults of other nodes."""
+    """Checks each node's count of revocations."""
     findings = Findings()
     revocations = [event for event in read_membership_events(directory) if event["operation"] == "revoke"]
     for node in (name for name, node in plan.nodes.items() if revocations and node.role != "guest"):
@@ -116,7 +121,7 @@ def check_policies(plan: Plan, directory: Path) -> Findings:
                 findings.add_violation(
                     "revocation.forgotten", f"{node} {describe_time(status['end'], faults)}: {evidence}"
                 )
-        for revocation in () if node.startswith("scout-") else revocations:
+        for revocation in revocations:
             intervals = find_due_intervals(directory, revocation, node)
             count = revocation["revoked_count"]
             if late := next((s for s in statuses if s["revoked_count"] < count and s["start"] in intervals), None):

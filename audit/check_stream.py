@@ -263,7 +263,7 @@ class StreamChecker:
                 )
                 # A retry must wait for the receiver's answer if the first copy may have arrived.
                 is_overdue &= not (retries and any(item["state"] == "may_have_arrived" for item in self.states[index]))
-                is_overdue &= not self.is_lifetime_unknown(first_post, event)
+                is_overdue &= not event["is_unverified"]  # A rebooted sender cannot know that its wall clock is right.
                 if is_overdue and not self.find_disk_losses(self.stream.receiver, first_post, event):
                     self.add_violation("P3.overdue", event, "it is neither delivered nor expired after its lifetime")
             elif event["state"] == "damaged":

@@ -444,7 +444,7 @@ Four checks had been loosened for the manual's exceptions. With the three change
 
 | Excuse | Verdict |
 | --- | --- |
-| An early or overdue expiry with `lifetime_unverified`, after any reboot of the sender | Too wide. The manual's two histories need a wrong wall clock, so the check now requires a step of one too. |
+| An early or overdue expiry with `lifetime_unverified`, after any reboot of the sender | Too wide for an early expiry, which needs a wrong wall clock, so the check now requires a step of one too. Requiring it for an overdue message was wrong, as a real record showed: a rebooted sender must keep the message until its peer confirms the time. |
 | `Kestrel-Gap-Unverified` in place of `Kestrel-Gap` after a rollback with a reboot | As strict as the brief, which allows the loss of a sender's disk. Rollbacks had no such check before. |
 | No check of gaps and expired counts in uploads to the role | Unnecessary, because the check already skips messages that another post delivered. It applies again. |
 | No stall of an upload to the role during any fault of a running post | Too wide. A reload or a clock step no longer excuses one. |

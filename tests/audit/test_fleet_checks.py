@@ -99,6 +99,13 @@ class MembershipTest(test_checker.RecordTest):
         self.add_fault("pause", RECEIVER, 1, 3)
         self.assert_violations()
 
+    def test_join_without_link_or_route(self):
+        del self.received["voice"][:260]
+        for medium in ("mesh", "sat"):
+            self.add_link_event(-1, "down", medium)
+            self.add_link_event(4, "up", medium)
+        self.assert_violations()
+
     def test_packets_arrive_after_five_seconds(self):
         self.revoke_guest(last_index=760)
         self.assert_violations("revocation.slow")

@@ -36,18 +36,22 @@ class MarkTest(test_checker.RecordTest):
         self.deliveries[1] = build_delivery(1, 1.1, marks=[])
         self.assert_violations("mark.missing")
 
-    def test_wrong_lifetime_needs_mark_reboot_and_clock_step(self):
+    def test_wrong_lifetime_needs_mark_and_reboot(self):
         for state, time_s, kind in (("expired", 7, "P3.early_expiry"), ("stored", 8 + LIFETIME_S, "P3.overdue")):
             with self.subTest(state):
                 self.faults.clear()
                 self.remove_message(5, [self.build_state(5, state, time_s, True), self.build_state(5, "expired", 19)])
-                self.assert_violations("mark.unexplained", kind)
-                self.add_fault("reboot", SENDER, 6, 6.5)
-                self.assert_violations(kind)
                 self.add_fault("clock_step", SENDER, 5.5, 5.6)
+                self.assert_violations("mark.unexplained")
+                self.add_fault("reboot", SENDER, 6, 6.5)
                 self.assert_violations()
                 self.states[5][0]["is_unverified"] = False
                 self.assert_violations(kind)
+
+    def test_early_expiry_needs_wrong_wall_clock(self):
+        self.remove_message(5, [self.build_state(5, "expired", 7, True)])
+        self.add_fault("reboot", SENDER, 6, 6.5)
+        self.assert_violations("P3.early_expiry")
 
     def test_gap_after_rollback_is_unverified_only_after_reboot(self):
         self.add_fault("rollback", SENDER, 3.5, 3.6, snapshot_s=2.5, has_reboot=True)
