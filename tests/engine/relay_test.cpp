@@ -227,8 +227,9 @@ TEST(RelayTest, AQueueFromBeforeARoutesFirstFrameExtendsNoDeadline) {
     network.hosts[2].engine.reset();
     // link1 stays fast, and shows the relay that its neighbor is near. It carries no frame of the route's size.
     network.get_delay = [&](const Datagram& datagram) {
-      if (datagram.link == 1)
+      if (datagram.link == 1) {
         return delay_if(datagram.source + datagram.destination == 1 && datagram.bytes.size() < 64);
+      }
       return delay_if(connect_chain(datagram).has_value(),
                       datagram.source == 0 ? get_varying_delay(network, queue_delay) : 10ms);
     };
