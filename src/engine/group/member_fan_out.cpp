@@ -60,10 +60,10 @@ void MemberFanOut::send_copies(const std::vector<PeerId>& members, ByteView pack
       own_members.push_back(peer);
     }
   }
-  for (auto& [shard_index, ids] : members_by_shard) {
+  for (auto& [shard_index, shard_members] : members_by_shard) {
     // The classifier has filled in the ports of a later fragment.
-    const auto send = [ids = std::move(ids), bytes = copy_bytes(packet), key = info.key, classification, ingress_time,
-                       has_common_limit](const ShardComponents& shard) {
+    const auto send = [ids = std::move(shard_members), bytes = copy_bytes(packet), key = info.key, classification,
+                       ingress_time, has_common_limit](const ShardComponents& shard) {
       PacketInfo copy_info = *parse_ip_packet(bytes);
       copy_info.key = key;
       shard.member_fan_out.send_copies(ids, bytes, copy_info, classification, ingress_time, has_common_limit);
