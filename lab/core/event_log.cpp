@@ -47,6 +47,7 @@ std::string describe_event(const Scenario& scenario, const EventSpec& event) {
   }
   if (!event.traces.empty()) text += " trace";
   if (event.wipes_state) text += " wipe";
+  if (!event.focus_node_name.empty()) text += " on " + event.focus_node_name;
   text += ": " + format_nodes(scenario, event.nodes);
   return event.peers.empty() ? text : text + " with " + format_nodes(scenario, event.peers);
 }

@@ -9,6 +9,7 @@
 
 #include "congestion/tuning.hpp"
 #include "engine/settings.hpp"
+#include "engine/video/video_focus.hpp"
 #include "lab/event_queue.hpp"
 #include "lab/link_trace.hpp"
 
@@ -209,6 +210,7 @@ enum class Action : std::uint8_t {
   kStart,
   kPause,
   kResume,
+  kFocus,
   kStepWallClock,
   // Applied by the experiment, through the testbed's other operations.
   kDestroy,
@@ -216,11 +218,11 @@ enum class Action : std::uint8_t {
   kRevoke,
 };
 
-inline constexpr std::array<std::string_view, 22> kActionNames = {
-    "set",        "down",       "up",     "hold",   "release",         "unplug",      "plug",
-    "stall_port", "drain_port", "rebind", "block",  "unblock",         "block_ports", "unblock_ports",
-    "kill",       "start",      "pause",  "resume", "step_wall_clock", "destroy",     "join",
-    "revoke"};
+inline constexpr std::array<std::string_view, 23> kActionNames = {
+    "set",        "down",       "up",     "hold",   "release", "unplug",          "plug",
+    "stall_port", "drain_port", "rebind", "block",  "unblock", "block_ports",     "unblock_ports",
+    "kill",       "start",      "pause",  "resume", "focus",   "step_wall_clock", "destroy",
+    "join",       "revoke"};
 
 constexpr bool is_host_action(Action action) { return action >= Action::kKill; }
 
@@ -238,6 +240,8 @@ struct EventSpec {
   std::vector<std::shared_ptr<const LinkTrace>> traces;
   bool wipes_state = false;
   Duration wall_clock_step{};
+  std::string focus_node_name;  // kFocus: empty to end the focus.
+  Duration focus_duration{};
 };
 
 struct Expectation {

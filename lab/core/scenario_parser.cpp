@@ -463,19 +463,29 @@ void check_bulk_ends(const TableReader& table, const Scenario& scenario, const E
   }
 }
 
+void read_focus_keys(TableReader& table, const Scenario& scenario, EventSpec& event) {
+  const NodeList cameras = read_optional_nodes(table, "camera", scenario, nullptr);
+  if (cameras.size() > 1) table.throw_error("camera", "expected one node");
+  if (cameras.empty()) return;
+  event.focus_node_name = scenario.nodes[cameras.front()].name;
+  event.focus_duration = read_seconds(table, "for_s", kDefaultFocusDuration, {1, to_seconds(kMaxFocusDuration)});
+}
+
 EventSpec read_event(TableReader& table, const Scenario& scenario) {
   EventSpec event;
   event.action = static_cast<Action>(table.read_choice("action", kActionNames));
   if (is_host_action(event.action)) {
     NodeList all_nodes(scenario.nodes.size());
     std::iota(all_nodes.begin(), all_nodes.end(), 0);
-    event.nodes = event.action >= Action::kDestroy ? read_nodes(table, "nodes", scenario)
-                                                   : read_optional_nodes(table, "nodes", scenario, nullptr, all_nodes);
+    event.nodes = event.action >= Action::kDestroy || event.action == Action::kFocus
+                      ? read_nodes(table, "nodes", scenario)
+                      : read_optional_nodes(table, "nodes", scenario, nullptr, all_nodes);
   } else {
     read_link_event_keys(table, scenario, event);
   }
   if (event.action == Action::kJoin || event.action == Action::kRevoke) check_bulk_ends(table, scenario, event);
   if (event.action == Action::kStart) event.wipes_state = table.read_flag("wipe");
+  if (event.action == Action::kFocus) read_focus_keys(table, scenario, event);
   if (event.action == Action::kStepWallClock) {
     event.wall_clock_step = read_seconds(table, "step_s", std::nullopt, {-1e9, 1e9});
   }

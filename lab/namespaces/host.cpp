@@ -81,10 +81,25 @@ void Host::apply_event(const EventSpec& event) {
       return process_->send_signal(SIGSTOP);
     case Action::kResume:
       return process_->send_signal(SIGCONT);
+    case Action::kFocus:
+      return request_focus(event);
     default:
       KESTREL_CHECK(event.action == Action::kStepWallClock);
       return process_->step_wall_clock(event.wall_clock_step);
   }
+}
+
+// A stopped daemon or a refusal leaves the focus unchanged, which the scenario's metrics show.
+void Host::request_focus(const EventSpec& event) {
+  HttpRequest request{"DELETE", "/v1/video-focus"};
+  if (!event.focus_node_name.empty()) {
+    request = {"POST", fmt::format("/v1/peers/{}/video-focus?duration_ms={}", event.focus_node_name,
+                                   event.focus_duration / 1ms)};
+  }
+  const auto client = focus_clients_.emplace(focus_clients_.end(), reactor_, paths_.get_control_socket());
+  client->send_request(std::move(request), [this, client](const HttpResponse& /*response*/) {
+    reactor_.schedule_callback(0s, [this, client] { focus_clients_.erase(client); });
+  });
 }
 
 void Host::reload_daemon() {

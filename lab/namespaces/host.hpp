@@ -1,6 +1,8 @@
 // One node: a network namespace with its link devices, its disk and its daemon.
 #pragma once
 
+#include <list>
+
 #include "namespaces/daemon_process.hpp"
 #include "namespaces/http_client.hpp"
 #include "namespaces/link_device.hpp"
@@ -46,6 +48,7 @@ class Host {
  private:
   void start_daemon_if_due();
   void poll_readiness();
+  void request_focus(const EventSpec& event);
 
   Reactor& reactor_;
   HostObserver& observer_;
@@ -56,6 +59,7 @@ class Host {
   std::vector<std::unique_ptr<LinkDevice>> devices_;
   std::optional<DaemonProcess> process_;
   HttpClient status_client_;
+  std::list<HttpClient> focus_clients_;  // One for each request.
   ProcessState state_ = ProcessState::kStopped;
   // A start waits until the previous process has released its devices.
   bool is_start_due_ = false;

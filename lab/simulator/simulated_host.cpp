@@ -47,6 +47,7 @@ void SimulatedHost::start_daemon(bool wipes_state) {
     saved_endpoints_.clear();
     saved_peers_ = {};
     saved_policies_.clear();
+    saved_focus_.clear();
     policy_standing_ = PolicyStanding::kUnknown;
   }
   backlog_report_time_ = sample_time_ = read_clock();
@@ -61,6 +62,9 @@ void SimulatedHost::start_daemon(bool wipes_state) {
   for (LinkIndex link = 0; link < links_.size(); ++link) {
     links_[link].id = *engine_->find_link(plan_.links[link].name);
     link_indexes_[links_[link].id] = link;
+  }
+  if (const std::optional<FocusMessage> saved = parse_focus_message(saved_focus_, read_clock())) {
+    engine_->restore_video_focus(saved->focus, read_clock());
   }
   // The daemon may read its file before a link is up.
   engine_->restore_endpoints(saved_endpoints_, read_clock());
@@ -84,6 +88,14 @@ void SimulatedHost::apply_policy(ByteView policy) {
   if (std::ranges::count(saved_policies_, copy_bytes(policy)) > 0) return;
   saved_policies_.push_back(copy_bytes(policy));
   is_reload_due_ = true;
+  timer_.set_expiry(queue_.get_time());
+}
+
+void SimulatedHost::set_video_focus(const std::string& node_name, Duration duration) {
+  if (!is_running()) return;
+  if (engine_->set_video_focus(node_name, duration, read_clock()) != FocusOutcome::kSet) {
+    log_event("the video focus was refused");
+  }
   timer_.set_expiry(queue_.get_time());
 }
 

@@ -41,6 +41,8 @@ class SimulatedHost final : private EngineOutput {
   void set_unlisted_nodes(const NodeList& unlisted_nodes);
   // The daemon stores it now, and reads it when it next runs.
   void apply_policy(ByteView policy);
+  // Has no effect unless the daemon is running.
+  void set_video_focus(const std::string& node_name, Duration duration);
   void step_wall_clock(Duration step) { wall_clock_error_ += step; }
 
   // An application sends an IP packet through the TUN device.
@@ -85,6 +87,9 @@ class SimulatedHost final : private EngineOutput {
   void log_event(std::string_view message) override { output_.log_event(node_, message); }
   void handle_policy(ByteView policy, std::string_view /*peer_name*/) override { apply_policy(policy); }
   void handle_policy_confirmation() override { policy_standing_ = PolicyStanding::kStored; }
+  void handle_video_focus(const VideoFocus& focus) override {
+    saved_focus_ = encode_focus_message({focus}, read_clock());
+  }
   void post_registry_change(RegistryChange&& change) override { registry_changes_.push_back(std::move(change)); }
 
   void start_bulk_core();
@@ -121,6 +126,7 @@ class SimulatedHost final : private EngineOutput {
   std::vector<LearnedEndpoint> saved_endpoints_;
   RegistryChange saved_peers_;
   std::vector<Bytes> saved_policies_;
+  Bytes saved_focus_;
   PolicyStanding policy_standing_ = PolicyStanding::kUnknown;
   std::vector<RegistryChange> registry_changes_;
   TimePoint endpoint_save_time_;

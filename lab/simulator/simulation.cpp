@@ -94,6 +94,8 @@ class Simulation final : private Testbed, private HostOutput {
       case Action::kResume:
         host.resume_daemon();
         return bulk_clients_.schedule_all_reads(node);
+      case Action::kFocus:
+        return host.set_video_focus(event.focus_node_name, event.focus_duration);
       default:
         return host.step_wall_clock(event.wall_clock_step);
     }

@@ -2,6 +2,7 @@
 
 #include "api/event.hpp"
 #include "api/snapshot.hpp"
+#include "api/video_focus.hpp"
 
 namespace kestrel {
 namespace {
@@ -209,6 +210,7 @@ std::string format_status_json(const Snapshot& snapshot) {
                                   {"promises", encode_promises(snapshot)},
                                   {"alerts", encode_alerts(snapshot)},
                                   {"membership", encode_membership(engine)},
+                                  {"video_focus", encode_video_focus(engine.video_focus)},
                                   {"links", encode_links(engine)},
                                   {"classes", encode_classes(engine.classes)},
                                   {"rejected_frames", encode_counters(kFrameErrorNames, engine.rejected_frames)},

@@ -29,6 +29,7 @@ CommandDefinition define_policy_command;
 CommandDefinition define_pubkey_command;
 CommandDefinition define_send_command;
 CommandDefinition define_status_command;
+CommandDefinition define_video_command;
 CommandDefinition define_wait_command;
 
 inline CLI::Option* add_seconds_option(CLI::App& command, const std::string& name, double& seconds,

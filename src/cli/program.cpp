@@ -16,6 +16,7 @@ constexpr CommandEntry kCommands[] = {
     {"status", "Show peers, paths, deadlines, protection and the store", define_status_command},
     {"events", "Show past outages, alerts and operator actions", define_events_command},
     {"ping", "Measure the round trip to a peer in one class", define_ping_command},
+    {"video", "Choose whose video gets through first", define_video_command},
     {"doctor", "Find what is wrong on this node, and say how to correct it", define_doctor_command},
     {"wait", "Wait until the daemon is ready and peers are connected", define_wait_command},
     {"send", "Send files and directories to a peer's inbox directory", define_send_command},

@@ -345,6 +345,12 @@ Rows list_membership(const Json& status) {
   return rows;
 }
 
+Rows list_video_focus(const Json& status) {
+  const Json focus = status.value("video_focus", Json());
+  if (focus.is_null()) return {};
+  return {{Cell(describe_video_focus(focus), focus.at("state") == "confirmed" ? Style::kPlain : Style::kWarning)}};
+}
+
 Rows list_alerts(const Json& alerts) {
   Rows rows;
   for (auto alert = alerts.begin(); alert != alerts.end(); ++alert) {
@@ -390,7 +396,7 @@ std::string format_node_status(const Json& status, const StatusViewOptions& opti
   const LinkColumns columns(status);
   const bool shows_paths = options.shows_paths || peers.size() <= kMaxDetailedPeerCount;
   return join_tables(
-      {list_summary(status), list_alerts(status.at("alerts")), list_membership(status),
+      {list_summary(status), list_alerts(status.at("alerts")), list_membership(status), list_video_focus(status),
        list_peers(peers, shows_paths ? nullptr : &columns),
        shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_streams(peers),
        list_incoming_streams(peers), list_reported_streams(peers), list_reported_incoming_streams(peers),

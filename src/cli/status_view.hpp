@@ -10,6 +10,7 @@ struct StatusViewOptions {
   bool uses_color = false;
 };
 
+std::string describe_video_focus(const Json& focus);
 std::string format_node_status(const Json& status, const StatusViewOptions& options);
 // `peer` is an element of "peers".
 std::string format_peer_status(const Json& peer, bool uses_color);

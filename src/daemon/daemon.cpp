@@ -12,6 +12,7 @@
 #include "daemon/dns_resolver.hpp"
 #include "daemon/endpoint_file.hpp"
 #include "daemon/fleet_service.hpp"
+#include "daemon/focus_manager.hpp"
 #include "daemon/lan_manager.hpp"
 #include "daemon/link_manager.hpp"
 #include "daemon/overlay_filter.hpp"
@@ -93,6 +94,7 @@ class Daemon {
   LanManager lan_manager_{loop_, std::bind_front(&DataPlane::set_lan_device, &data_plane_)};
   FleetService fleet_{std::bind_front(&DataPlane::request_fleet_sample, &data_plane_),
                       std::bind_front(&DataPlane::publish_summary, &data_plane_), config_.node.state_directory};
+  FocusManager focus_{config_, data_plane_, fleet_};
   DnsResolver dns_resolver_;
   DnsAddresses dns_addresses_;
   std::shared_ptr<const Config> published_config_;
@@ -133,7 +135,11 @@ Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr
                },
            .has_inherited_autopilot_slowdown = [this] { return slowdown_marker_.is_inherited(); },
            .handle_policy = std::bind_front(&PolicyManager::submit_peer_policy, &policies_),
-           .handle_policy_confirmation = [this] { policies_.submit_confirmation(); }}),
+           .handle_policy_confirmation = [this] { policies_.submit_confirmation(); },
+           .handle_video_focus =
+               [this](const VideoFocus& focus) {
+                 loop_.post_task([this, focus] { focus_.handle_focus(focus, config_.engine.name); });
+               }}),
       link_manager_(loop_,
                     {.set_link_state = std::bind_front(&DataPlane::set_link_state, &data_plane_),
                      .set_loop_filter = std::bind_front(&DataPlane::set_loop_filter, &data_plane_),
@@ -148,6 +154,7 @@ Daemon::~Daemon() {
   data_plane_.stop();
   fleet_.stop();
   policies_.stop();
+  focus_.stop();
   certified_peers_.stop();
   peer_key_file_.stop();
   endpoint_file_.stop();  // A later change of the state directory would void the store's record of a clean stop.
@@ -177,6 +184,7 @@ Result<> Daemon::start() {
   });
   peer_key_file_.start(std::bind_front(&DataPlane::revoke_former_peers, &data_plane_));
   peer_key_file_.update_peers(config_.engine.peers);
+  focus_.start();
   publish_daemon_status();
   link_manager_.update_config(config_);
   link_manager_.refresh_links();
@@ -190,6 +198,7 @@ Result<> Daemon::start() {
   const auto add_routes = [this](Router& router, const std::shared_ptr<TaskQueue>& task_queue) {
     files_->add_routes(router, task_queue);
     policies_.add_routes(router, task_queue);
+    focus_.add_routes(router, task_queue);
   };
   auto api =
       ApiServer::start({config_.node.control_socket, config_.node.dashboard,

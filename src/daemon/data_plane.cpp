@@ -83,6 +83,10 @@ void DataPlane::look_up_peer(const std::string& name, std::function<void()> hand
   });
 }
 
+void DataPlane::post_to_primary(std::function<void(Engine&)> task) {
+  get_primary().post_task([task = std::move(task)](Shard& shard) { task(shard.get_engine()); });
+}
+
 void DataPlane::keep_connections(const std::set<std::string>& peer_names) {
   shared_.post_to_all([peer_names](Shard& shard) {
     const TimePoint now = read_clock();

@@ -34,6 +34,7 @@ class DataPlane final : public NodeBackend {
   void notify_channel_backlog(const std::string& peer_name);
   // See Engine::look_up_peer. Calls `handle_end` on a shard's thread.
   void look_up_peer(const std::string& name, std::function<void()> handle_end);
+  void post_to_primary(std::function<void(Engine&)> task);
   void keep_connections(const std::set<std::string>& peer_names);
   void request_fleet_sample(std::function<void(FleetSample)> callback);
   void publish_summary(const SummaryUpdate& update);

@@ -36,6 +36,7 @@ struct DataPlaneCallbacks {
   std::function<bool()> has_inherited_autopilot_slowdown = [] { return false; };
   std::function<void(Bytes policy, std::string peer_name)> handle_policy;
   std::function<void()> handle_policy_confirmation;
+  std::function<void(const VideoFocus&)> handle_video_focus = [](const VideoFocus&) {};
 };
 
 // Returns the number of CPUs on which this thread may run.
@@ -99,6 +100,7 @@ class Shard final : private EngineOutput {
     shared_.callbacks.handle_policy(copy_bytes(policy), std::string(peer_name));
   }
   void handle_policy_confirmation() override { shared_.callbacks.handle_policy_confirmation(); }
+  void handle_video_focus(const VideoFocus& focus) override { shared_.callbacks.handle_video_focus(focus); }
   void post_shard_task(std::size_t shard, ShardTask&& task) override;
   void post_registry_change(RegistryChange&& change) override { shared_.apply_registry_change(change); }
 

@@ -120,6 +120,16 @@ void Engine::publish_summary(PeerId peer, Bytes summary, SummaryChange change, T
   }
 }
 
+FocusOutcome Engine::set_video_focus(const std::string& node_name, Duration duration, TimePoint now) {
+  node_->advance_time(now);
+  return node_->get_focus_service().set_focus(node_name, duration);
+}
+
+void Engine::restore_video_focus(const VideoFocus& focus, TimePoint now) {
+  node_->advance_time(now);
+  node_->get_focus_service().restore_focus(focus);
+}
+
 void Engine::handle_host_load(const HostLoad& load, TimePoint now) {
   node_->advance_time(now);
   node_->handle_host_load(load);

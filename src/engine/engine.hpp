@@ -52,6 +52,8 @@ struct PeerEntry {
   std::optional<Role> role;
 };
 
+enum class FocusOutcome : std::uint8_t { kSet, kNotPermitted, kUnknownNode };
+
 struct ShardComponents;
 
 // Work that one shard passes to another. It owns its data.
@@ -80,6 +82,8 @@ class EngineOutput : public FrameOutput {
   virtual void handle_policy(ByteView /*policy*/, std::string_view /*peer_name*/) {}
   // A post or two peers have confirmed the policies. After a restart, the driver sets PolicyStanding::kStored.
   virtual void handle_policy_confirmation() {}
+  // The video focus has changed or ended, or has aged by a few seconds. The driver stores it with encode_focus_message.
+  virtual void handle_video_focus(const VideoFocus& /*focus*/) {}
 
   // RADIO_STATUS has begun to slow a local autopilot, or has restored the last one. Calls alternate, starting with
   // true.
@@ -174,6 +178,12 @@ class Engine {
   // connection, at a rate that suits the links and the peer's number of such senders, and appears in that peer's
   // PeerStatus::summary. A larger `change` is sent sooner. It starts no connection.
   void publish_summary(PeerId peer, Bytes summary, SummaryChange change, TimePoint now);
+
+  // Puts the video of this node or a peer first for `duration`, which is at most kMaxFocusDuration. An empty
+  // `node_name` ends the focus. Both are for the primary shard.
+  FocusOutcome set_video_focus(const std::string& node_name, Duration duration, TimePoint now);
+  // `focus` is the last one that the previous run passed to EngineOutput::handle_video_focus.
+  void restore_video_focus(const VideoFocus& focus, TimePoint now);
 
   // While the driver cannot keep up with its sockets, the engine refuses video streams and slows elastic traffic.
   void handle_host_load(const HostLoad& load, TimePoint now);

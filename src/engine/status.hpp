@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/settings.hpp"
+#include "engine/video/video_focus.hpp"
 
 namespace kestrel {
 
@@ -183,6 +184,7 @@ struct EngineStatus {
   std::optional<Certificate> certificate;
   std::shared_ptr<const TrustStore> trust_store;
   bool is_policy_confirmed = false;
+  std::optional<VideoFocusStatus> video_focus;
 };
 
 // Adds the counters of another shard of the same node, without its peers.

@@ -55,6 +55,15 @@ class ShardedEngine {
   void look_up_peer(const std::string& name, std::function<void()> handle_end, TimePoint now) {
     shards_[kPrimaryShard].look_up_peer(name, std::move(handle_end), now);
   }
+  FocusOutcome set_video_focus(const std::string& node_name, Duration duration, TimePoint now) {
+    const FocusOutcome outcome = shards_[kPrimaryShard].set_video_focus(node_name, duration, now);
+    run_tasks(now);
+    return outcome;
+  }
+  void restore_video_focus(const VideoFocus& focus, TimePoint now) {
+    shards_[kPrimaryShard].restore_video_focus(focus, now);
+    run_tasks(now);
+  }
   void set_link_state(LinkId link, bool is_up, std::size_t mtu, TimePoint now) {
     for (Engine& shard : shards_) shard.set_link_state(link, is_up, mtu, now);
   }

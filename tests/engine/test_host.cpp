@@ -40,6 +40,9 @@ void TestHost::start_engine() {
   engine_ = std::make_unique<ShardedEngine>(settings, static_cast<ShardedOutput&>(*this),
                                             static_cast<ChannelHandler*>(this), random_, get_time());
   attach_engine();
+  if (const std::optional<FocusMessage> stored = parse_focus_message(stored_focus, get_time())) {
+    engine_->restore_video_focus(stored->focus, get_time());
+  }
 }
 
 void TestHost::restart_engine() {

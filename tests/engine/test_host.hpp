@@ -69,6 +69,7 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   std::size_t received_policy_count = 0;
   std::vector<std::string> log_messages;
   bool is_autopilot_slowed = false;  // Outlives a restart.
+  Bytes stored_focus;                // So does this.
 
  private:
   void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram, TrafficClass traffic_class) override;
@@ -80,6 +81,9 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   void handle_ping_reply(const PingReply& reply) override { ping_replies.push_back(reply); }
   void handle_policy(ByteView policy, std::string_view peer_name) override;
   void handle_policy_confirmation() override { settings.policy_standing = PolicyStanding::kStored; }
+  void handle_video_focus(const VideoFocus& focus) override {
+    stored_focus = encode_focus_message({focus}, get_time());
+  }
   void record_autopilot_slowdown(bool is_slowed) override { is_autopilot_slowed = is_slowed; }
   [[nodiscard]] bool has_inherited_autopilot_slowdown() const override { return is_autopilot_slowed; }
 

@@ -242,6 +242,7 @@ void Node::announce_peer_changes() {
   policy_service_.update_settings();
   command_guard_.update_settings();
   summary_service_.update_peers();
+  focus_service_.update_peers();
 }
 
 void Node::restore_endpoint(const LearnedEndpoint& entry) {
@@ -302,6 +303,7 @@ void Node::handle_connection(Peer& peer) {
   group_agent_.handle_connection(peer);
   policy_service_.handle_connection(peer);
   summary_service_.handle_connection(peer);
+  focus_service_.handle_connection(peer);
 }
 
 void Node::handle_disconnection(Peer& peer, std::optional<std::uint32_t> previous_index) {
@@ -480,6 +482,8 @@ void Node::handle_service_packet(Service service, const Delivery& delivery) {
       return policy_service_.handle_message(peer, delivery);
     case Service::kGroupPacket:
       return group_agent_.handle_packet(delivery);
+    case Service::kVideoFocus:
+      return focus_service_.handle_message(peer, delivery.bytes);
     case Service::kDirectory:
       if (discovery_) discovery_->directory.handle_message(peer, delivery.bytes);
       return;
@@ -718,7 +722,8 @@ EngineStatus Node::get_status() const {
                       .role = context_.settings.role,
                       .certificate = context_.settings.certificate,
                       .trust_store = context_.settings.trust_store,
-                      .is_policy_confirmed = policy_service_.is_confirmed()};
+                      .is_policy_confirmed = policy_service_.is_confirmed(),
+                      .video_focus = focus_service_.get_status()};
   for (const LinkSettings& settings : context_.settings.links) {
     const Link& link = *find_link(settings.name);
     LinkStatus& link_status = status.links.emplace_back(link.statistics);

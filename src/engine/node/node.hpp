@@ -9,6 +9,7 @@
 #include "engine/node/route_table.hpp"
 #include "engine/node/summary_service.hpp"
 #include "engine/relay/relay_service.hpp"
+#include "engine/video/focus_service.hpp"
 #include "traffic/fragment_buffer.hpp"
 
 namespace kestrel {
@@ -22,6 +23,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   [[nodiscard]] PolicyService& get_policy_service() { return policy_service_; }
   [[nodiscard]] CommandGuard& get_command_guard() { return command_guard_; }
   [[nodiscard]] SummaryService& get_summary_service() { return summary_service_; }
+  [[nodiscard]] FocusService& get_focus_service() { return focus_service_; }
   // Call with the time of each input, before the input.
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -123,6 +125,7 @@ class Node final : private DeliveryHandler, private PeerObserver {
   PolicyService policy_service_{context_, peers_};
   CommandGuard command_guard_{context_, policy_service_};
   SummaryService summary_service_{context_, peers_};
+  FocusService focus_service_{context_, peers_};
   FragmentBuffer fragments_{kDefaultLifetime};
   std::map<std::string, LinkId, std::less<>> links_by_name_;
   std::vector<std::vector<PeerId>> peers_by_link_;

@@ -21,7 +21,7 @@ class Link;
 inline constexpr std::size_t kMaxFrameSize = 2200;
 
 // Protocols between engines that travel as flows, with the deadlines and policies of a traffic class.
-enum class Service : std::uint8_t { kPing, kGroupHello, kGroupPacket = 3, kDirectory, kPolicy, kNodeSummary = 7 };
+enum class Service : std::uint8_t { kPing, kGroupHello, kGroupPacket = 3, kDirectory, kPolicy, kVideoFocus = 6, kNodeSummary = 7 };
 
 // A payload that a flow has put in order and checked against its deadline.
 struct Delivery {
@@ -99,6 +99,9 @@ struct NodeContext {
   [[nodiscard]] bool may_extend_deadline(TimePoint ingress_time) const {
     return ingress_time > resume_time + kConfirmationTime + OutageDetector::kGracePeriod;
   }
+
+  TimePoint video_focus_end_time = kDistantPast;  // Until then, this node's video goes first.
+  [[nodiscard]] bool has_video_focus() const { return now < video_focus_end_time; }
 
   std::array<ClassCounters, kClassCount> counters{};
   std::array<std::uint64_t, kFrameErrorNames.size()> rejected_frames{};

@@ -1,0 +1,86 @@
+#include "daemon/focus_manager.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "api/video_focus.hpp"
+#include "platform/clock.hpp"
+
+namespace kestrel {
+namespace {
+
+HttpResponse change_focus(Engine& engine, const std::optional<std::string>& node_name, Duration duration) {
+  const TimePoint now = read_clock();
+  switch (node_name ? engine.set_video_focus(*node_name, duration, now) : FocusOutcome::kSet) {
+    case FocusOutcome::kNotPermitted:
+      return make_error_response(403, "only a node with the role post or pilot may change the video focus");
+    case FocusOutcome::kUnknownNode:
+      return make_error_response(404, fmt::format("no peer is named {:?}", node_name.value_or("")));
+    case FocusOutcome::kSet:
+      break;
+  }
+  return make_json_response(200, {{"video_focus", encode_video_focus(engine.get_node_status().video_focus)}});
+}
+
+}  // namespace
+
+FocusManager::FocusManager(const Config& config, DataPlane& data_plane, FleetBackend& fleet)
+    : data_plane_(data_plane),
+      fleet_(fleet),
+      file_(config.node.state_directory / "video-focus", "after a restart, only the peers will know the video focus") {}
+
+void FocusManager::start() {
+  file_.start([this] {
+    const std::string content = file_.read_content();
+    if (const std::optional<FocusMessage> stored = parse_focus_message(to_bytes(content), read_clock())) {
+      data_plane_.post_to_primary(
+          [focus = stored->focus](Engine& engine) { engine.restore_video_focus(focus, read_clock()); });
+    }
+  });
+}
+
+void FocusManager::add_routes(Router& router, const std::shared_ptr<TaskQueue>& task_queue) {
+  router.add_route("GET", "/v1/video-focus",
+                   [=, this](const RouteRequest& request) { serve_request(request, task_queue, std::nullopt); });
+  router.add_route("DELETE", "/v1/video-focus",
+                   [=, this](const RouteRequest& request) { serve_request(request, task_queue, ""); });
+  router.add_route("POST", "/v1/peers/{peer}/video-focus?duration_ms", [=, this](const RouteRequest& request) {
+    serve_request(request, task_queue, request.get_text("peer"));
+  });
+}
+
+void FocusManager::serve_request(const RouteRequest& request, const std::shared_ptr<TaskQueue>& task_queue,
+                                 const std::optional<std::string>& node_name) {
+  const Duration duration = request.get_milliseconds("duration_ms", kDefaultFocusDuration, 1s);
+  data_plane_.post_to_primary(
+      [task_queue, node_name, duration, exchange = std::weak_ptr(request.exchange)](Engine& engine) {
+        task_queue->post_task(
+            [exchange, response = change_focus(engine, node_name, duration)] { send_response(exchange, response); });
+      });
+}
+
+void FocusManager::handle_focus(const VideoFocus& focus, const std::string& own_name) {
+  const TimePoint now = read_clock();
+  file_.set_content(std::string(to_text(encode_focus_message({focus}, now))));
+  const bool is_active = now < focus.get_end_time();
+  const std::optional<VideoFocus> previous =
+      std::exchange(logged_focus_, is_active ? std::optional(focus) : std::nullopt);
+  // The issuer may raise the counter of a focus, and never changes its nonce.
+  const bool is_new = !previous || previous->version.nonce != focus.version.nonce;
+  Event event{read_event_time(), focus.issuer_name == own_name ? EventKind::kAction : EventKind::kDaemon,
+              Topic::kVideo};
+  if (is_active && is_new) {
+    event.peers = {focus.node_name};
+    event.message = fmt::format("{} put its video first, for {} s", focus.issuer_name,
+                                std::chrono::round<std::chrono::seconds>(focus.get_end_time() - now).count());
+  } else if (!is_active && previous) {
+    event.peers = {previous->node_name};
+    event.message = is_new ? fmt::format("{} ended its video focus", focus.issuer_name) : "its video focus expired";
+    if (!is_new) event.kind = EventKind::kDaemon;
+  } else {
+    return;
+  }
+  spdlog::info("{}: {}", event.peers.front(), event.message);
+  fleet_.get_event_log().add_event(event);
+}
+
+}  // namespace kestrel
