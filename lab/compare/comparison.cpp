@@ -93,9 +93,9 @@ std::string format_failures(const CaseResults& results) {
 }  // namespace
 
 bool is_benefit_metric(std::string_view name) {
-  constexpr std::array<std::string_view, 9> kSuffixes = {"on_time_ratio", "decodable_ratio", "complete_ratio",
-                                                         "_bound",        "goodput_kbit",    "useful_kbit",
-                                                         "efficiency",    "jain_index",      "confirmed_count"};
+  constexpr std::array<std::string_view, 10> kSuffixes = {
+      "picture_ratio", "on_time_ratio", "decodable_ratio", "complete_ratio", "_bound",
+      "goodput_kbit",  "useful_kbit",   "efficiency",      "jain_index",     "confirmed_count"};
   return std::ranges::any_of(kSuffixes, [&](std::string_view suffix) { return name.ends_with(suffix); });
 }
 

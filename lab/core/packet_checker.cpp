@@ -233,7 +233,8 @@ void PacketChecker::score_frame(bool is_keyframe) {
     ++totals_.complete_frame_count;
     for (const auto& [scope, gaps] : scopes_) scope->frame_ages.add_sample(frame.age);
   } else {
-    if (undecodable_frame_count_ == 0) {
+    // A fallback stream is not sent while its main stream is.
+    if (undecodable_frame_count_ == 0 && !flow_.main_flow_index) {
       report_incident("GOP broken", *frame.send_time,
                       fmt::format(", {} missed {} of {} packets", is_keyframe ? "keyframe" : "frame",
                                   frame.missed_count, frame.packet_count));

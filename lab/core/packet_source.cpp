@@ -8,6 +8,9 @@ namespace {
 constexpr std::size_t kSequenceBytes = 4;
 constexpr std::size_t kVideoHeaderBytes = 14;
 constexpr std::size_t kMinVideoPacketBytes = 32;
+constexpr int kSequenceParameterSet = 7;
+// A value of nal_ref_idc that no other stream has.
+constexpr int kFallbackImportance = 1;
 constexpr double kRtpClockHz = 90'000;
 // Their product is 1 modulo 2^32.
 constexpr std::uint32_t kScrambleFactor = 0x9e3779b1;
@@ -18,6 +21,14 @@ static_assert(kScrambleFactor * kUnscrambleFactor == 1);
 constexpr std::uint32_t fold_halves(std::uint32_t value) { return value ^ value >> 16; }
 
 }  // namespace
+
+bool is_fallback_payload(ByteView payload) {
+  return payload.size() > kRtpHeaderBytes && payload[kRtpHeaderBytes] >> 5 == kFallbackImportance;
+}
+
+bool is_parameter_set_payload(ByteView payload) {
+  return payload.size() > kRtpHeaderBytes && (payload[kRtpHeaderBytes] & 0x1f) == kSequenceParameterSet;
+}
 
 PacketSource::PacketSource(const Topology& topology, const Stream& stream, EventQueue& queue, Output output,
                            std::function<void()> request_usable_rate)
@@ -80,6 +91,9 @@ void PacketSource::start_frame() {
   // An FU-A cannot both start and end a NAL unit.
   frame_packet_count_ = std::max<std::size_t>((frame_bytes_ + kVideoPacketBytes - 1) / kVideoPacketBytes, 2);
   frame_packet_index_ = 0;
+  if (is_keyframe() && (flow_.has_fallback || flow_.main_flow_index)) {
+    send_payload(kMinVideoPacketBytes, {.is_keyframe = true}, /*is_parameter_set=*/true);
+  }
   send_frame_packets();
 }
 
@@ -100,7 +114,7 @@ void PacketSource::send_frame_packets() {
   schedule_tick();
 }
 
-void PacketSource::write_video_headers(ByteWriter& writer, bool is_last_packet) const {
+void PacketSource::write_video_headers(ByteWriter& writer, bool is_last_packet, bool is_parameter_set) const {
   constexpr int kRtpVersion2 = 0x80;
   constexpr int kMarker = 0x80;
   constexpr int kPayloadType = 96;
@@ -109,20 +123,24 @@ void PacketSource::write_video_headers(ByteWriter& writer, bool is_last_packet) 
   constexpr int kEnd = 0x40;
   constexpr int kIdrSlice = 5;
   constexpr int kSlice = 1;
+  constexpr int kBaselineProfile = 66;
   writer.write_byte(kRtpVersion2);
   writer.write_byte((is_last_packet ? kMarker : 0) | kPayloadType);
   writer.write_integer((key_ >> 8) + sequence_, 2);
   writer.write_integer((key_ >> 16) + std::llround(static_cast<double>(frame_index_) * kRtpClockHz / flow_.fps), 4);
-  writer.write_integer(key_ >> 32, 4);                     // SSRC.
-  writer.write_byte((is_keyframe() ? 3 : 2) << 5 | kFuA);  // Every frame is a reference frame.
+  writer.write_integer(key_ >> 32, 4);  // SSRC.
+  // Every frame is a reference frame.
+  const int importance = flow_.main_flow_index ? kFallbackImportance : (is_keyframe() ? 3 : 2);
+  writer.write_byte(importance << 5 | (is_parameter_set ? kSequenceParameterSet : kFuA));
+  if (is_parameter_set) return writer.write_byte(kBaselineProfile);
   writer.write_byte((frame_packet_index_ == 0 ? kStart : 0) | (is_last_packet ? kEnd : 0) |
                     (is_keyframe() ? kIdrSlice : kSlice));
 }
 
-void PacketSource::send_payload(std::size_t size, FramePosition position) {
+void PacketSource::send_payload(std::size_t size, FramePosition position, bool is_parameter_set) {
   payload_.resize(size);
   ByteWriter writer(payload_);
-  if (is_video()) write_video_headers(writer, position.is_last_packet);
+  if (is_video()) write_video_headers(writer, position.is_last_packet, is_parameter_set);
   writer.write_integer(fold_halves((sequence_++ ^ static_cast<std::uint32_t>(key_)) * kScrambleFactor), kSequenceBytes);
   random_.fill_bytes(writer.reserve_bytes(writer.get_remaining_size()));
   output_(payload_, position);

@@ -7,6 +7,11 @@
 namespace kestrel::lab {
 
 inline constexpr std::size_t kVideoPacketBytes = 1200;
+inline constexpr std::size_t kRtpHeaderBytes = 12;
+
+// Both are for the payloads of a video flow that has a fallback or is one. Its keyframes start with a parameter set.
+bool is_fallback_payload(ByteView payload);
+bool is_parameter_set_payload(ByteView payload);
 
 struct FramePosition {
   bool is_keyframe = false;
@@ -36,8 +41,8 @@ class PacketSource {
   void start_frame();
   void apply_rate(double rate_kbit);
   void send_frame_packets();
-  void write_video_headers(ByteWriter& writer, bool is_last_packet) const;
-  void send_payload(std::size_t size, FramePosition position);
+  void write_video_headers(ByteWriter& writer, bool is_last_packet, bool is_parameter_set) const;
+  void send_payload(std::size_t size, FramePosition position, bool is_parameter_set = false);
   [[nodiscard]] bool is_video() const { return flow_.traffic_class == TrafficClass::kVideo; }
   [[nodiscard]] bool is_keyframe() const { return !flow_.uses_intra_refresh && frame_index_ % flow_.gop_frames == 0; }
 

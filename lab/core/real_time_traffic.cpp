@@ -40,6 +40,7 @@ void RealTimeTraffic::add_stream(const Stream& stream, bool is_sampled) {
                                 std::max(flow.start_time, topology_.scenario.warmup), flow.stop_time);
     for (PacketScope* scope : scopes) scope->position_ages.emplace_back(&stream, &*state.position_ages);
   }
+  if (stream.fallback_index) state.viewer.emplace(std::max(flow.start_time, topology_.scenario.warmup), flow.stop_time);
   if (!is_sampled) {
     state.safety_checker.emplace(topology_, stream, scopes, recorder_);
   } else if (flow.addressing == Addressing::kMulticast) {
@@ -63,7 +64,24 @@ void RealTimeTraffic::add_stream(const Stream& stream, bool is_sampled) {
 void RealTimeTraffic::handle_send(const Stream& stream, ByteView payload, FramePosition position, LabTime send_time) {
   StreamState& state = *streams_[stream.index];
   if (state.safety_checker) state.safety_checker->record_send(payload, send_time);
-  for (PacketChecker& checker : state.checkers) checker.record_send(payload, position, send_time);
+  for (PacketChecker& checker : state.checkers) {
+    checker.record_send(get_invariant_bytes(stream, payload), position, send_time);
+  }
+}
+
+ByteView RealTimeTraffic::get_invariant_bytes(const Stream& stream, ByteView payload) const {
+  const bool is_spliced = stream.fallback_index || topology_.scenario.flows[stream.flow_index].main_flow_index;
+  return payload.subspan(is_spliced ? std::min(kRtpHeaderBytes, payload.size()) : 0);
+}
+
+std::optional<Duration> RealTimeTraffic::handle_spliced_payload(const Stream& stream, NodeIndex node,
+                                                                const Endpoint& source, ByteView payload,
+                                                                LabTime arrival_time) {
+  StreamState& origin = *streams_[is_fallback_payload(payload) ? *stream.fallback_index : stream.index];
+  const bool is_genuine = node == stream.destinations[0] && source == stream.source_endpoint;
+  const std::optional<std::uint32_t> sequence = is_genuine ? origin.source->read_sequence(payload) : std::nullopt;
+  if (sequence) streams_[stream.index]->viewer->record_arrival(payload, *sequence, arrival_time);
+  return origin.checkers[0].record_arrival(node, sequence, get_invariant_bytes(stream, payload), arrival_time);
 }
 
 // The rate is for all video to the peer, so the streams of one pair take equal parts.
@@ -125,6 +143,7 @@ void RealTimeTraffic::update_position_listeners(const Stream& stream, StreamStat
 
 std::optional<Duration> RealTimeTraffic::handle_payload(const Stream& stream, NodeIndex node, const Endpoint& source,
                                                         ByteView payload, LabTime arrival_time) {
+  if (stream.fallback_index) return handle_spliced_payload(stream, node, source, payload, arrival_time);
   StreamState& state = *streams_[stream.index];
   const auto destination = std::ranges::lower_bound(stream.destinations, node);
   const bool is_addressee = destination != stream.destinations.end() && *destination == node;
@@ -132,9 +151,10 @@ std::optional<Duration> RealTimeTraffic::handle_payload(const Stream& stream, No
   const std::size_t index = is_addressee && is_multicast ? destination - stream.destinations.begin() : 0;
   const bool is_genuine = is_addressee && source == stream.source_endpoint;
   const std::optional<std::uint32_t> sequence = is_genuine ? state.source->read_sequence(payload) : std::nullopt;
-  const std::optional<Duration> age = state.safety_checker
-                                          ? state.safety_checker->record_arrival(index, sequence, payload, arrival_time)
-                                          : state.checkers[index].record_arrival(node, sequence, payload, arrival_time);
+  const std::optional<Duration> age =
+      state.safety_checker
+          ? state.safety_checker->record_arrival(index, sequence, payload, arrival_time)
+          : state.checkers[index].record_arrival(node, sequence, get_invariant_bytes(stream, payload), arrival_time);
   if (age && state.position_ages) state.position_ages->record_delivery(index, *age, arrival_time);
   return age;
 }
@@ -150,6 +170,11 @@ void RealTimeTraffic::add_results(Report& report) {
         useful_bytes += checker.get_totals().useful_bytes;
       }
     }
+  }
+  for (const Stream& stream : topology_.streams) {
+    const FlowSpec& flow = topology_.scenario.flows[stream.flow_index];
+    if (stream.fallback_index)
+      streams_[stream.index]->viewer->add_metrics(flow.name, flow.fps, flow.pair_count, metrics);
   }
   metrics["total.useful_kbit"] = compute_rate_kbit(useful_bytes, topology_.scenario.duration);
   status_checker_.add_metrics(metrics);

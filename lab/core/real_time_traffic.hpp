@@ -6,6 +6,7 @@
 #include "lab/safety_checker.hpp"
 #include "lab/testbed.hpp"
 #include "lab/video_bound.hpp"
+#include "lab/viewer_checker.hpp"
 
 namespace kestrel::lab {
 
@@ -32,6 +33,7 @@ class RealTimeTraffic {
     std::optional<SafetyChecker> safety_checker;  // Replaces `checkers` for a sender that is not sampled.
     NodeSet reachable_nodes;                      // Kept only with `safety_checker`.
     std::optional<PositionAges> position_ages;
+    std::optional<ViewerChecker> viewer;  // Of a stream with a fallback.
   };
   struct FrameCounts {
     double offered = 0;
@@ -39,6 +41,10 @@ class RealTimeTraffic {
   };
 
   void add_stream(const Stream& stream, bool is_sampled);
+  // Omits the RTP header if the sender's daemon may rewrite it.
+  [[nodiscard]] ByteView get_invariant_bytes(const Stream& stream, ByteView payload) const;
+  std::optional<Duration> handle_spliced_payload(const Stream& stream, NodeIndex node, const Endpoint& source,
+                                                 ByteView payload, LabTime arrival_time);
   void update_position_listeners(const Stream& stream, StreamState& state);
   void sample_video_bounds();
 

@@ -155,6 +155,8 @@ struct FlowSpec {
   bool is_paced = false;
   bool uses_intra_refresh = false;
   int priority = 0;
+  bool has_fallback = false;
+  std::optional<std::size_t> main_flow_index;  // Set if this flow is the fallback of that one.
 
   std::size_t message_bytes = 0;
   std::optional<MediumIndex> bypass_medium;  // A TCP flow that uses this medium directly, outside the tunnel.

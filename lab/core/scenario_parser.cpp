@@ -367,6 +367,26 @@ void check_bulk_addressing(const TableReader& table, const Scenario& scenario, c
   }
 }
 
+// Call once the flow's pairs are known.
+void read_main_flow(TableReader& table, const Scenario& scenario, FlowSpec& flow) {
+  const std::string name = flow.traffic_class == TrafficClass::kVideo ? table.read_text("fallback_for", "") : "";
+  if (name.empty()) return;
+  const auto main = std::ranges::find(scenario.flows, name, &FlowSpec::name);
+  if (main == scenario.flows.end() || main->traffic_class != TrafficClass::kVideo || main->has_fallback ||
+      main->main_flow_index) {
+    table.throw_error("fallback_for", "expected the name of an earlier video flow that neither has nor is a fallback");
+  }
+  const auto has_every_pair = [](const FlowSpec& spec) {
+    return spec.addressing == Addressing::kUnicast && spec.pair_count == spec.sources.size() * spec.destinations.size();
+  };
+  if (flow.sources != main->sources || flow.destinations != main->destinations || !has_every_pair(flow) ||
+      !has_every_pair(*main) || flow.name.empty()) {
+    table.throw_error("fallback_for", "requires a name, and the same `from` and `to` in both flows, with all pairs");
+  }
+  flow.main_flow_index = main - scenario.flows.begin();
+  flow.is_in_class_totals = false;
+}
+
 FlowSpec read_flow(TableReader& table, const Scenario& scenario) {
   FlowSpec flow;
   flow.traffic_class = static_cast<TrafficClass>(table.read_choice("class", kClassNames));
@@ -400,6 +420,7 @@ FlowSpec read_flow(TableReader& table, const Scenario& scenario) {
   const std::size_t stream_count = flow.addressing == Addressing::kUnicast ? pair_count : flow.sources.size();
   flow.pair_count = table.read_integer("pairs", {1, static_cast<double>(stream_count)}, stream_count);
   if (flow.rate_hz > 0 || flow.rate_kbit > 0) flow.zipf = table.read_number("zipf", {0, 3}, 0);
+  read_main_flow(table, scenario, flow);
   flow.start_time = read_seconds(table, "start_s", 0s);
   const NumberRange stop_range{to_seconds(flow.start_time), kMaxSeconds};
   flow.stop_time = std::min(read_seconds(table, "stop_s", scenario.duration, stop_range), scenario.duration);
@@ -553,6 +574,7 @@ void read_flows(TableReader& root, Scenario& scenario) {
     if (stream_count > kMaxStreamCount) {
       table.throw_error("pairs", fmt::format("all flows together take at most {} pairs", kMaxStreamCount));
     }
+    if (flow.main_flow_index) scenario.flows[*flow.main_flow_index].has_fallback = true;
     scenario.flows.push_back(flow);
   }
 }

@@ -125,6 +125,10 @@ void add_streams(Topology& topology, std::size_t flow_index) {
                   .bulk_stream_name = fmt::format("flow-{}", flow_index),
                   .rate_factor = get_weight(index) * static_cast<double>(pairs.size()) / weight_sum};
     assign_endpoints(topology.scenario, stream, topology.nodes);
+    for (Stream& main : flow.main_flow_index ? std::span(topology.streams) : std::span<Stream>()) {
+      if (main.flow_index != flow.main_flow_index) continue;
+      if (main.source == stream.source && main.destinations == stream.destinations) main.fallback_index = stream.index;
+    }
     topology.streams.push_back(std::move(stream));
   }
 }
@@ -190,13 +194,18 @@ std::vector<Rule> make_rules(const Topology& topology) {
   std::vector<Rule> rules;
   for (std::size_t index = 0; index < topology.scenario.flows.size(); ++index) {
     const FlowSpec& flow = topology.scenario.flows[index];
-    if (!is_real_time(flow.traffic_class)) continue;
+    if (!is_real_time(flow.traffic_class) || flow.main_flow_index) continue;
     const auto streams = std::ranges::equal_range(topology.streams, index, {}, &Stream::flow_index);
     const PortRange ports{streams.front().destination_endpoint.port, streams.back().destination_endpoint.port};
     rules.push_back({.traffic_class = flow.traffic_class,
                      .protocol = kProtocolUdp,
                      .destination_ports = {ports},
                      .priority = flow.priority});
+    for (const Stream& stream : streams) {
+      if (!stream.fallback_index) continue;
+      const std::uint16_t port = topology.streams[*stream.fallback_index].destination_endpoint.port;
+      rules.back().fallback_ports.push_back({port, port});
+    }
   }
   return rules;
 }

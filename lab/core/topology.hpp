@@ -45,6 +45,7 @@ struct Stream {
   std::string bulk_addressee;  // The name of a peer or of the role.
   std::string bulk_stream_name;
   double rate_factor = 1;  // From FlowSpec::zipf.
+  std::optional<StreamIndex> fallback_index;
 };
 
 struct Topology {

@@ -65,6 +65,7 @@ toml::table make_rule_table(const Rule& rule) {
   if (rule.dscp) table.insert("dscp", int{*rule.dscp});
   if (rule.priority != 0) table.insert("priority", rule.priority);
   insert_list(table, "ports", rule.destination_ports, format_range);
+  insert_list(table, "fallback_ports", rule.fallback_ports, format_range);
   insert_list(table, "source_ports", rule.source_ports, format_range);
   insert_list(table, "source", rule.sources, format_prefix);
   insert_list(table, "destination", rule.destinations, format_prefix);

@@ -75,6 +75,9 @@ Json encode_stream(const StreamStatus& stream) {
           {"measured_miss_ratio", stream.measured_miss_ratio},
           {"shed_ratio", stream.shed_ratio},
           {"shed_reason", encode_optional_text(stream.shed_reason)},
+          {"focused", stream.is_focused},
+          {"on_fallback", stream.is_on_fallback},
+          {"fallback_problem", encode_optional_text(stream.fallback_problem)},
           {"protection", kProtectionNames[to_index(stream.protection)]},
           {"meets_minimum_protection", stream.meets_minimum_protection}};
 }

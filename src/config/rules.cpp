@@ -65,9 +65,37 @@ std::vector<PortRange> read_ports(const TomlTable& table, std::string_view key, 
   return ranges;
 }
 
+std::size_t count_ports(const std::vector<PortRange>& ranges) {
+  std::size_t count = 0;
+  for (const PortRange& range : ranges) count += range.last + 1 - range.first;
+  return count;
+}
+
+void read_fallback_ports(const TomlTable& table, Rule& rule) {
+  if (rule.traffic_class != TrafficClass::kVideo || rule.protocol == IPPROTO_TCP) {
+    return table.reject_keys({"fallback_ports"}, "applies only to UDP with class = \"video\"");
+  }
+  rule.fallback_ports = read_ports(table, "fallback_ports", rule.protocol);
+  if (rule.fallback_ports.empty()) return;
+  const TomlValue value = table.find_value("fallback_ports");
+  if (count_ports(rule.fallback_ports) != count_ports(rule.destination_ports)) {
+    return value.report_error("has {} ports and `ports` has {}; give each main stream's port one fallback port",
+                              count_ports(rule.fallback_ports), count_ports(rule.destination_ports));
+  }
+  std::vector<PortRange> ranges = rule.destination_ports;
+  ranges.insert(ranges.end(), rule.fallback_ports.begin(), rule.fallback_ports.end());
+  std::ranges::sort(ranges, {}, &PortRange::first);
+  const auto overlap = std::ranges::adjacent_find(
+      ranges, [](const PortRange& lower, const PortRange& higher) { return higher.first <= lower.last; });
+  if (overlap != ranges.end()) {
+    value.report_error("port {} occurs twice in this key and `ports`; give each stream a port of its own",
+                       std::next(overlap)->first);
+  }
+}
+
 Rule read_rule(const TomlValue& value) {
-  const TomlTable table(value,
-                        {"class", "protocol", "ports", "source_ports", "source", "destination", "dscp", "priority"});
+  const TomlTable table(value, {"class", "protocol", "ports", "source_ports", "source", "destination", "dscp",
+                                "priority", "fallback_ports"});
   const auto packet_classes = std::span(kClassNames).first(to_index(TrafficClass::kBulk));
   Rule rule;
   if (const auto index = table.require_value("class", "\"command\"").get_choice(packet_classes)) {
@@ -80,6 +108,7 @@ Rule read_rule(const TomlValue& value) {
   rule.destinations = read_networks(find_match_list(table, "destination"));
   rule.dscp = table.find_value("dscp").get_integer(0, kMaxDscp);
   rule.priority = table.find_value("priority").get_integer(-kMaxPriority, kMaxPriority).value_or(0);
+  read_fallback_ports(table, rule);
   return rule;
 }
 

@@ -16,7 +16,7 @@ enum class DropReason : std::uint8_t {
   kExpired,          // The sender had no acknowledgement by the deadline.
   kShed,             // Video that was not sent for lack of capacity, or that depends on such video.
   kPoliced,          // The flow exceeded its queue.
-  kSuperseded,       // A newer position replaced it.
+  kSuperseded,       // A newer position replaced it, or it is of a fallback stream that is not needed.
   kLate,             // It reached the receiver after its deadline.
   kWrongSource,      // Its source address is not in the sending peer's allowed_ips.
   kDiscardedByPeer,  // The peer received it and did not deliver it. It also counts as acknowledged.
@@ -94,6 +94,9 @@ struct StreamStatus {
   Protection protection = Protection::kNone;
   bool meets_minimum_protection = true;
   Duration keyframe_allowance{};  // Added to the deadline of its class.
+  bool is_focused = false;
+  bool is_on_fallback = false;   // Its fallback stream is sent in its place.
+  std::string fallback_problem;  // Why the fallback stream cannot replace it. Empty if it can, or if there is none.
 };
 
 // A slower flow on a video port is RTCP or a stray packet.

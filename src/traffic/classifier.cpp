@@ -44,9 +44,26 @@ bool matches_prefixes(const std::vector<IpPrefix>& prefixes, const IpAddress& ad
 bool matches_rule(const Rule& rule, const PacketInfo& info) {
   const FlowKey& key = info.key;
   return (!rule.protocol || rule.protocol == key.protocol) && (!rule.dscp || rule.dscp == get_dscp(info)) &&
-         matches_ports(rule.destination_ports, key.destination_port) &&
+         (matches_ports(rule.destination_ports, key.destination_port) ||
+          contains_port(rule.fallback_ports, key.destination_port)) &&
          matches_ports(rule.source_ports, key.source_port) && matches_prefixes(rule.sources, key.source) &&
          matches_prefixes(rule.destinations, key.destination);
+}
+
+// Returns 0 unless `port` is one of the rule's fallback ports.
+std::uint16_t find_main_port(const Rule& rule, std::uint16_t port) {
+  if (!contains_port(rule.fallback_ports, port)) return 0;
+  int index = 0;
+  for (const PortRange& range : rule.fallback_ports) {
+    const bool has_port = contains_port({&range, 1}, port);
+    index += (has_port ? port : range.last + 1) - range.first;
+    if (has_port) break;
+  }
+  for (const PortRange& range : rule.destination_ports) {
+    if (range.first + index <= range.last) return range.first + index;
+    index -= range.last + 1 - range.first;
+  }
+  return 0;
 }
 
 bool has_either_port(std::span<const PortRange> ranges, const FlowKey& key) {
@@ -123,6 +140,9 @@ Classification Classifier::apply_rules(const PacketInfo& info, TimePoint now) {
   if (const Rule* rule = find_rule(info)) {
     result.traffic_class = rule->traffic_class;
     result.priority = rule->priority;
+    if (info.key.protocol == kProtocolUdp && !info.key.destination.is_multicast()) {
+      result.main_port = find_main_port(*rule, info.key.destination_port);
+    }
     result.is_configured = true;
   }
   if (info.is_later_fragment()) {

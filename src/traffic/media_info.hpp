@@ -13,8 +13,9 @@ struct MediaInfo {
   bool ends_frame = false;    // False when unknown.
   // The packet belongs to an IDR or IRAP picture or a picture with a recovery point, or an SPS predicts one.
   bool is_keyframe = false;
-  bool is_reference = true;   // False only if no other frame depends on this one.
-  bool is_undecided = false;  // The frame has had no slice so far, so its picture type is unknown.
+  bool is_reference = true;        // False only if no other frame depends on this one.
+  bool is_undecided = false;       // The frame has had no slice so far, so its picture type is unknown.
+  bool has_parameter_set = false;  // RTP only.
   // An RTP packet with parameter sets and no slice. It is tiny, and says nothing about the stream's rate.
   bool is_parameter_set_only = false;
   // A later IP fragment, which must be sent or shed with the previous packet. It never starts a frame.

@@ -209,6 +209,7 @@ MediaInfo MediaParser::parse_rtp_frame(const RtpPacket& rtp) {
   info.is_reference = picture_.is_reference();
   info.is_undecided = picture_.is_undecided();
   info.is_inside_frame = video->units.first_position == NalPosition::kTrailing;
+  info.has_parameter_set = video->units.has_parameter_set;
   info.is_parameter_set_only = video->units.has_parameter_set && !video->units.has_slice;
   return info;
 }

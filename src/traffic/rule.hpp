@@ -28,6 +28,8 @@ struct Rule {
   std::optional<std::uint8_t> dscp;
   // From -3 to 3. When capacity is short, video and group voice of lower priority are shed first.
   int priority = 0;
+  // Video only. Empty, or as many ports as destination_ports has: each carries the fallback of the one at its index.
+  std::vector<PortRange> fallback_ports;
 
   bool operator==(const Rule&) const = default;
 };

@@ -38,6 +38,8 @@ struct OfferedPacket {
   ByteView payload;
   TimePoint ingress_time;
   MediaInfo media;
+  std::size_t udp_payload_offset = 0;        // Video only: where the UDP payload starts in `payload`.
+  bool is_fallback = false;                  // It is of the stream that replaces the flow's own while that is shed.
   const OfferedPacket* auxiliary = nullptr;  // Replaces the packet if its video frame is shed.
   bool is_uncompressed = false;
   bool is_unordered = false;

@@ -31,6 +31,8 @@ constexpr double kPacketOverhead = 40;
 // Of a radio's rate, for payload. Headers nearly double it.
 constexpr double kMaxLightCommandShare = 0.25;
 constexpr double kMinVideoDemand = 25'000;
+// A camera starts its two streams within this time.
+constexpr Duration kMainStreamTimeout = 3s;
 
 bool is_sheddable(const PacketTraits& traits) {
   return !traits.is_urgent && (traits.supersession_key != 0 || traits.is_deferrable);
@@ -199,6 +201,9 @@ bool OutboundFlows::has_only_command_radios() {
 
 void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                                     TimePoint ingress_time) {
+  if (classification.main_port != 0 && offer_fallback_packet(packet, info, classification.main_port, ingress_time)) {
+    return;
+  }
   const TimePoint now = state_.get_now();
   const std::optional<UdpTemplate> udp_template = extract_udp_template(packet, info);
   Flow& flow = get_ip_flow(info, classification, udp_template);
@@ -279,6 +284,7 @@ bool OutboundFlows::limit_download(Flow& flow, const PacketInfo& info, const Cla
 
 void OutboundFlows::offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered) {
   offered.media = flow.media_parser->parse_packet(info);
+  offered.udp_payload_offset = offered.payload.size() - info.payload.size();
   OfferedPacket auxiliary{.ingress_time = offered.ingress_time, .media = {.has_auxiliary_data = true}};
   std::array<std::uint8_t, kMaxPayloadSize> storage;
   if (offered.media.has_auxiliary_data) {
@@ -294,6 +300,44 @@ void OutboundFlows::offer_video_packet(Flow& flow, const PacketInfo& info, Offer
       !context_.selector.get_paths(TrafficClass::kVideo).usable.empty()) {
     deliver_feedback(state_.node.classifier.build_keyframe_request(info.key, state_.get_now()));
   }
+}
+
+bool OutboundFlows::offer_fallback_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port,
+                                          TimePoint ingress_time) {
+  const TimePoint now = state_.get_now();
+  FlowKey main_key = info.key;
+  main_key.destination_port = main_port;
+  // A camera that restarts may send from another port, and the flow that it used before then remains for a while.
+  const auto entry = std::find_if(video_flows_.rbegin(), video_flows_.rend(), [&](const Flow* flow) {
+    main_key.source_port = flow->key.flow.source_port;
+    return flow->media_parser && flow->key.flow == main_key;
+  });
+  if (entry == video_flows_.rend()) {
+    if (now - std::exchange(lone_fallback_end_, now) > kMainStreamTimeout) lone_fallback_start_ = now;
+    return now - lone_fallback_start_ < kMainStreamTimeout;
+  }
+  Flow& flow = **entry;
+  auto& sender = static_cast<BlockSender&>(*flow.sender);
+  if (!flow.fallback) {
+    flow.fallback = std::make_unique<Fallback>(
+        make_flow_id(TrafficClass::kVideo, created_flow_counts_[to_index(TrafficClass::kVideo)]++));
+    sender.add_fallback(flow.fallback->demand_flow);
+  }
+  Bytes bytes = copy_bytes(packet);
+  const std::size_t header_size = packet.size() - info.payload.size();
+  if (!info.is_later_fragment()) replace_udp_ports(bytes, header_size, main_key.source_port, main_port);
+  // The template of the main stream replaces every field of a valid header.
+  const bool is_compressed = flow.udp_template && extract_udp_template(packet, info);
+  offer_packet(flow, {.payload = is_compressed ? info.payload : ByteView(bytes),
+                      .ingress_time = ingress_time,
+                      .media = flow.fallback->parser.parse_packet(info),
+                      .udp_payload_offset = is_compressed ? 0 : header_size,
+                      .is_fallback = true,
+                      .is_uncompressed = flow.udp_template && !is_compressed});
+  if (sender.needs_fallback_keyframe() && !context_.selector.get_paths(TrafficClass::kVideo).usable.empty()) {
+    deliver_feedback(state_.node.classifier.build_keyframe_request(info.key, now));
+  }
+  return true;
 }
 
 void OutboundFlows::deliver_feedback(const std::optional<Bytes>& packet) {
@@ -409,7 +453,7 @@ void OutboundFlows::offer_packet(Flow& flow, const OfferedPacket& offered) {
   }
   sender.offer_packet(flow.first_counter ? remove_counter(offered, *flow.first_counter + sender.get_next_sequence())
                                          : offered);
-  sender.count_offer(offered.payload.size());
+  sender.count_offer(offered.is_fallback ? 0 : offered.payload.size());
   if (traffic_class == TrafficClass::kVoice || traffic_class == TrafficClass::kPosition) {
     for (const auto& path : state_.paths) path->model.congestion.protect_urgent_traffic(state_.get_now());
   }
@@ -438,7 +482,10 @@ void OutboundFlows::handle_grant(const GrantRecord& record) {
     return;
   }
   if (const auto entry = flows_.find(record.flow); entry != flows_.end()) {
-    entry->second.sender->handle_grant(record);
+    return entry->second.sender->handle_grant(record);
+  }
+  for (const Flow* flow : video_flows_) {
+    if (flow->fallback && flow->fallback->demand_flow == record.flow) flow->sender->handle_grant(record);
   }
 }
 

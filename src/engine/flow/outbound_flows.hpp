@@ -79,6 +79,11 @@ class OutboundFlows final : public ItemListener {
     Bytes bytes;
     OfferedPacket offered;  // Without its payload.
   };
+  // The stream that replaces a video flow's own while that is shed.
+  struct Fallback {
+    FlowId demand_flow{};
+    MediaParser parser;
+  };
   struct Flow {
     std::unique_ptr<FlowSender> sender;
     Key key;
@@ -90,8 +95,9 @@ class OutboundFlows final : public ItemListener {
     bool is_last_packet_urgent = false;  // Of those that the sender has.
     // Packets that may be shed wait here, without a sequence number, until the sender has sent all of its own.
     FlowQueue<QueuedPacket> queue;
-    std::size_t queued_packet_size = 0;          // Of the newest packet.
-    std::unique_ptr<MediaParser> media_parser;   // Only for video under the fec policy.
+    std::size_t queued_packet_size = 0;         // Of the newest packet.
+    std::unique_ptr<MediaParser> media_parser;  // Only for video under the fec policy.
+    std::unique_ptr<Fallback> fallback;
     std::optional<std::uint64_t> first_counter;  // Of a service flow whose packets have one.
     std::uint64_t rule_version = 0;              // When its last packet was classified.
     // The flow that carried its packets before a reload, in another class or while it had no entry, and the sequence
@@ -121,6 +127,8 @@ class OutboundFlows final : public ItemListener {
   // Returns false if the packet is dropped, except for a part that this has sent.
   bool limit_download(Flow& flow, const PacketInfo& info, const Classification& classification, TimePoint ingress_time);
   void offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered);
+  // Returns false if the packet is to travel in a flow of its own, because its main stream does not exist.
+  bool offer_fallback_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port, TimePoint ingress_time);
   void queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits);
   void update_queue_delays(Flow& flow);
   bool read_queue(Flow& flow);
@@ -147,6 +155,9 @@ class OutboundFlows final : public ItemListener {
   std::vector<Flow*> video_flows_;
   Flow* recent_flow_ = nullptr;
   TimePoint retire_time_ = kDistantPast;
+  // The first and the last time in a run of fallback packets without a main stream.
+  TimePoint lone_fallback_start_ = kDistantPast;
+  TimePoint lone_fallback_end_ = kDistantPast;
   DecayingSum command_count_{2s};
   DecayingSum command_bytes_{2s};
 

@@ -33,6 +33,7 @@ struct Block {
   double value = 1;  // The number of frames that are lost with this block.
   bool is_reference = false;
   bool is_keyframe = false;
+  bool is_fallback = false;
   std::size_t source_count = 0;
   std::size_t symbol_size = 0;
   TimePoint close_time;

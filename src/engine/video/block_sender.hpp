@@ -2,8 +2,7 @@
 // follows in rounds until the acknowledgements show that the block decodes.
 #pragma once
 
-#include "engine/flow/flow_sender.hpp"
-#include "engine/video/frame_shedder.hpp"
+#include "engine/video/fallback_switch.hpp"
 #include "engine/video/parity_planner.hpp"
 #include "engine/video/stream_deadline.hpp"
 
@@ -19,12 +18,15 @@ class BlockSender final : public FlowSender {
   void start_pass() override;
   bool send_next() override;
 
-  void handle_grant(const GrantRecord& grant) override { admission_.handle_grant(grant); }
+  // Call before the first packet with is_fallback. Grants for `demand_flow` must come to this sender.
+  void add_fallback(FlowId demand_flow);
+  void handle_grant(const GrantRecord& grant) override;
   [[nodiscard]] std::optional<double> get_fair_rate(const PeerPath& path) const override {
     return admission_.get_fair_rate(path);
   }
   [[nodiscard]] bool is_shedding() const override { return shedder_.is_shedding(); }
   [[nodiscard]] bool needs_keyframe() const { return shedder_.needs_keyframe(); }
+  [[nodiscard]] bool needs_fallback_keyframe() const { return fallback_ && fallback_->needs_keyframe(); }
   [[nodiscard]] StreamStatus get_status() const;
 
  private:
@@ -40,6 +42,12 @@ class BlockSender final : public FlowSender {
   void handle_outcome(PeerPath& path, const SentItem& item, bool has_arrived) override;
 
   [[nodiscard]] StreamLoad get_load() const;
+  // Returns the load of the stream that is being sent.
+  [[nodiscard]] StreamLoad get_sent_load() const {
+    return fallback_ && fallback_->is_active() ? fallback_->get_load() : get_load();
+  }
+  FrameShedder& get_shedder(const Block& block) { return block.is_fallback ? fallback_->get_shedder() : shedder_; }
+  void add_packet(const OfferedPacket& offered, const FrameShedder::Verdict& verdict);
   void close_newest_block();
   // True if the block at `first_index` has hardly begun a keyframe that the paths cannot carry by its deadline.
   [[nodiscard]] bool is_hopeless_keyframe(std::uint64_t first_index) const;
@@ -56,6 +64,7 @@ class BlockSender final : public FlowSender {
   std::function<double(const BlockSender&)> get_committed_rate_;
   StreamAdmission admission_;
   FrameShedder shedder_;
+  std::unique_ptr<FallbackSwitch> fallback_;
   ParityPlanner planner_;
   StreamDeadline stream_deadline_;
   SequenceRing<Block> blocks_;

@@ -18,13 +18,16 @@ bool FrameShedder::has_groups(TimePoint now) const {
 
 FrameShedder::Verdict FrameShedder::judge_packet(const MediaInfo& info, TimePoint now) {
   if (info.is_fragment_continuation) {
-    previous_verdict_.starts_frame = false;
+    previous_verdict_.starts_frame = previous_verdict_.starts_group = false;
     previous_verdict_.ends_frame = info.ends_frame;
   } else if (info.has_auxiliary_data && info.format == MediaFormat::kOpaque) {
     previous_verdict_ = {.has_frame_bounds = previous_verdict_.has_frame_bounds && !reason_, .is_reference = false};
   } else {
     previous_verdict_ = judge_video_packet(info, now);
   }
+  previous_verdict_.is_keyframe = is_keyframe_;
+  previous_verdict_.group_index = group_index_;
+  previous_verdict_.dependent_frame_count = count_dependent_frames(now);
   return previous_verdict_;
 }
 
@@ -44,7 +47,7 @@ FrameShedder::Verdict FrameShedder::judge_video_packet(const MediaInfo& info, Ti
   }
   // Delimiters and supplemental data are small, and may precede a keyframe.
   if (info.is_undecided && !is_decided_) return verdict;
-  const bool starts_group = info.is_keyframe && !is_keyframe_;
+  const bool starts_group = verdict.starts_group = info.is_keyframe && !is_keyframe_;
   if (starts_group) {
     is_keyframe_ = true;
     is_picture_damaged_ = false;
@@ -56,8 +59,10 @@ FrameShedder::Verdict FrameShedder::judge_video_packet(const MediaInfo& info, Ti
   }
   const bool starts_picture = !std::exchange(is_decided_, true);
   if (starts_group || (starts_picture && !has_groups(now))) {
-    reason_ = admission_.admit_group(get_load_(), starts_group ? keyframe_interval_ : frame_interval_);
-    is_lone_keyframe_ = starts_group && reason_ == ShedReason::kCapacity && admission_.has_idle_path();
+    const StreamLoad load = get_load_();
+    reason_ = admission_.admit_group(load, starts_group ? keyframe_interval_ : frame_interval_);
+    is_lone_keyframe_ =
+        starts_group && reason_ == ShedReason::kCapacity && !load.has_fallback && admission_.has_idle_path();
   }
   if (starts_picture &&
       admission_.handle_frame(get_load_(), !reason_,

@@ -20,6 +20,10 @@ class FrameShedder {
     bool is_reference = true;
     bool is_shed = false;
     bool is_unparsed = false;  // Nothing is known of the stream's frames.
+    bool starts_group = false;
+    bool is_keyframe = false;
+    std::uint64_t group_index = 0;
+    double dependent_frame_count = kTypicalDependentFrameCount;  // That are lost with this one, itself included.
   };
 
   FrameShedder(StreamAdmission& admission, std::function<StreamLoad()> get_load)
@@ -37,12 +41,6 @@ class FrameShedder {
     return is_picture_damaged_ && (!reason_ || reason_ == ShedReason::kLostReference || reason_ == ShedReason::kNoPath);
   }
 
-  // True if the newest packet is part of a keyframe.
-  [[nodiscard]] bool is_in_keyframe() const { return is_keyframe_; }
-  [[nodiscard]] std::uint64_t get_group_index() const { return group_index_; }
-
-  // Returns how many frames are lost with the current one, itself included.
-  [[nodiscard]] double count_dependent_frames(TimePoint now) const;
   [[nodiscard]] bool is_shedding() const { return reason_.has_value(); }
   [[nodiscard]] double get_shed_ratio(TimePoint now) const {
     return shed_frames_.get_sum(now) / std::max(1.0, offered_frames_.get_sum(now));
@@ -55,6 +53,7 @@ class FrameShedder {
 
  private:
   Verdict judge_video_packet(const MediaInfo& info, TimePoint now);
+  [[nodiscard]] double count_dependent_frames(TimePoint now) const;
 
   StreamAdmission& admission_;
   std::function<StreamLoad()> get_load_;

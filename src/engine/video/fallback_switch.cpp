@@ -1,0 +1,201 @@
+#include "engine/video/fallback_switch.hpp"
+
+namespace kestrel {
+namespace {
+
+// A stream without a packet for this long has stopped.
+constexpr Duration kMaxPacketInterval = 700ms;
+constexpr std::size_t kMaxHeldPacketCount = 512;
+
+bool is_rtp_video(const MediaInfo& media) {
+  return media.format == MediaFormat::kRtpH264 || media.format == MediaFormat::kRtpH265;
+}
+
+bool has_slice(const MediaInfo& media) { return !media.is_undecided && !media.is_parameter_set_only; }
+
+std::optional<RtpPacket> parse_header(const OfferedPacket& offered) {
+  if (offered.media.is_fragment_continuation || offered.media.format == MediaFormat::kMpegTs) return std::nullopt;
+  return parse_rtp_packet(offered.payload.subspan(offered.udp_payload_offset));
+}
+
+}  // namespace
+
+void FallbackSwitch::Track::observe_packet(const MediaInfo& media, TimePoint now) {
+  if (!is_arriving(now)) start_time = now;
+  packet_time = now;
+  if (!is_rtp_video(media)) return;
+  format = media.format;
+  format_time = now;
+  has_new_parameter_set |= media.has_parameter_set;
+  if (!has_slice(media)) return;
+  // A stream that is first seen within a keyframe has had its parameter sets.
+  if (media.is_keyframe && !media.is_inside_frame) lacks_parameter_sets = !has_new_parameter_set;
+  has_new_parameter_set &= media.is_keyframe;
+}
+
+bool FallbackSwitch::Track::is_arriving(TimePoint now) const { return now - packet_time < kMaxPacketInterval; }
+
+FallbackSwitch::FallbackSwitch(SendContext& context, FlowId demand_flow, const StreamAdmission& main_admission,
+                               const FrameShedder& main_shedder, std::function<StreamLoad()> get_main_load,
+                               Output output)
+    : state_(context.state),
+      main_admission_(main_admission),
+      main_shedder_(main_shedder),
+      get_main_load_(std::move(get_main_load)),
+      output_(std::move(output)),
+      admission_(context.state, context.selector, demand_flow, context.pending_demands) {
+  // The flow exists, so the main stream has had a packet.
+  main_.observe_packet({}, state_.get_now());
+}
+
+StreamLoad FallbackSwitch::get_load() const {
+  const TimePoint now = state_.get_now();
+  StreamLoad load = get_main_load_();
+  const double age = std::max(0.1, to_seconds(now - fallback_.start_time));
+  load.offered_rate = fallback_bytes_.get_rate(now) / (1 - std::exp(-age / 2));
+  load.committed_rate = 0;
+  load.priority = std::max(load.priority, kFallbackPriority);
+  load.scarcity = admission_.get_scarcity();
+  load.has_fallback = false;
+  load.main_admission = main_.is_arriving(now) ? &main_admission_ : nullptr;
+  return load;
+}
+
+std::string_view FallbackSwitch::describe_problem() const {
+  const TimePoint now = state_.get_now();
+  if (!fallback_.is_arriving(now)) return "the fallback stream has stopped";
+  for (const Track* track : {&main_, &fallback_}) {
+    if (track->packet_time - std::max(track->format_time, track->start_time) > kMaxPacketInterval) {
+      return "both streams must be H.264 or H.265 in unencrypted RTP";
+    }
+    if (track->lacks_parameter_sets) return "both streams must repeat their parameter sets with each keyframe";
+  }
+  const bool has_formats = main_.format != MediaFormat::kOpaque && fallback_.format != MediaFormat::kOpaque;
+  return has_formats && main_.format != fallback_.format ? "both streams must have the same codec" : "";
+}
+
+// The main stream must have a keyframe to return at.
+bool FallbackSwitch::is_usable() const {
+  return main_.format != MediaFormat::kOpaque && main_.format == fallback_.format && describe_problem().empty() &&
+         main_shedder_.has_groups(main_.packet_time);
+}
+
+bool FallbackSwitch::is_main_off() const { return main_shedder_.is_shedding() || !main_.is_arriving(state_.get_now()); }
+
+bool FallbackSwitch::needs_keyframe() const {
+  if (is_active()) return shedder_.needs_keyframe();
+  return is_usable() && is_main_off() && !main_shedder_.needs_keyframe() && !shedder_.is_shedding();
+}
+
+FallbackSwitch::HeldPacket FallbackSwitch::copy_packet(const OfferedPacket& offered,
+                                                       const FrameShedder::Verdict& verdict) {
+  HeldPacket packet{copy_bytes(offered.payload), offered, verdict};
+  packet.offered.payload = {};
+  packet.offered.auxiliary = nullptr;
+  return packet;
+}
+
+void FallbackSwitch::handle_main_packet(const OfferedPacket& offered, FrameShedder::Verdict verdict) {
+  const MediaInfo& media = offered.media;
+  const std::optional<RtpPacket> rtp = parse_header(offered);
+  const bool is_auxiliary = media.has_auxiliary_data && media.format == MediaFormat::kOpaque;
+  // Sound and RTCP have numbers of their own, but parity shares those of the video.
+  if (is_auxiliary && !(rtp && splicer_.is_main_ssrc(rtp->ssrc))) return output_(offered, verdict);
+  main_.observe_packet(media, state_.get_now());
+  if (rtp && is_rtp_video(media)) splicer_.observe_main_packet(*rtp, offered.ingress_time);
+  if (!is_active()) {
+    if (verdict.is_shed) {
+      output_(offered, verdict);
+    } else {
+      send_packet(copy_packet(offered, verdict));
+    }
+    return try_activate();
+  }
+  if (media.starts_frame) main_prefix_.clear();
+  const bool is_prefix = media.is_undecided && main_prefix_.size() < kMaxHeldPacketCount;
+  if (!verdict.is_shed && (is_prefix || verdict.starts_group)) {
+    main_prefix_.push_back(copy_packet(offered, verdict));
+    if (verdict.starts_group) send_group(VideoSource::kMain, std::exchange(main_prefix_, {}));
+  } else {
+    state_.count_drop(TrafficClass::kVideo, DropReason::kShed);
+  }
+}
+
+void FallbackSwitch::handle_fallback_packet(const OfferedPacket& offered) {
+  const MediaInfo& media = offered.media;
+  if (media.has_auxiliary_data && media.format == MediaFormat::kOpaque) {
+    return state_.count_drop(TrafficClass::kVideo, DropReason::kSuperseded);
+  }
+  // Not every encoder marks the end of a frame.
+  if (media.starts_frame && !fallback_frame_.empty() && has_slice(fallback_frame_.back().offered.media)) {
+    finish_fallback_frame();
+  }
+  if (!fallback_.is_arriving(state_.get_now())) discard_fallback_packets(fallback_frame_);
+  fallback_.observe_packet(media, state_.get_now());
+  fallback_bytes_.add_value(static_cast<double>(offered.payload.size()), state_.get_now());
+  if (!is_active() && !is_usable()) return state_.count_drop(TrafficClass::kVideo, DropReason::kSuperseded);
+  fallback_frame_.push_back(copy_packet(offered));
+  if (media.ends_frame || fallback_frame_.size() == kMaxHeldPacketCount) finish_fallback_frame();
+}
+
+void FallbackSwitch::discard_fallback_packets(std::vector<HeldPacket>& packets) {
+  for (; !packets.empty(); packets.pop_back()) {
+    state_.count_drop(TrafficClass::kVideo, is_active() ? DropReason::kShed : DropReason::kSuperseded);
+  }
+}
+
+void FallbackSwitch::finish_fallback_frame() {
+  std::vector<HeldPacket> frame = std::exchange(fallback_frame_, {});
+  bool starts_group = false;
+  bool has_parameter_set = false;
+  for (HeldPacket& packet : frame) {
+    packet.verdict = shedder_.judge_packet(packet.offered.media, state_.get_now());
+    starts_group |= packet.verdict.starts_group;
+    has_parameter_set |= packet.offered.media.has_parameter_set;
+  }
+  starts_group &= has_parameter_set;
+  const bool is_shed = frame.back().verdict.is_shed;
+  if (is_shed || starts_group) discard_fallback_packets(fallback_group_);
+  if (is_shed || (!is_active() && !starts_group && fallback_group_.empty())) {
+    discard_fallback_packets(frame);
+  } else if (!is_active()) {
+    std::ranges::move(frame, std::back_inserter(fallback_group_));
+    try_activate();
+  } else if (starts_group) {
+    send_group(VideoSource::kFallback, std::move(frame));
+  } else {
+    for (HeldPacket& packet : frame) send_packet(std::move(packet));
+  }
+}
+
+// A camera encodes both keyframes from one picture, and the small one usually arrives before the main one is refused.
+void FallbackSwitch::try_activate() {
+  if (fallback_group_.empty()) return;
+  const Duration age = state_.get_now() - fallback_group_.front().offered.ingress_time;
+  if (age > state_.node.get_class(TrafficClass::kVideo).deadline / 3 || fallback_group_.size() > kMaxHeldPacketCount) {
+    discard_fallback_packets(fallback_group_);
+  } else if (is_main_off() && is_usable()) {
+    send_group(VideoSource::kFallback, std::exchange(fallback_group_, {}));
+  }
+}
+
+void FallbackSwitch::send_group(VideoSource source, std::vector<HeldPacket> packets) {
+  OfferedPacket first = packets.front().offered;
+  first.payload = packets.front().bytes;
+  const std::optional<RtpPacket> rtp = parse_header(first);
+  if (!rtp) return;
+  splicer_.start_group(source, *rtp, first.ingress_time);
+  for (HeldPacket& packet : packets) send_packet(std::move(packet));
+}
+
+void FallbackSwitch::send_packet(HeldPacket packet) {
+  OfferedPacket& offered = packet.offered;
+  offered.payload = packet.bytes;
+  const std::optional<RtpPacket> rtp = parse_header(offered);
+  if (rtp && (is_active() || splicer_.is_main_ssrc(rtp->ssrc))) {
+    splicer_.rewrite_packet(packet.bytes, offered.udp_payload_offset);
+  }
+  output_(offered, packet.verdict);
+}
+
+}  // namespace kestrel
