@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Sends H.264 over RTP at the bit rate that Kestrel's links to a peer can carry.
+"""Sends H.264 over RTP at the bit rate that Kestrel's links to a peer can carry, and answers keyframe requests.
 
 docs/recipes.md lists the packages that it requires, and journal/encoder-feedback.md has the measurements.
 """
@@ -18,7 +18,7 @@ from collections.abc import Iterator
 import gi
 
 gi.require_version("Gst", "1.0")
-from gi.repository import GLib, Gst  # noqa: E402
+from gi.repository import Gio, GLib, Gst  # noqa: E402
 
 REPORT_INTERVAL_MS = 250
 API_TIMEOUT_S = 10
@@ -31,7 +31,12 @@ PIPELINE = (
     "{source} ! videoconvert ! video/x-raw,format=I420"
     " ! x264enc name=encoder tune=zerolatency speed-preset=ultrafast key-int-max=30 vbv-buf-capacity=200"
     " threads=1 aud=false"  # Slices and delimiters would add small packets, each of which costs a full parity shard.
-    " ! rtph264pay config-interval=-1 mtu=1200 ! udpsink name=sink sync=false"
+    " ! rtph264pay config-interval=-1 mtu=1200 ! session.send_rtp_sink"
+    # Kestrel asks for a keyframe after a lost frame, at the port from which the session sends its RTCP reports.
+    " rtpsession name=session rtp-profile=avpf rtcp-min-interval=1000000000"
+    " session.send_rtp_src ! udpsink name=rtp_sink sync=false"
+    " session.send_rtcp_src ! udpsink name=rtcp_sink sync=false async=false close-socket=false"
+    " udpsrc name=rtcp_source caps=application/x-rtcp ! session.recv_rtcp_sink"
 )
 
 
@@ -70,7 +75,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("peer", help="the receiver's name in kestrel.toml")
     parser.add_argument("host", help="the receiver's overlay address")
-    parser.add_argument("--port", type=int, default=5600, help="the receiver's UDP port")
+    parser.add_argument("--port", type=int, default=5600, help="the receiver's UDP port; RTCP goes to the next one")
     parser.add_argument("--source", default=TEST_SOURCE, help="a GStreamer source of raw video, such as v4l2src")
     parser.add_argument("--min-kbit", type=int, default=100, help="the lowest bit rate")
     parser.add_argument("--max-kbit", type=int, default=4000, help="the highest bit rate")
@@ -79,14 +84,27 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if not 0 < arguments.min_kbit <= arguments.max_kbit:
         parser.error("--min-kbit must be positive and at most --max-kbit")
+    if not 0 < arguments.port < 65535:
+        parser.error("--port must be from 1 to 65534")
     return arguments
 
 
-def send_video(arguments: argparse.Namespace) -> None:
+def create_pipeline(source: str, host: str, port: int) -> Gst.Pipeline:
     Gst.init(None)
-    pipeline = Gst.parse_launch(PIPELINE.format(source=arguments.source))
-    pipeline.get_by_name("sink").set_property("host", arguments.host)
-    pipeline.get_by_name("sink").set_property("port", arguments.port)
+    pipeline = Gst.parse_launch(PIPELINE.format(source=source))
+    address = Gio.Resolver.get_default().lookup_by_name(host)[0]
+    for name, sink_port in (("rtp_sink", port), ("rtcp_sink", port + 1)):
+        pipeline.get_by_name(name).set_property("host", address.to_string())
+        pipeline.get_by_name(name).set_property("port", sink_port)
+    rtcp_socket = Gio.Socket.new(address.get_family(), Gio.SocketType.DATAGRAM, Gio.SocketProtocol.UDP)
+    rtcp_socket.bind(Gio.InetSocketAddress.new(Gio.InetAddress.new_any(address.get_family()), 0), False)
+    pipeline.get_by_name("rtcp_sink").set_property("socket", rtcp_socket)
+    pipeline.get_by_name("rtcp_source").set_property("socket", rtcp_socket)
+    return pipeline
+
+
+def send_video(arguments: argparse.Namespace) -> None:
+    pipeline = create_pipeline(arguments.source, arguments.host, arguments.port)
     bit_rate_kbit = float(arguments.max_kbit)
     try:
         for usable_kbit in follow_usable_rates(arguments.socket, arguments.peer):

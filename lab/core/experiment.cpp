@@ -263,6 +263,10 @@ void Experiment::handle_usable_video_rate(const Stream& stream, double rate_kbit
   implementation_->real_time_traffic.handle_usable_video_rate(stream, rate_kbit);
 }
 
+void Experiment::handle_encoder_feedback(const Stream& stream, ByteView payload) {
+  implementation_->real_time_traffic.handle_feedback(stream, payload);
+}
+
 void Experiment::handle_tcp_bytes(const Stream& stream, std::size_t byte_count, bool is_corrupt) {
   implementation_->reliable_traffic.handle_tcp_bytes(stream, byte_count, is_corrupt);
 }

@@ -46,6 +46,8 @@ class Experiment {
   std::optional<Duration> handle_udp_payload(const Stream& stream, NodeIndex node, const Endpoint& source,
                                              ByteView payload, LabTime arrival_time);
   void handle_usable_video_rate(const Stream& stream, double rate_kbit);
+  // A datagram reached the source port of `stream`, whose encoder answers keyframe requests.
+  void handle_encoder_feedback(const Stream& stream, ByteView payload);
   // The receiving application read `byte_count` bytes. The testbed checks their content.
   void handle_tcp_bytes(const Stream& stream, std::size_t byte_count, bool is_corrupt);
   void handle_submit_result(const Stream& stream, SubmitResult result);

@@ -1,6 +1,7 @@
 #include "lab/packet_source.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::lab {
 namespace {
@@ -82,8 +83,31 @@ void PacketSource::send_report() {
   schedule_tick();
 }
 
+// The report shares the ports of the video (RFC 5761), and shows the daemon where to send its requests.
+void PacketSource::send_sender_report() {
+  constexpr std::uint32_t kSenderReportHeader = 0x80c80006;
+  report_time_s_ = tick_time_s_ + 1;
+  std::array<std::uint8_t, 28> report{};
+  ByteWriter writer(report);
+  writer.write_integer(kSenderReportHeader, 4);
+  writer.write_integer(key_ >> 32, 4);
+  output_(report, {});
+}
+
+void PacketSource::handle_feedback(ByteView rtcp_payload) {
+  constexpr std::uint16_t kPictureLossHeader = 0x81ce;
+  for (ByteReader reader(rtcp_payload); reader.get_remaining_size() > 0;) {
+    const std::uint64_t header = reader.read_integer(2);
+    ByteReader body(reader.read_bytes(4 * reader.read_integer(2)));
+    body.read_integer(4);  // The SSRC of the request's sender.
+    has_keyframe_request_ |= header == kPictureLossHeader && body.read_integer(4) == key_ >> 32;
+  }
+}
+
 void PacketSource::start_frame() {
-  if (flow_.min_rate_kbit > 0 && frame_index_ % flow_.gop_frames == 0) {
+  if (flow_.answers_keyframe_requests && tick_time_s_ >= report_time_s_) send_sender_report();
+  if (std::exchange(has_keyframe_request_, false)) gop_origin_index_ = frame_index_;
+  if (flow_.min_rate_kbit > 0 && is_gop_start()) {
     apply_rate(next_rate_kbit_);
     request_usable_rate_();
   }

@@ -22,7 +22,7 @@ struct FramePosition {
 // bytes. Nothing after the headers can be compressed.
 class PacketSource {
  public:
-  // Called for each packet, in the order of the sequence numbers, which start at 0.
+  // Called for each packet, in the order of the sequence numbers, which start at 0, and for RTCP reports.
   using Output = std::function<void(ByteView payload, FramePosition position)>;
 
   // An adaptive encoder calls `request_usable_rate` at the start of each GOP.
@@ -32,6 +32,8 @@ class PacketSource {
   void start_sending();
   // Sets an adaptive encoder's rate from its next GOP on. A rate of 0, which means that no path works, changes nothing.
   void set_usable_rate(double rate_kbit);
+  // A picture loss indication for this stream starts a GOP with the next frame.
+  void handle_feedback(ByteView rtcp_payload);
   // Returns the low 32 bits of the sequence number, or nothing if `payload` is too short to hold one.
   [[nodiscard]] std::optional<std::uint32_t> read_sequence(ByteView payload) const;
 
@@ -39,12 +41,14 @@ class PacketSource {
   void schedule_tick();
   void send_report();
   void start_frame();
+  void send_sender_report();
   void apply_rate(double rate_kbit);
   void send_frame_packets();
   void write_video_headers(ByteWriter& writer, bool is_last_packet, bool is_parameter_set) const;
   void send_payload(std::size_t size, FramePosition position, bool is_parameter_set = false);
   [[nodiscard]] bool is_video() const { return flow_.traffic_class == TrafficClass::kVideo; }
-  [[nodiscard]] bool is_keyframe() const { return !flow_.uses_intra_refresh && frame_index_ % flow_.gop_frames == 0; }
+  [[nodiscard]] bool is_gop_start() const { return (frame_index_ - gop_origin_index_) % flow_.gop_frames == 0; }
+  [[nodiscard]] bool is_keyframe() const { return !flow_.uses_intra_refresh && is_gop_start(); }
 
   const FlowSpec& flow_;
   EventQueue& queue_;
@@ -62,6 +66,9 @@ class PacketSource {
   double next_rate_kbit_;
   double delta_frame_bytes_ = 0;
   std::uint64_t frame_index_ = 0;
+  std::uint64_t gop_origin_index_ = 0;  // Of the last keyframe that was requested.
+  bool has_keyframe_request_ = false;
+  double report_time_s_ = 0;
   std::size_t frame_bytes_ = 0;
   std::size_t frame_packet_count_ = 0;
   std::size_t frame_packet_index_ = 0;

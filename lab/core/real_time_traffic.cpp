@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "traffic/rtp.hpp"
+
 namespace kestrel::lab {
 namespace {
 
@@ -62,11 +64,16 @@ void RealTimeTraffic::add_stream(const Stream& stream, bool is_sampled) {
 }
 
 void RealTimeTraffic::handle_send(const Stream& stream, ByteView payload, FramePosition position, LabTime send_time) {
+  if (is_sender_report(stream, payload)) return;
   StreamState& state = *streams_[stream.index];
   if (state.safety_checker) state.safety_checker->record_send(payload, send_time);
   for (PacketChecker& checker : state.checkers) {
     checker.record_send(get_invariant_bytes(stream, payload), position, send_time);
   }
+}
+
+bool RealTimeTraffic::is_sender_report(const Stream& stream, ByteView payload) const {
+  return topology_.scenario.flows[stream.flow_index].answers_keyframe_requests && is_rtcp_packet(payload);
 }
 
 ByteView RealTimeTraffic::get_invariant_bytes(const Stream& stream, ByteView payload) const {
@@ -143,6 +150,7 @@ void RealTimeTraffic::update_position_listeners(const Stream& stream, StreamStat
 
 std::optional<Duration> RealTimeTraffic::handle_payload(const Stream& stream, NodeIndex node, const Endpoint& source,
                                                         ByteView payload, LabTime arrival_time) {
+  if (is_sender_report(stream, payload)) return std::nullopt;
   if (stream.fallback_index) return handle_spliced_payload(stream, node, source, payload, arrival_time);
   StreamState& state = *streams_[stream.index];
   const auto destination = std::ranges::lower_bound(stream.destinations, node);

@@ -22,6 +22,9 @@ class RealTimeTraffic {
   std::optional<Duration> handle_payload(const Stream& stream, NodeIndex node, const Endpoint& source, ByteView payload,
                                          LabTime arrival_time);
   void handle_usable_video_rate(const Stream& stream, double rate_kbit);
+  void handle_feedback(const Stream& stream, ByteView payload) {
+    streams_[stream.index]->source->handle_feedback(payload);
+  }
   StatusChecker& get_status_checker() { return status_checker_; }
   // Scores every outstanding packet.
   void add_results(Report& report);
@@ -41,6 +44,7 @@ class RealTimeTraffic {
   };
 
   void add_stream(const Stream& stream, bool is_sampled);
+  [[nodiscard]] bool is_sender_report(const Stream& stream, ByteView payload) const;
   // Omits the RTP header if the sender's daemon may rewrite it.
   [[nodiscard]] ByteView get_invariant_bytes(const Stream& stream, ByteView payload) const;
   std::optional<Duration> handle_spliced_payload(const Stream& stream, NodeIndex node, const Endpoint& source,

@@ -154,6 +154,7 @@ struct FlowSpec {
   double min_rate_kbit = 0;  // Above 0: the encoder follows the usable rate, from this up to `rate_kbit`.
   bool is_paced = false;
   bool uses_intra_refresh = false;
+  bool answers_keyframe_requests = false;
   int priority = 0;
   bool has_fallback = false;
   std::optional<std::size_t> main_flow_index;  // Set if this flow is the fallback of that one.

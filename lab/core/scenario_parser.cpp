@@ -319,6 +319,7 @@ void read_class_keys(TableReader& table, const Scenario& scenario, FlowSpec& flo
             table.read_number("min_rate_kbit", {1, flow.rate_kbit}, std::min(kMinEncoderRateKbit, flow.rate_kbit));
       }
       flow.is_paced = table.read_flag("paced");
+      flow.answers_keyframe_requests = !flow.uses_intra_refresh && table.read_flag("keyframe_requests");
       flow.priority = static_cast<int>(table.read_integer("priority", {-3, 3}, 0));
       break;
     case TrafficClass::kBulk:

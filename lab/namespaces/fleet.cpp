@@ -123,6 +123,9 @@ void Fleet::add_stream_endpoints(const Stream& stream) {
   }
   const NamespaceScope scope(source.get_namespace());
   endpoints.udp_sender = std::make_unique<UdpSender>(stream);
+  if (topology_.scenario.flows[stream.flow_index].answers_keyframe_requests) {
+    endpoints.udp_sender->watch_feedback(*node_workers_[stream.source], experiment_);
+  }
   node_sockets_[stream.source].senders.push_back(endpoints.udp_sender.get());
 }
 

@@ -37,6 +37,17 @@ void UdpSender::send_payload(ByteView payload) {
   sendto(socket_.get_number(), payload.data(), payload.size(), 0, &address.generic, sizeof(address));
 }
 
+void UdpSender::watch_feedback(IoWorker& worker, RealTimeExperiment& experiment) {
+  worker.get_reactor().watch_descriptor(socket_, EPOLLIN, [this, &worker, &experiment] {
+    std::array<std::uint8_t, kDefaultTunMtu> payload;
+    for (ssize_t size = 0; (size = recv(socket_.get_number(), payload.data(), payload.size(), 0)) >= 0;) {
+      worker.get_main_queue().submit_task(ByteView(payload).first(size), [this, &experiment](ByteView copy) {
+        experiment.get_experiment().handle_encoder_feedback(stream_, copy);
+      });
+    }
+  });
+}
+
 UdpReceiver::UdpReceiver(IoWorker& worker, TaskQueue& send_queue, RealTimeExperiment& experiment, const Stream& stream,
                          NodeIndex node)
     : worker_(worker),

@@ -16,6 +16,8 @@ class UdpSender {
   // Must be called again whenever the daemon recreates its interface.
   void select_multicast_interface();
   void send_payload(ByteView payload);
+  // Passes the datagrams that reach the socket to Experiment::handle_encoder_feedback.
+  void watch_feedback(IoWorker& worker, RealTimeExperiment& experiment);
 
  private:
   const Stream& stream_;

@@ -170,6 +170,9 @@ class Simulation final : private Testbed, private HostOutput {
       const std::optional<Duration> age = experiment_.handle_udp_payload(
           *stream, node, packet->source, packet->segment.subspan(kUdpHeaderBytes), queue_.get_time());
       if (age) status_sampler_.check_age(*stream, node, *age);
+    } else if (is_intact && packet->destination == stream->source_endpoint &&
+               topology_.scenario.flows[stream->flow_index].answers_keyframe_requests) {
+      experiment_.handle_encoder_feedback(*stream, packet->segment.subspan(kUdpHeaderBytes));
     } else {
       ++invalid_packet_count_;
     }

@@ -296,10 +296,15 @@ void OutboundFlows::offer_video_packet(Flow& flow, const PacketInfo& info, Offer
     if (!auxiliary.payload.empty() && auxiliary.payload.size() <= kMaxPayloadSize) offered.auxiliary = &auxiliary;
   }
   offer_packet(flow, offered);
-  if (offered.media.starts_frame && static_cast<const BlockSender&>(*flow.sender).needs_keyframe() &&
-      !context_.selector.get_paths(TrafficClass::kVideo).usable.empty()) {
-    deliver_feedback(state_.node.classifier.build_keyframe_request(info.key, state_.get_now()));
-  }
+  auto& sender = static_cast<BlockSender&>(*flow.sender);
+  if (offered.media.starts_frame && sender.needs_keyframe()) request_keyframe(sender, info.key, /*is_fallback=*/false);
+}
+
+void OutboundFlows::request_keyframe(BlockSender& sender, const FlowKey& stream, bool is_fallback) {
+  if (context_.selector.get_paths(TrafficClass::kVideo).usable.empty()) return;
+  const std::optional<Bytes> request = state_.node.classifier.build_keyframe_request(stream, state_.get_now());
+  if (request) sender.mark_keyframe_request(is_fallback);
+  deliver_feedback(request);
 }
 
 bool OutboundFlows::offer_fallback_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port,
@@ -334,9 +339,7 @@ bool OutboundFlows::offer_fallback_packet(ByteView packet, const PacketInfo& inf
                       .udp_payload_offset = is_compressed ? 0 : header_size,
                       .is_fallback = true,
                       .is_uncompressed = flow.udp_template && !is_compressed});
-  if (sender.needs_fallback_keyframe() && !context_.selector.get_paths(TrafficClass::kVideo).usable.empty()) {
-    deliver_feedback(state_.node.classifier.build_keyframe_request(info.key, now));
-  }
+  if (sender.needs_fallback_keyframe()) request_keyframe(sender, info.key, /*is_fallback=*/true);
   return true;
 }
 

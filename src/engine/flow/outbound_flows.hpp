@@ -135,6 +135,7 @@ class OutboundFlows final : public ItemListener {
   void drop_queued_packet(const Flow& flow, const QueuedPacket& packet, QueueDrop reason);
   void offer_packet(Flow& flow, const OfferedPacket& offered);
   void activate_flow(Flow& flow);
+  void request_keyframe(BlockSender& sender, const FlowKey& stream, bool is_fallback);
   void deliver_feedback(const std::optional<Bytes>& packet);
   void merge_light_ranks(std::span<Flow*> flows);
   void send_class(TrafficClass traffic_class);

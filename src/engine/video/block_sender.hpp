@@ -27,6 +27,7 @@ class BlockSender final : public FlowSender {
   [[nodiscard]] bool is_shedding() const override { return shedder_.is_shedding(); }
   [[nodiscard]] bool needs_keyframe() const { return shedder_.needs_keyframe(); }
   [[nodiscard]] bool needs_fallback_keyframe() const { return fallback_ && fallback_->needs_keyframe(); }
+  void mark_keyframe_request(bool is_fallback) { get_shedder(is_fallback).mark_keyframe_request(); }
   [[nodiscard]] StreamStatus get_status() const;
 
  private:
@@ -46,7 +47,7 @@ class BlockSender final : public FlowSender {
   [[nodiscard]] StreamLoad get_sent_load() const {
     return fallback_ && fallback_->is_active() ? fallback_->get_load() : get_load();
   }
-  FrameShedder& get_shedder(const Block& block) { return block.is_fallback ? fallback_->get_shedder() : shedder_; }
+  FrameShedder& get_shedder(bool is_fallback) { return is_fallback ? fallback_->get_shedder() : shedder_; }
   void add_packet(const OfferedPacket& offered, const FrameShedder::Verdict& verdict);
   void close_newest_block();
   // True if the block at `first_index` has hardly begun a keyframe that the paths cannot carry by its deadline.

@@ -51,7 +51,8 @@ FrameShedder::Verdict FrameShedder::judge_video_packet(const MediaInfo& info, Ti
   if (starts_group) {
     is_keyframe_ = true;
     is_picture_damaged_ = false;
-    if (keyframe_time_ != kDistantPast) {
+    const bool is_early = std::exchange(is_keyframe_requested_, false) && now - keyframe_time_ < keyframe_interval_;
+    if (keyframe_time_ != kDistantPast && !is_early) {
       keyframe_interval_ = std::max<Duration>(now - keyframe_time_, keyframe_interval_ / 2);
     }
     keyframe_time_ = now;

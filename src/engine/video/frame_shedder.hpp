@@ -41,6 +41,8 @@ class FrameShedder {
     return is_picture_damaged_ && (!reason_ || reason_ == ShedReason::kLostReference || reason_ == ShedReason::kNoPath);
   }
 
+  // The encoder was asked for a keyframe, so the next one may come early without changing their interval.
+  void mark_keyframe_request() { is_keyframe_requested_ = true; }
   [[nodiscard]] bool is_shedding() const { return reason_.has_value(); }
   [[nodiscard]] double get_shed_ratio(TimePoint now) const {
     return shed_frames_.get_sum(now) / std::max(1.0, offered_frames_.get_sum(now));
@@ -68,6 +70,7 @@ class FrameShedder {
   bool is_keyframe_ = false;
   bool is_lone_keyframe_ = false;  // The group is shed, but its keyframe is sent because a path would otherwise idle.
   bool is_picture_damaged_ = false;
+  bool is_keyframe_requested_ = false;
   Verdict previous_verdict_;
   std::optional<ShedReason> reason_;
   ShedReason recent_reason_{};
