@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "api/video_focus.hpp"
+#include "identity/armor.hpp"
 #include "platform/clock.hpp"
 
 namespace kestrel {
 namespace {
+
+constexpr std::string_view kFocusLabel = "VIDEO FOCUS";
 
 HttpResponse change_focus(Engine& engine, const std::optional<std::string>& node_name, Duration duration) {
   const TimePoint now = read_clock();
@@ -26,12 +29,14 @@ HttpResponse change_focus(Engine& engine, const std::optional<std::string>& node
 FocusManager::FocusManager(const Config& config, DataPlane& data_plane, FleetBackend& fleet)
     : data_plane_(data_plane),
       fleet_(fleet),
-      file_(config.node.state_directory / "video-focus", "after a restart, only the peers will know the video focus") {}
+      file_(config.node.state_directory / "video-focus", "after a restart, only the peers will know the video focus",
+            0us) {}
 
 void FocusManager::start() {
   file_.start([this] {
-    const std::string content = file_.read_content();
-    if (const std::optional<FocusMessage> stored = parse_focus_message(to_bytes(content), read_clock())) {
+    for (const Bytes& block : decode_armor(kFocusLabel, file_.read_content()).value_or(std::vector<Bytes>())) {
+      const std::optional<FocusMessage> stored = parse_focus_message(block, read_clock());
+      if (!stored) continue;
       data_plane_.post_to_primary(
           [focus = stored->focus](Engine& engine) { engine.restore_video_focus(focus, read_clock()); });
     }
@@ -60,7 +65,7 @@ void FocusManager::serve_request(const RouteRequest& request, const std::shared_
 
 void FocusManager::handle_focus(const VideoFocus& focus, const std::string& own_name) {
   const TimePoint now = read_clock();
-  file_.set_content(std::string(to_text(encode_focus_message({focus}, now))));
+  file_.set_content(encode_armor(kFocusLabel, encode_focus_message({focus}, now)));
   const bool is_active = now < focus.get_end_time();
   const std::optional<VideoFocus> previous =
       std::exchange(logged_focus_, is_active ? std::optional(focus) : std::nullopt);

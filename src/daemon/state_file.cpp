@@ -9,14 +9,13 @@
 namespace kestrel {
 namespace {
 
-constexpr Duration kWriteDelay = 500ms;
 constexpr Duration kRetryDelay = 10s;
 
 }  // namespace
 
-StateFile::StateFile(std::filesystem::path path, std::string failure_effect)
+StateFile::StateFile(std::filesystem::path path, std::string failure_effect, Duration write_delay)
     : StateFile(
-          std::move(path), kWriteDelay,
+          std::move(path), write_delay,
           [effect = std::move(failure_effect), has_failed = false](std::uint64_t, const Result<>& result) mutable {
             if (!std::exchange(has_failed, !result) && !result) spdlog::warn("{}; {}", result.error().message, effect);
           }) {}

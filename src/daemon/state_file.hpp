@@ -20,7 +20,7 @@ class StateFile {
   using WriteHandler = std::function<void(std::uint64_t content_number, Result<> result)>;
 
   // For a file whose loss costs only time. `failure_effect` completes the warning about a failed write.
-  StateFile(std::filesystem::path path, std::string failure_effect);
+  StateFile(std::filesystem::path path, std::string failure_effect, Duration write_delay = 500ms);
   // The changes within `write_delay` share one write. A failed write is repeated.
   StateFile(std::filesystem::path path, Duration write_delay, WriteHandler handle_write)
       : path_(std::move(path)), write_delay_(write_delay), handle_write_(std::move(handle_write)) {}

@@ -179,6 +179,21 @@ TEST_F(VideoFocusTest, APostWithAnEmptyDiskEndsIt) {
   EXPECT_FALSE(get_focus(kDrone));
 }
 
+TEST_F(VideoFocusTest, APostWithAnOldDiskDoesNotShowAFocusThatHasEnded) {
+  create_network();
+  get_host(kPilot).stop_engine();
+  set_focus(kPost, kDrone);
+  network->run_for(2s);
+  const Bytes old_focus = get_host(kPost).stored_focus;
+  set_focus(kPost, std::nullopt);
+  network->run_for(2s);
+  get_host(kPost).stored_focus = old_focus;
+  get_host(kPost).start_engine();
+  network->run_for(4s);
+  EXPECT_FALSE(get_focus(kPost));
+  EXPECT_FALSE(get_focus(kDrone));
+}
+
 TEST_F(VideoFocusTest, ReachesACertifiedDroneFromItsPilot) {
   const auto certified = std::make_shared<CertifiedNetwork>(kRoles.size(), std::vector{make_mesh(0.1)});
   network = certified;

@@ -113,9 +113,11 @@ void FallbackSwitch::handle_main_packet(const OfferedPacket& offered, FrameShedd
   }
   if (media.starts_frame) main_prefix_.clear();
   const bool is_prefix = media.is_undecided && main_prefix_.size() < kMaxHeldPacketCount;
-  if (!verdict.is_shed && (is_prefix || verdict.starts_group)) {
+  // Without its parameter sets, the viewer would decode the main stream with those of the fallback.
+  const bool can_return = verdict.starts_group && main_.has_new_parameter_set;
+  if (!verdict.is_shed && (is_prefix || can_return)) {
     main_prefix_.push_back(copy_packet(offered, verdict));
-    if (verdict.starts_group) send_group(VideoSource::kMain, std::exchange(main_prefix_, {}));
+    if (can_return) send_group(VideoSource::kMain, std::exchange(main_prefix_, {}));
   } else {
     state_.count_drop(TrafficClass::kVideo, DropReason::kShed);
   }

@@ -91,6 +91,11 @@ void FocusService::handle_message(Peer& peer, ByteView bytes) {
   if (peer.get_settings().name == replica_.focus.node_name) {
     if (state.reported_version == version) {
       update_replica({.focus = replica_.focus, .state = FocusState::kConfirmed});
+    } else if (state.reported_version > version) {
+      // This node has missed a later focus. The focused node cannot set that one here, but it can give up its own.
+      Replica expired{replica_.focus};
+      expired.focus.issue_time = node_.now - expired.focus.duration;
+      update_replica(expired);
     } else if (state.acknowledged_version == version) {
       update_replica({.focus = replica_.focus, .state = FocusState::kRefused});
     }
@@ -117,7 +122,7 @@ void FocusService::merge_focus(const VideoFocus& focus, bool is_trusted) {
 
 bool FocusService::is_affected(const Peer& peer, const PeerState& state) const {
   return (is_active() && peer.get_settings().name == replica_.focus.node_name) ||
-         (node_.now < state.focus_end_time && state.reported_version < replica_.focus.version);
+         (node_.now < state.focus_end_time && state.reported_version != replica_.focus.version);
 }
 
 // In a fleet without roles every node may set the focus, and learns of it only from the focused node.

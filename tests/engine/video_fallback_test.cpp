@@ -1,0 +1,183 @@
+// A camera's two RTP streams, as one viewer receives them.
+#include <gmock/gmock.h>
+
+#include "../traffic/packet_builder.hpp"
+#include "engine_network.hpp"
+#include "traffic/rtp.hpp"
+
+namespace kestrel {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::uint16_t kMainPort = 5600;
+constexpr std::uint16_t kFallbackPort = 5700;
+constexpr int kGroupFrameCount = 30;
+constexpr Duration kFrameInterval = 33'333us;
+
+struct Encoder {
+  std::uint16_t port = 0;
+  std::size_t packet_count = 0;  // In each frame.
+  std::uint8_t payload_type = 96;
+  std::uint16_t sequence = 0;
+  std::uint32_t timestamp = 0;
+  bool is_running = true;
+  bool sends_parameter_sets = true;
+};
+
+struct Arrival {
+  Duration time;
+  RtpPacket rtp;
+  std::uint16_t port = 0;
+  std::uint16_t origin_port = 0;
+  bool is_parameter_set = false;
+};
+
+class VideoFallbackTest : public testing::Test {
+ protected:
+  VideoFallbackTest() {
+    network.get_host(0).settings.rules.push_back({.traffic_class = TrafficClass::kVideo,
+                                                  .destination_ports = {{kMainPort, kMainPort}},
+                                                  .fallback_ports = {{kFallbackPort, kFallbackPort}}});
+    network.faulty_index = 0;  // The network's checker expects unmodified packets.
+    network.observe_delivery = [this](ByteView packet) {
+      const PacketInfo info = parse_ip_packet(packet).value();
+      const RtpPacket rtp = parse_rtp_packet(info.payload).value();
+      arrivals.push_back({network.get_time(), rtp, info.key.destination_port,
+                          static_cast<std::uint16_t>(ByteReader(rtp.payload.last(2)).read_integer(2)),
+                          rtp.payload[0] == 0x67});
+    };
+    network.start_engines();
+  }
+
+  // Each payload ends with the encoder's port.
+  void send_packet(Encoder& encoder, bool has_marker, const Bytes& unit) {
+    UdpTemplate header = TestFlow{.source_port = static_cast<std::uint16_t>(encoder.port + 1000)}.make_template();
+    header.key.destination_port = encoder.port;
+    Bytes payload = make_rtp_packet(encoder.timestamp, has_marker, concatenate_bytes({unit, encode_integer(encoder.port, 2)}),
+                                    encoder.payload_type, encoder.sequence++);
+    payload[11] = encoder.payload_type;  // A byte of the SSRC.
+    network.get_host(0).submit_input([packet = make_udp_packet(header, payload)](ShardedEngine& engine, TimePoint now) {
+      engine.handle_host_packet(packet, now, now);
+    });
+  }
+
+  void send_frame(Encoder& encoder, bool is_keyframe) {
+    encoder.timestamp += 3000;
+    if (!encoder.is_running) return;
+    if (is_keyframe && encoder.sends_parameter_sets) send_packet(encoder, false, {0x67, 66, 0, 30});
+    for (std::size_t index = 0; index < encoder.packet_count; ++index) {
+      const bool is_last = index + 1 == encoder.packet_count;
+      Bytes unit(encoder.port == kMainPort ? 1100 : 500, 0x88);
+      unit[0] = 0x7c;
+      unit[1] = (index == 0 ? 0x80 : 0) | (is_last ? 0x40 : 0) | (is_keyframe ? 5 : 1);
+      send_packet(encoder, is_last, unit);
+    }
+  }
+
+  // The two streams have their keyframes together, and the small frame leaves first.
+  void run_camera(int seconds, double rate_kbit) {
+    network.media[0].rate_kbit = rate_kbit;
+    for (int index = 0; index < seconds * kGroupFrameCount; ++index) {
+      send_frame(small, index % kGroupFrameCount == 0);
+      network.run_for(5ms);
+      send_frame(main, index % kGroupFrameCount == 0);
+      network.run_for(kFrameInterval - 5ms);
+    }
+  }
+
+  // Checks that the arrivals form one RTP stream, and returns the encoder of each run of packets.
+  std::vector<std::uint16_t> check_stream() {
+    std::vector<std::uint16_t> origins = {arrivals.at(0).origin_port};
+    for (std::size_t index = 1; index < arrivals.size(); ++index) {
+      const Arrival& previous = arrivals[index - 1];
+      const Arrival& arrival = arrivals[index];
+      const bool is_switch = arrival.origin_port != previous.origin_port;
+      if (is_switch) origins.push_back(arrival.origin_port);
+      EXPECT_TRUE(!is_switch || arrival.is_parameter_set) << index;
+      EXPECT_EQ(std::tuple(arrival.port, arrival.rtp.ssrc, arrival.rtp.payload_type),
+                std::tuple(kMainPort, previous.rtp.ssrc, main.payload_type));
+      EXPECT_GT(static_cast<std::int16_t>(arrival.rtp.sequence - previous.rtp.sequence), 0) << index;
+      const auto step = static_cast<std::int32_t>(arrival.rtp.timestamp - previous.rtp.timestamp);
+      EXPECT_GE(step, is_switch ? 1 : 0) << index;
+      EXPECT_NEAR(step / 90'000.0, to_seconds(arrival.time - previous.time), 0.25) << index;
+    }
+    return origins;
+  }
+
+  StreamStatus get_stream_status() { return network.get_host(0).get_peer_status(1).streams.at(0); }
+
+  EngineNetwork network{2, {make_lte()}};
+  Encoder main{kMainPort, 15, 96, 65'000, 4'294'000'000};
+  Encoder small{kFallbackPort, 2, 97, 7, 1234};
+  std::vector<Arrival> arrivals;
+};
+
+TEST_F(VideoFallbackTest, OnlyTheUnmodifiedMainStreamIsSentWhileItFits) {
+  run_camera(5, 20'000);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort));
+  EXPECT_EQ(arrivals.front().rtp.sequence, 65'000);
+  EXPECT_FALSE(get_stream_status().is_on_fallback);
+  EXPECT_EQ(get_stream_status().fallback_problem, "");
+}
+
+TEST_F(VideoFallbackTest, SwitchesAtKeyframesInBothDirections) {
+  run_camera(4, 20'000);
+  run_camera(10, 1500);
+  EXPECT_TRUE(get_stream_status().is_on_fallback);
+  run_camera(15, 20'000);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort, kFallbackPort, kMainPort));
+  for (std::size_t index = 1; index < arrivals.size(); ++index) {
+    EXPECT_LT(arrivals[index].time - arrivals[index - 1].time, 1100ms) << index;
+  }
+}
+
+TEST_F(VideoFallbackTest, ReplacesAMainStreamThatPauses) {
+  run_camera(3, 20'000);
+  main.is_running = false;
+  run_camera(4, 20'000);
+  main.is_running = true;
+  run_camera(8, 20'000);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort, kFallbackPort, kMainPort));
+}
+
+// A restart ends the rewriting, and a player discards the packets that follow a step back.
+TEST_F(VideoFallbackTest, SequenceNumbersAdvanceAcrossARestartAfterALongFallback) {
+  run_camera(3, 20'000);
+  run_camera(110, 1500);
+  network.get_host(1).start_engine();
+  const std::size_t count = arrivals.size();
+  run_camera(3, 20'000);
+  EXPECT_EQ(arrivals.at(count - 1).origin_port, kFallbackPort);
+  for (std::size_t index = count; index < arrivals.size(); ++index) {
+    ASSERT_GT(static_cast<std::int16_t>(arrivals[index].rtp.sequence - arrivals[index - 1].rtp.sequence), 0);
+  }
+  EXPECT_EQ(arrivals.back().origin_port, kMainPort);
+}
+
+TEST_F(VideoFallbackTest, SaysWhyAStreamWithoutParameterSetsIsNotSwitched) {
+  main.sends_parameter_sets = false;
+  run_camera(3, 20'000);
+  run_camera(5, 1500);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort));
+  EXPECT_THAT(get_stream_status().fallback_problem, HasSubstr("parameter sets"));
+}
+
+TEST_F(VideoFallbackTest, ReturnsOnlyAtAKeyframeWithParameterSets) {
+  run_camera(3, 20'000);
+  run_camera(5, 1500);
+  main.sends_parameter_sets = false;
+  run_camera(15, 20'000);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort, kFallbackPort));
+}
+
+TEST_F(VideoFallbackTest, ASmallStreamWithoutAMainOneKeepsItsPort) {
+  main.is_running = false;
+  run_camera(5, 20'000);
+  ASSERT_GT(arrivals.size(), 100);
+  EXPECT_EQ(arrivals.back().port, kFallbackPort);
+}
+
+}  // namespace
+}  // namespace kestrel
