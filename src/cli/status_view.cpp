@@ -196,8 +196,13 @@ Rows list_avoided_links(const Json& peers, const LinkColumns& columns) {
 
 std::string format_stream_name(const Json& peer, const Json& stream) {
   const double allowance_ms = stream.at("keyframe_allowance_ms");
-  if (allowance_ms == 0) return get_text(stream, "flow");
-  return fmt::format("{} (deadline {} for its keyframes)", get_text(stream, "flow"),
+  std::string name = get_text(stream, "flow");
+  if (stream.value("on_fallback", false)) name += " (its fallback is sent)";
+  if (!stream.value("fallback_problem", Json()).is_null()) {
+    name += fmt::format(" (no fallback: {})", get_text(stream, "fallback_problem"));
+  }
+  if (allowance_ms == 0) return name;
+  return fmt::format("{} (deadline {} for its keyframes)", name,
                      format_time(peer.at("deadlines_ms").at("video").get<double>() + allowance_ms));
 }
 

@@ -55,8 +55,9 @@ class VideoFallbackTest : public testing::Test {
   void send_packet(Encoder& encoder, bool has_marker, const Bytes& unit) {
     UdpTemplate header = TestFlow{.source_port = static_cast<std::uint16_t>(encoder.port + 1000)}.make_template();
     header.key.destination_port = encoder.port;
-    Bytes payload = make_rtp_packet(encoder.timestamp, has_marker, concatenate_bytes({unit, encode_integer(encoder.port, 2)}),
-                                    encoder.payload_type, encoder.sequence++);
+    Bytes payload =
+        make_rtp_packet(encoder.timestamp, has_marker, concatenate_bytes({unit, encode_integer(encoder.port, 2)}),
+                        encoder.payload_type, encoder.sequence++);
     payload[11] = encoder.payload_type;  // A byte of the SSRC.
     network.get_host(0).submit_input([packet = make_udp_packet(header, payload)](ShardedEngine& engine, TimePoint now) {
       engine.handle_host_packet(packet, now, now);

@@ -38,6 +38,7 @@ class ParityPlanner {
     double goodput = 0;
     double nominal_goodput = 0;
     double scarcity = 0;
+    bool is_focused = false;
     Duration min_delay = 1h;
     Duration min_base_delay = 1h;
     Duration min_queue_delay = 1h;
