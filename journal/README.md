@@ -33,6 +33,8 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [airtime-budget.md](airtime-budget.md) | How do many talkers share a narrowband mesh without a collapse? |
 | [per-node-queues.md](per-node-queues.md) | How does priority work where senders share no queue? |
 | [video-shedding.md](video-shedding.md) | Which video is dropped when not all fits? |
+| [video-focus.md](video-focus.md) | How does an operator put one node's video first? |
+| [video-fallback.md](video-fallback.md) | How does a fixed-rate camera keep a picture on a slow link? |
 | [block-sizing.md](block-sizing.md) | How large is a block, and how much parity does it get? |
 | [erasure-decoder.md](erasure-decoder.md) | How are missing packets recovered as soon as possible? |
 | [encoder-feedback.md](encoder-feedback.md) | Which rate is an encoder told? |

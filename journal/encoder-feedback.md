@@ -81,3 +81,18 @@ The block estimate doubles the decodable share at 30% loss, and costs up to 17% 
 - Streams of 350 kbit/s or less lose a fifth of their frames on the simulated satellite even at 2% loss, while the link is
   mostly idle. At 200 kbit/s, about 1% of the two-packet frames are lost whole. The cause is not in the estimate. *(Replaced:
   [block-sizing.md](block-sizing.md#small-blocks) found the cause, and 1.3% are lost.)*
+
+## Keyframe requests
+
+The engine has long asked for a keyframe after a lost frame, but neither the lab's encoder nor the example listened. Both now send RTCP reports, which tell the daemon
+where to ask. A requested keyframe no longer shortens the interval that the allocator is told. Decodable frames, seeds 101 to 110:
+
+| Scenario | Fixed groups | With requests |
+| --- | --- | --- |
+| `air-low-orbit` | 95.9%, worst 87.6% | 97.9%, worst 96.3% |
+| `carriers-lte` | 93.6% | 94.8% |
+| An adaptive encoder on swinging LTE | 81.2% | 83.6% |
+| `mesh-node-queues` | 54.9% | 54.9% |
+| `pair-lte-swing` | 51.7% | 49.3% |
+
+A request helps where the loss was an accident. Where the link has become too slow for the stream, the extra keyframe fails as well, and displaces frames.

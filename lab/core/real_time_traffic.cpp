@@ -181,8 +181,8 @@ void RealTimeTraffic::add_results(Report& report) {
   }
   for (const Stream& stream : topology_.streams) {
     const FlowSpec& flow = topology_.scenario.flows[stream.flow_index];
-    if (stream.fallback_index)
-      streams_[stream.index]->viewer->add_metrics(flow.name, flow.fps, flow.pair_count, metrics);
+    if (!stream.fallback_index) continue;
+    streams_[stream.index]->viewer->add_metrics(flow.name, flow.fps, flow.pair_count, metrics);
   }
   metrics["total.useful_kbit"] = compute_rate_kbit(useful_bytes, topology_.scenario.duration);
   status_checker_.add_metrics(metrics);

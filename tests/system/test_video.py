@@ -1,6 +1,5 @@
 """The video focus, fallback streams and keyframe requests, with real daemons, encoders and players."""
 
-import itertools
 import json
 import re
 import subprocess
@@ -157,9 +156,8 @@ class FallbackTest(VideoFleetTest):
                 f"the player did not show the {expected_source} stream at {rate_kbit} kbit/s",
             )
             if expected_source == "small":
-                wait_until(lambda: any(s["on_fallback"] for s in self.list_streams(DRONE)), "the status has no fallback")
+                wait_until(lambda: "its fallback is sent" in self.run_kestrel(DRONE, "status").stdout, "no such status")
         self.assertIsNone(process.poll())
-        print([(name, len(list(run))) for name, run in itertools.groupby(list_frames())], file=sys.stderr)
 
     def test_ffmpeg_with_fragmented_datagrams(self):
         description = self.fleet.directory / "stream.sdp"
@@ -176,7 +174,7 @@ class FallbackTest(VideoFleetTest):
         )
 
     def test_gstreamer(self):
-        decoder = "! h264parse ! openh264dec ! checksumsink sync=false".split()
+        decoder = ("!", "h264parse", "!", "openh264dec", "!", "checksumsink", "sync=false")
         source = "udpsrc port=5602 caps=application/x-rtp,encoding-name=H264,clock-rate=90000 ! rtpjitterbuffer"
         launcher = ("stdbuf", "-oL", "gst-launch-1.0", "-q")
         self.check_player(
