@@ -25,6 +25,9 @@ The output has the main stream's ports, SSRC, payload type and clock, and consec
 parameter sets, which both streams must therefore repeat. A test with real ffmpeg had them only at the start of its clip, by mistake. It showed that the main stream could
 return at a keyframe without them, and was then decoded with the small stream's. It now waits.
 
+The first version passed an encoder's restart on to the viewer, and ffmpeg then froze for good, as an independent tester (a model) showed. The output now keeps its identity, and each source's
+offsets are set again at a keyframe whenever its SSRC or its clock has jumped.
+
 Consecutive numbers fall behind the encoder's by about 370 a second. A new connection forgets that offset, and ffmpeg discards packets for as long as a jump looks like a step back, which can be
 over a minute. Leaving the main stream's numbers alone would avoid that, but each return would look like a loss, for which a player waits. So the lag is bounded at a quarter of the number space, by a skip at the small stream's keyframes.
 

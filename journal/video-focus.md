@@ -30,7 +30,9 @@ A counter alone orders badly: a post with an empty disk, or a pilot behind a par
 rebooted node's old focus looks young. But an issuer knows the exact age of its own focus while it runs. If it meets a higher version whose lower bound is older, that one was
 certainly issued first, and the issuer repeats its own with a higher counter.
 
-Tests found two faults. A post with an empty disk never told a drone that held a higher version, so it could not end that focus. And the
+A message that had waited in a queue once made an earlier focus look younger, so its age now counts from the latest time at which it can have been sent.
+
+Tests found two more faults. A post with an empty disk never told a drone that held a higher version, so it could not end that focus. And the
 stored file was binary while its reader refused NUL bytes. The first test of a restart passed all the same, because the drone told the post again.
 
 ## Priority was not enough

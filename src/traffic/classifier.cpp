@@ -50,9 +50,9 @@ bool matches_rule(const Rule& rule, const PacketInfo& info) {
          matches_prefixes(rule.destinations, key.destination);
 }
 
-// Returns 0 unless `port` is one of the rule's fallback ports.
+// Returns 0 unless the rule has fallback ports. `port` is one of those, or of the main ones.
 std::uint16_t find_main_port(const Rule& rule, std::uint16_t port) {
-  if (!contains_port(rule.fallback_ports, port)) return 0;
+  if (!contains_port(rule.fallback_ports, port)) return rule.fallback_ports.empty() ? 0 : port;
   int index = 0;
   for (const PortRange& range : rule.fallback_ports) {
     const bool has_port = contains_port({&range, 1}, port);

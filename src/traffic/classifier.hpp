@@ -18,7 +18,7 @@ struct Classification : PacketTraits {
   TrafficClass traffic_class = TrafficClass::kDefault;
   int priority = 0;
   bool is_configured = false;   // A configured rule matched.
-  std::uint16_t main_port = 0;  // If not 0, the packet is of the fallback of the video stream to this port.
+  std::uint16_t main_port = 0;  // If not 0, the packet is of the video stream to this port, or of its fallback.
   // SRT or TCP in the video class. It resends its own losses, so it must get no discards by deadline and no shedding.
   bool is_self_repairing = false;
   // The flow's earlier datagrams were in this class, before its content was known, and this one must not overtake them.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "traffic/checksum.hpp"
 #include "traffic/ip_packet.hpp"
@@ -19,6 +18,10 @@ constexpr std::int32_t kMinTimestampStep = kVideoClockHz / 1000;
 constexpr int kMaxSequenceLag = 16'384;
 // Below MAX_DROPOUT of RFC 3550, from which a receiver discards the packet after a gap.
 constexpr int kSequenceSkip = 2900;
+
+bool is_same_clock(std::uint32_t timestamp, std::uint32_t expected_timestamp) {
+  return std::abs(std::int64_t{static_cast<std::int32_t>(timestamp - expected_timestamp)}) < kVideoClockHz;
+}
 
 // Overwrites bytes at an even `offset` of a datagram, and updates its checksum as in RFC 1624.
 void replace_udp_bytes(MutableByteView packet, std::size_t payload_offset, std::size_t offset, ByteView bytes) {
@@ -42,45 +45,65 @@ void replace_udp_ports(MutableByteView packet, std::size_t payload_offset, std::
   replace_udp_bytes(packet, payload_offset, payload_offset - kUdpHeaderSize, ports);
 }
 
-void RtpSplicer::observe_main_packet(const RtpPacket& rtp, TimePoint time) {
-  // The encoder has restarted, so its numbers continue nothing.
-  if (rtp.ssrc != main_.ssrc) *this = {};
-  if (rtp.timestamp != main_.timestamp || rtp.ssrc != main_.ssrc) main_frame_time_ = time;
-  main_ = rtp;
-  main_.payload = {};
+void RtpSplicer::observe_main_packet(const RtpPacket& rtp, TimePoint time, bool is_sent) {
+  if (!has_switched_ && (is_sent || rtp.ssrc != main_ssrc_)) {
+    output_ = rtp;
+    output_.payload = {};
+    output_time_ = time;
+  }
+  main_ssrc_ = rtp.ssrc;
+  main_sequence_ = rtp.sequence;
+}
+
+std::uint32_t RtpSplicer::predict_timestamp(TimePoint time) const {
+  return output_.timestamp + std::llround(to_seconds(time - output_time_) * kVideoClockHz);
+}
+
+bool RtpSplicer::is_continued_by(VideoSource source, const RtpPacket& rtp, TimePoint time) const {
+  if (!has_switched_) return source == VideoSource::kMain;
+  return source == source_ && rtp.ssrc == source_ssrc_ &&
+         static_cast<std::int16_t>(rtp.sequence + sequence_offset_ - output_.sequence) > 0 &&
+         is_same_clock(rtp.timestamp + timestamp_offset_, predict_timestamp(time));
 }
 
 void RtpSplicer::start_group(VideoSource source, const RtpPacket& rtp, TimePoint time) {
-  if (std::exchange(source_, source) != source) {
-    std::uint32_t timestamp = rtp.timestamp;
-    if (source == VideoSource::kFallback) {
-      timestamp = main_.timestamp + std::llround(to_seconds(time - main_frame_time_) * kVideoClockHz);
+  if (!is_continued_by(source, rtp, time)) {
+    std::uint32_t timestamp = predict_timestamp(time);
+    if (source == VideoSource::kMain) {
+      if (!is_same_clock(rtp.timestamp + main_timestamp_offset_, timestamp)) {
+        main_timestamp_offset_ = timestamp - rtp.timestamp;
+      }
+      timestamp = rtp.timestamp + main_timestamp_offset_;
     }
-    // The two encoders' delays differ. A larger step back is the main stream's own.
-    const auto overlap = static_cast<std::int32_t>(timestamp_ + kMinTimestampStep - timestamp);
-    if (sequence_ && overlap > 0 && overlap < kVideoClockHz) timestamp += overlap;
+    // The two encoders' delays differ.
+    timestamp += std::max(0, static_cast<std::int32_t>(output_.timestamp + kMinTimestampStep - timestamp));
     timestamp_offset_ = timestamp - rtp.timestamp;
-    sequence_offset_ = (sequence_ ? *sequence_ + 1 : main_.sequence) - rtp.sequence;
-  } else if (source == VideoSource::kMain) {
-    return;
+    sequence_offset_ = output_.sequence + 1 - rtp.sequence;
+    has_switched_ = true;
+    source_ = source;
+    source_ssrc_ = rtp.ssrc;
+    source_payload_type_ = rtp.payload_type;
   }
-  const int lag = static_cast<std::int16_t>(main_.sequence - rtp.sequence - sequence_offset_);
-  if (lag > kMaxSequenceLag) sequence_offset_ += std::max(kSequenceSkip, lag - kMaxSequenceLag);
+  const int lag = static_cast<std::int16_t>(main_sequence_ - rtp.sequence - sequence_offset_);
+  if (lag > kMaxSequenceLag && main_ssrc_ == output_.ssrc) sequence_offset_ += kSequenceSkip;
 }
 
-void RtpSplicer::rewrite_packet(MutableByteView packet, std::size_t header_offset) {
+void RtpSplicer::rewrite_packet(MutableByteView packet, std::size_t header_offset, TimePoint time) {
+  if (!has_switched_) return;
   ByteReader reader(packet.subspan(header_offset));
   std::uint64_t flags_and_type = reader.read_integer(2);
-  if (source_ == VideoSource::kFallback) flags_and_type = (flags_and_type & 0xff80) | main_.payload_type;
-  const auto sequence = static_cast<std::uint16_t>(reader.read_integer(2) + sequence_offset_);
-  sequence_ = sequence;
-  timestamp_ = reader.read_integer(4) + timestamp_offset_;
+  if ((flags_and_type & 0x7f) == source_payload_type_) {
+    flags_and_type = (flags_and_type & 0xff80) | output_.payload_type;
+  }
+  output_.sequence = reader.read_integer(2) + sequence_offset_;
+  output_.timestamp = reader.read_integer(4) + timestamp_offset_;
+  output_time_ = time;
   std::array<std::uint8_t, kRtpHeaderSize> header{};
   ByteWriter writer(header);
   writer.write_integer(flags_and_type, 2);
-  writer.write_integer(sequence, 2);
-  writer.write_integer(timestamp_, 4);
-  writer.write_integer(main_.ssrc, 4);
+  writer.write_integer(output_.sequence, 2);
+  writer.write_integer(output_.timestamp, 4);
+  writer.write_integer(output_.ssrc, 4);
   replace_udp_bytes(packet, header_offset, header_offset, header);
 }
 

@@ -22,6 +22,7 @@ struct Encoder {
   std::uint8_t payload_type = 96;
   std::uint16_t sequence = 0;
   std::uint32_t timestamp = 0;
+  std::uint16_t start_count = 0;  // Selects its SSRC and its source port.
   bool is_running = true;
   bool sends_parameter_sets = true;
 };
@@ -30,6 +31,7 @@ struct Arrival {
   Duration time;
   RtpPacket rtp;
   std::uint16_t port = 0;
+  std::uint16_t source_port = 0;
   std::uint16_t origin_port = 0;
   bool is_parameter_set = false;
 };
@@ -44,7 +46,7 @@ class VideoFallbackTest : public testing::Test {
     network.observe_delivery = [this](ByteView packet) {
       const PacketInfo info = parse_ip_packet(packet).value();
       const RtpPacket rtp = parse_rtp_packet(info.payload).value();
-      arrivals.push_back({network.get_time(), rtp, info.key.destination_port,
+      arrivals.push_back({network.get_time(), rtp, info.key.destination_port, info.key.source_port,
                           static_cast<std::uint16_t>(ByteReader(rtp.payload.last(2)).read_integer(2)),
                           rtp.payload[0] == 0x67});
     };
@@ -53,12 +55,13 @@ class VideoFallbackTest : public testing::Test {
 
   // Each payload ends with the encoder's port.
   void send_packet(Encoder& encoder, bool has_marker, const Bytes& unit) {
-    UdpTemplate header = TestFlow{.source_port = static_cast<std::uint16_t>(encoder.port + 1000)}.make_template();
+    UdpTemplate header =
+        TestFlow{.source_port = static_cast<std::uint16_t>(encoder.port + 1000 + encoder.start_count)}.make_template();
     header.key.destination_port = encoder.port;
     Bytes payload =
         make_rtp_packet(encoder.timestamp, has_marker, concatenate_bytes({unit, encode_integer(encoder.port, 2)}),
                         encoder.payload_type, encoder.sequence++);
-    payload[11] = encoder.payload_type;  // A byte of the SSRC.
+    payload[11] = encoder.payload_type + 2 * encoder.start_count;  // A byte of the SSRC.
     network.get_host(0).submit_input([packet = make_udp_packet(header, payload)](ShardedEngine& engine, TimePoint now) {
       engine.handle_host_packet(packet, now, now);
     });
@@ -97,8 +100,8 @@ class VideoFallbackTest : public testing::Test {
       const bool is_switch = arrival.origin_port != previous.origin_port;
       if (is_switch) origins.push_back(arrival.origin_port);
       EXPECT_TRUE(!is_switch || arrival.is_parameter_set) << index;
-      EXPECT_EQ(std::tuple(arrival.port, arrival.rtp.ssrc, arrival.rtp.payload_type),
-                std::tuple(kMainPort, previous.rtp.ssrc, main.payload_type));
+      EXPECT_EQ(std::tuple(arrival.port, arrival.source_port, arrival.rtp.ssrc, arrival.rtp.payload_type),
+                std::tuple(kMainPort, previous.source_port, previous.rtp.ssrc, main.payload_type));
       EXPECT_GT(static_cast<std::int16_t>(arrival.rtp.sequence - previous.rtp.sequence), 0) << index;
       const auto step = static_cast<std::int32_t>(arrival.rtp.timestamp - previous.rtp.timestamp);
       EXPECT_GE(step, is_switch ? 1 : 0) << index;
@@ -141,6 +144,29 @@ TEST_F(VideoFallbackTest, ReplacesAMainStreamThatPauses) {
   main.is_running = true;
   run_camera(8, 20'000);
   EXPECT_THAT(check_stream(), ElementsAre(kMainPort, kFallbackPort, kMainPort));
+}
+
+TEST_F(VideoFallbackTest, HidesTheRestartsOfBothEncoders) {
+  const auto restart_encoder = [](Encoder& encoder) {
+    ++encoder.start_count;
+    encoder.sequence -= 9000;
+    encoder.timestamp -= 500'000'000;
+    encoder.is_running = true;
+  };
+  run_camera(3, 20'000);
+  main.is_running = false;
+  run_camera(3, 20'000);
+  restart_encoder(small);
+  run_camera(3, 20'000);
+  restart_encoder(main);
+  run_camera(6, 20'000);
+  restart_encoder(main);
+  run_camera(2, 20'000);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort, kFallbackPort, kMainPort));
+  for (std::size_t index = 1; index < arrivals.size(); ++index) {
+    EXPECT_LT(arrivals[index].time - arrivals[index - 1].time, 1100ms) << index;
+  }
+  EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
 }
 
 // A restart ends the rewriting, and a player discards the packets that follow a step back.

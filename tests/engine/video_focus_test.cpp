@@ -165,6 +165,17 @@ TEST_F(VideoFocusTest, TheLaterChoiceWinsAfterAPartition) {
   EXPECT_EQ(get_focus(kPost).value().node_name, get_node_name(kOtherDrone));
 }
 
+TEST_F(VideoFocusTest, AMessageThatWaitedDoesNotPassForALaterChoice) {
+  create_network();
+  network->media[0].loss = 0;
+  network->media[0].hold_end = network->get_time() + 900ms;
+  for (int count = 0; count < 2; ++count) set_focus(kPilot, kOtherDrone);
+  network->run_for(400ms);
+  set_focus(kPost, kDrone);
+  network->run_for(5s);
+  EXPECT_EQ(list_focused_nodes(), Nodes{kDrone});
+}
+
 TEST_F(VideoFocusTest, APostWithAnEmptyDiskEndsIt) {
   create_network();
   get_host(kPilot).stop_engine();

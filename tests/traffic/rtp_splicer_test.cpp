@@ -13,8 +13,8 @@ TEST(RtpSplicer, RewritesAWholeIpPacketWithAValidChecksum) {
     RtpSplicer splicer;
     Bytes main = make_rtp_packet(timestamp, true, {0x41, 1}, 96, sequence);
     const Bytes original = main;
-    splicer.observe_main_packet(parse_rtp_packet(main).value(), TimePoint{1s});
-    splicer.rewrite_packet(main, 0);
+    splicer.observe_main_packet(parse_rtp_packet(main).value(), TimePoint{1s}, true);
+    splicer.rewrite_packet(main, 0, TimePoint{1s});
     ASSERT_EQ(main, original);
 
     Bytes small = make_rtp_packet(random.draw_integer(), true, {0x67, 2, 3}, 99, random.draw_integer());
@@ -23,7 +23,7 @@ TEST(RtpSplicer, RewritesAWholeIpPacketWithAValidChecksum) {
     const std::size_t offset = packet.size() - small.size();
     replace_udp_ports(packet, offset, 4000, 5600);
     splicer.start_group(VideoSource::kFallback, parse_rtp_packet(small).value(), TimePoint{1500ms});
-    splicer.rewrite_packet(packet, offset);
+    splicer.rewrite_packet(packet, offset, TimePoint{1500ms});
     ASSERT_EQ(packet, make_udp_packet(make_template("[fd00::1]:4000", "[fd00::2]:5600"),
                                       make_rtp_packet(timestamp + 45'000, true, {0x67, 2, 3}, 96, sequence + 1)));
   }
@@ -43,7 +43,7 @@ TEST(FallbackRule, PairsThePortsInTheirOrder) {
   EXPECT_EQ(find_main_port("10.0.0.2:8000"), 7000);
   EXPECT_EQ(find_main_port("10.0.0.2:8001"), 6000);
   EXPECT_EQ(find_main_port("10.0.0.2:8101"), 6002);
-  EXPECT_EQ(find_main_port("10.0.0.2:6001"), 0);
+  EXPECT_EQ(find_main_port("10.0.0.2:6001"), 6001);
   EXPECT_EQ(find_main_port("239.0.0.2:8000"), 0);
 }
 

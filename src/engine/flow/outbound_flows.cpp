@@ -201,7 +201,7 @@ bool OutboundFlows::has_only_command_radios() {
 
 void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                                     TimePoint ingress_time) {
-  if (classification.main_port != 0 && offer_fallback_packet(packet, info, classification.main_port, ingress_time)) {
+  if (classification.main_port != 0 && offer_spliced_packet(packet, info, classification.main_port, ingress_time)) {
     return;
   }
   const TimePoint now = state_.get_now();
@@ -283,11 +283,11 @@ bool OutboundFlows::limit_download(Flow& flow, const PacketInfo& info, const Cla
 }
 
 void OutboundFlows::offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered) {
-  offered.media = flow.media_parser->parse_packet(info);
+  offered.media = (offered.is_fallback ? flow.fallback->parser : *flow.media_parser).parse_packet(info);
   offered.udp_payload_offset = offered.payload.size() - info.payload.size();
   OfferedPacket auxiliary{.ingress_time = offered.ingress_time, .media = {.has_auxiliary_data = true}};
   std::array<std::uint8_t, kMaxPayloadSize> storage;
-  if (offered.media.has_auxiliary_data) {
+  if (offered.media.has_auxiliary_data && !offered.is_fallback) {
     auxiliary.payload = flow.media_parser->get_auxiliary_payload();
     if (!flow.udp_template) {
       const UdpTemplate header{info.key, info.traffic_class_byte, info.hop_limit};
@@ -297,49 +297,50 @@ void OutboundFlows::offer_video_packet(Flow& flow, const PacketInfo& info, Offer
   }
   offer_packet(flow, offered);
   auto& sender = static_cast<BlockSender&>(*flow.sender);
-  if (offered.media.starts_frame && sender.needs_keyframe()) request_keyframe(sender, info.key, /*is_fallback=*/false);
-}
-
-void OutboundFlows::request_keyframe(BlockSender& sender, const FlowKey& stream, bool is_fallback) {
-  if (context_.selector.get_paths(TrafficClass::kVideo).usable.empty()) return;
-  const std::optional<Bytes> request = state_.node.classifier.build_keyframe_request(stream, state_.get_now());
-  if (request) sender.mark_keyframe_request(is_fallback);
+  if (!offered.media.starts_frame || !sender.needs_keyframe(offered.is_fallback) ||
+      context_.selector.get_paths(TrafficClass::kVideo).usable.empty()) {
+    return;
+  }
+  const std::optional<Bytes> request = state_.node.classifier.build_keyframe_request(info.key, state_.get_now());
+  if (request) sender.mark_keyframe_request(offered.is_fallback);
   deliver_feedback(request);
 }
 
-bool OutboundFlows::offer_fallback_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port,
-                                          TimePoint ingress_time) {
+bool OutboundFlows::offer_spliced_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port,
+                                         TimePoint ingress_time) {
   const TimePoint now = state_.get_now();
+  const bool is_fallback = info.key.destination_port != main_port;
   FlowKey main_key = info.key;
   main_key.destination_port = main_port;
-  // A camera that restarts may send from another port, and the flow that it used before then remains for a while.
+  // An encoder that restarts may send from another port. The viewer must not see that.
   const auto entry = std::find_if(video_flows_.rbegin(), video_flows_.rend(), [&](const Flow* flow) {
     main_key.source_port = flow->key.flow.source_port;
-    return flow->media_parser && flow->key.flow == main_key;
+    return flow->media_parser && flow->key.flow == main_key && (is_fallback || flow->fallback);
   });
   if (entry == video_flows_.rend()) {
+    if (!is_fallback) return false;
     if (now - std::exchange(lone_fallback_end_, now) > kMainStreamTimeout) lone_fallback_start_ = now;
     return now - lone_fallback_start_ < kMainStreamTimeout;
   }
   Flow& flow = **entry;
   auto& sender = static_cast<BlockSender&>(*flow.sender);
   if (!flow.fallback) {
-    flow.fallback = std::make_unique<Fallback>(
-        make_flow_id(TrafficClass::kVideo, created_flow_counts_[to_index(TrafficClass::kVideo)]++));
+    flow.fallback = std::make_unique<Fallback>();
+    flow.fallback->demand_flow =
+        make_flow_id(TrafficClass::kVideo, created_flow_counts_[to_index(TrafficClass::kVideo)]++);
     sender.add_fallback(flow.fallback->demand_flow);
   }
-  Bytes bytes = copy_bytes(packet);
-  const std::size_t header_size = packet.size() - info.payload.size();
-  if (!info.is_later_fragment()) replace_udp_ports(bytes, header_size, main_key.source_port, main_port);
-  // The template of the main stream replaces every field of a valid header.
+  // The flow's template replaces every field of a valid header.
   const bool is_compressed = flow.udp_template && extract_udp_template(packet, info);
-  offer_packet(flow, {.payload = is_compressed ? info.payload : ByteView(bytes),
-                      .ingress_time = ingress_time,
-                      .media = flow.fallback->parser.parse_packet(info),
-                      .udp_payload_offset = is_compressed ? 0 : header_size,
-                      .is_fallback = true,
-                      .is_uncompressed = flow.udp_template && !is_compressed});
-  if (sender.needs_fallback_keyframe()) request_keyframe(sender, info.key, /*is_fallback=*/true);
+  Bytes bytes = is_compressed ? Bytes() : copy_bytes(packet);
+  if (!is_compressed && !info.is_later_fragment()) {
+    replace_udp_ports(bytes, packet.size() - info.payload.size(), main_key.source_port, main_port);
+  }
+  OfferedPacket offered{.payload = is_compressed ? info.payload : ByteView(bytes),
+                        .ingress_time = ingress_time,
+                        .is_fallback = is_fallback,
+                        .is_uncompressed = flow.udp_template && !is_compressed};
+  offer_video_packet(flow, info, offered);
   return true;
 }
 

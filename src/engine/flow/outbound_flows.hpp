@@ -127,15 +127,14 @@ class OutboundFlows final : public ItemListener {
   // Returns false if the packet is dropped, except for a part that this has sent.
   bool limit_download(Flow& flow, const PacketInfo& info, const Classification& classification, TimePoint ingress_time);
   void offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered);
-  // Returns false if the packet is to travel in a flow of its own, because its main stream does not exist.
-  bool offer_fallback_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port, TimePoint ingress_time);
+  // Returns false if the packet is to travel in a flow of its own, because the other stream of its pair does not exist.
+  bool offer_spliced_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port, TimePoint ingress_time);
   void queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits);
   void update_queue_delays(Flow& flow);
   bool read_queue(Flow& flow);
   void drop_queued_packet(const Flow& flow, const QueuedPacket& packet, QueueDrop reason);
   void offer_packet(Flow& flow, const OfferedPacket& offered);
   void activate_flow(Flow& flow);
-  void request_keyframe(BlockSender& sender, const FlowKey& stream, bool is_fallback);
   void deliver_feedback(const std::optional<Bytes>& packet);
   void merge_light_ranks(std::span<Flow*> flows);
   void send_class(TrafficClass traffic_class);

@@ -483,7 +483,7 @@ void Node::handle_service_packet(Service service, const Delivery& delivery) {
     case Service::kGroupPacket:
       return group_agent_.handle_packet(delivery);
     case Service::kVideoFocus:
-      return focus_service_.handle_message(peer, delivery.bytes);
+      return focus_service_.handle_message(peer, delivery);
     case Service::kDirectory:
       if (discovery_) discovery_->directory.handle_message(peer, delivery.bytes);
       return;

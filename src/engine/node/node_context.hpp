@@ -21,7 +21,15 @@ class Link;
 inline constexpr std::size_t kMaxFrameSize = 2200;
 
 // Protocols between engines that travel as flows, with the deadlines and policies of a traffic class.
-enum class Service : std::uint8_t { kPing, kGroupHello, kGroupPacket = 3, kDirectory, kPolicy, kVideoFocus = 6, kNodeSummary = 7 };
+enum class Service : std::uint8_t {
+  kPing,
+  kGroupHello,
+  kGroupPacket = 3,
+  kDirectory,
+  kPolicy,
+  kVideoFocus = 6,
+  kNodeSummary = 7
+};
 
 // A payload that a flow has put in order and checked against its deadline.
 struct Delivery {

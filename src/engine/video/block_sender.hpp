@@ -25,8 +25,9 @@ class BlockSender final : public FlowSender {
     return admission_.get_fair_rate(path);
   }
   [[nodiscard]] bool is_shedding() const override { return shedder_.is_shedding(); }
-  [[nodiscard]] bool needs_keyframe() const { return shedder_.needs_keyframe(); }
-  [[nodiscard]] bool needs_fallback_keyframe() const { return fallback_ && fallback_->needs_keyframe(); }
+  [[nodiscard]] bool needs_keyframe(bool is_fallback) const {
+    return is_fallback ? fallback_->needs_keyframe() : shedder_.needs_keyframe();
+  }
   void mark_keyframe_request(bool is_fallback) { get_shedder(is_fallback).mark_keyframe_request(); }
   [[nodiscard]] StreamStatus get_status() const;
 

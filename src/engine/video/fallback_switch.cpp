@@ -13,12 +13,14 @@ bool is_rtp_video(const MediaInfo& media) {
 
 bool has_slice(const MediaInfo& media) { return !media.is_undecided && !media.is_parameter_set_only; }
 
-std::optional<RtpPacket> parse_header(const OfferedPacket& offered) {
+std::optional<RtpPacket> parse_rtp_header(const OfferedPacket& offered, ByteView payload) {
   if (offered.media.is_fragment_continuation || offered.media.format == MediaFormat::kMpegTs) return std::nullopt;
-  return parse_rtp_packet(offered.payload.subspan(offered.udp_payload_offset));
+  return parse_rtp_packet(payload.subspan(offered.udp_payload_offset));
 }
 
 }  // namespace
+
+std::optional<RtpPacket> FallbackSwitch::HeldPacket::parse_header() const { return parse_rtp_header(offered, bytes); }
 
 void FallbackSwitch::Track::observe_packet(const MediaInfo& media, TimePoint now) {
   if (!is_arriving(now)) start_time = now;
@@ -34,6 +36,10 @@ void FallbackSwitch::Track::observe_packet(const MediaInfo& media, TimePoint now
 }
 
 bool FallbackSwitch::Track::is_arriving(TimePoint now) const { return now - packet_time < kMaxPacketInterval; }
+
+bool FallbackSwitch::Track::lacks_format() const {
+  return packet_time - std::max(format_time, start_time) > kMaxPacketInterval;
+}
 
 FallbackSwitch::FallbackSwitch(SendContext& context, FlowId demand_flow, const StreamAdmission& main_admission,
                                const FrameShedder& main_shedder, std::function<StreamLoad()> get_main_load,
@@ -65,7 +71,7 @@ std::string_view FallbackSwitch::describe_problem() const {
   const TimePoint now = state_.get_now();
   if (!fallback_.is_arriving(now)) return "the fallback stream has stopped";
   for (const Track* track : {&main_, &fallback_}) {
-    if (track->packet_time - std::max(track->format_time, track->start_time) > kMaxPacketInterval) {
+    if (track->lacks_format()) {
       return "both streams must be H.264 or H.265 in unencrypted RTP";
     }
     if (track->lacks_parameter_sets) return "both streams must repeat their parameter sets with each keyframe";
@@ -97,14 +103,16 @@ FallbackSwitch::HeldPacket FallbackSwitch::copy_packet(const OfferedPacket& offe
 
 void FallbackSwitch::handle_main_packet(const OfferedPacket& offered, FrameShedder::Verdict verdict) {
   const MediaInfo& media = offered.media;
-  const std::optional<RtpPacket> rtp = parse_header(offered);
+  const std::optional<RtpPacket> rtp = parse_rtp_header(offered, offered.payload);
   const bool is_auxiliary = media.has_auxiliary_data && media.format == MediaFormat::kOpaque;
   // Sound and RTCP have numbers of their own, but parity shares those of the video.
   if (is_auxiliary && !(rtp && splicer_.is_main_ssrc(rtp->ssrc))) return output_(offered, verdict);
   main_.observe_packet(media, state_.get_now());
-  if (rtp && is_rtp_video(media)) splicer_.observe_main_packet(*rtp, offered.ingress_time);
-  if (!is_active()) {
-    if (verdict.is_shed) {
+  if (main_.lacks_format()) splicer_ = {};
+  if (rtp && is_rtp_video(media)) splicer_.observe_main_packet(*rtp, offered.ingress_time, !verdict.is_shed);
+  if (rtp) is_main_continued_ = splicer_.is_continued_by(VideoSource::kMain, *rtp, offered.ingress_time);
+  if (!splicer_.has_switched() || (is_main_continued_ && !is_active())) {
+    if (verdict.is_shed || !splicer_.has_switched()) {
       output_(offered, verdict);
     } else {
       send_packet(copy_packet(offered, verdict));
@@ -158,7 +166,11 @@ void FallbackSwitch::finish_fallback_frame() {
   starts_group &= has_parameter_set;
   const bool is_shed = frame.back().verdict.is_shed;
   if (is_shed || starts_group) discard_fallback_packets(fallback_group_);
-  if (is_shed || (!is_active() && !starts_group && fallback_group_.empty())) {
+  const std::optional<RtpPacket> rtp = frame.front().parse_header();
+  const bool is_continued =
+      is_active() ? rtp && splicer_.is_continued_by(VideoSource::kFallback, *rtp, frame.front().offered.ingress_time)
+                  : !fallback_group_.empty();
+  if (is_shed || !(starts_group || is_continued)) {
     discard_fallback_packets(frame);
   } else if (!is_active()) {
     std::ranges::move(frame, std::back_inserter(fallback_group_));
@@ -182,21 +194,17 @@ void FallbackSwitch::try_activate() {
 }
 
 void FallbackSwitch::send_group(VideoSource source, std::vector<HeldPacket> packets) {
-  OfferedPacket first = packets.front().offered;
-  first.payload = packets.front().bytes;
-  const std::optional<RtpPacket> rtp = parse_header(first);
+  const std::optional<RtpPacket> rtp = packets.front().parse_header();
   if (!rtp) return;
-  splicer_.start_group(source, *rtp, first.ingress_time);
+  splicer_.start_group(source, *rtp, packets.front().offered.ingress_time);
+  is_main_continued_ = source == VideoSource::kMain;
   for (HeldPacket& packet : packets) send_packet(std::move(packet));
 }
 
 void FallbackSwitch::send_packet(HeldPacket packet) {
   OfferedPacket& offered = packet.offered;
   offered.payload = packet.bytes;
-  const std::optional<RtpPacket> rtp = parse_header(offered);
-  if (rtp && (is_active() || splicer_.is_main_ssrc(rtp->ssrc))) {
-    splicer_.rewrite_packet(packet.bytes, offered.udp_payload_offset);
-  }
+  if (packet.parse_header()) splicer_.rewrite_packet(packet.bytes, offered.udp_payload_offset, offered.ingress_time);
   output_(offered, packet.verdict);
 }
 

@@ -33,6 +33,8 @@ class FallbackSwitch {
 
  private:
   struct HeldPacket {
+    [[nodiscard]] std::optional<RtpPacket> parse_header() const;
+
     Bytes bytes;
     OfferedPacket offered;  // Without its payload.
     FrameShedder::Verdict verdict;
@@ -42,6 +44,7 @@ class FallbackSwitch {
   struct Track {
     void observe_packet(const MediaInfo& media, TimePoint now);
     [[nodiscard]] bool is_arriving(TimePoint now) const;
+    [[nodiscard]] bool lacks_format() const;
 
     TimePoint packet_time = kDistantPast;
     TimePoint start_time;
@@ -68,6 +71,7 @@ class FallbackSwitch {
   StreamAdmission admission_;
   FrameShedder shedder_{admission_, [this] { return get_load(); }};
   RtpSplicer splicer_;
+  bool is_main_continued_ = true;  // Of its last RTP header, which later IP fragments follow.
   Track main_;
   Track fallback_;
   DecayingSum fallback_bytes_{2s};
@@ -75,7 +79,7 @@ class FallbackSwitch {
   std::vector<HeldPacket> fallback_frame_;
   // The fallback stream since its last keyframe, while that is recent enough to be sent.
   std::vector<HeldPacket> fallback_group_;
-  // While the fallback is active: what precedes the first slice of the main stream's frame.
+  // While the main stream waits for a keyframe: what precedes the first slice of the main stream's frame.
   std::vector<HeldPacket> main_prefix_;
 };
 

@@ -73,8 +73,12 @@ void FocusService::handle_connection(const Peer& peer) {
   schedule_peer(peer);
 }
 
-void FocusService::handle_message(Peer& peer, ByteView bytes) {
-  const std::optional<FocusMessage> message = parse_focus_message(bytes, node_.now);
+void FocusService::handle_message(Peer& peer, const Delivery& delivery) {
+  // The message may have waited for seconds. Its ingress time is too early by at most a round trip.
+  const auto bounds = peer.get_connection()->get_state().clock.get_inbound_bounds(node_.now);
+  const TimePoint send_time =
+      bounds ? std::min(node_.now, delivery.ingress_time + bounds->get_round_trip()) : node_.now;
+  const std::optional<FocusMessage> message = parse_focus_message(delivery.bytes, send_time);
   if (!message) return;
   const VideoFocus& focus = message->focus;
   // The focused node may always say that its focus is older.

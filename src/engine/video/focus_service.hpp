@@ -17,7 +17,7 @@ class FocusService {
   void update_peers();
   // Call when a connection starts or ends.
   void handle_connection(const Peer& peer);
-  void handle_message(Peer& peer, ByteView bytes);
+  void handle_message(Peer& peer, const Delivery& delivery);
 
   [[nodiscard]] std::optional<VideoFocusStatus> get_status() const;
 
