@@ -379,8 +379,12 @@ void BundleSender::probe_failed_path(PeerPath& path) {
   // A growing queue also fails a path, and then still delivers what was sent.
   const bool is_sent_once = is_congested_route(path) || (is_command ? path.get_budget().has_queue(get_now())
                                                                     : path.get_budget().is_economizing(get_now()));
+  // A fade of the path that carries the reports fails the others first, whose copies are then the only ones to arrive.
+  const auto is_stalled = [&](const RedundancyPlan::Entry& entry) {
+    return is_command && entry.option.stall_delay > 0us;
+  };
   const bool is_recent = !path.link.get_traits().has_paced_acks() && path.get_state(get_now()) == PathState::kSuspect &&
-                         (plan_.entries.empty() || get_paths().is_extended) && !is_sent_once;
+                         (std::ranges::all_of(plan_.entries, is_stalled) || get_paths().is_extended) && !is_sent_once;
   const Duration interval = is_recent ? kFailedPathInterval / 6 : kFailedPathInterval;
   const auto is_waiting = [&](std::uint64_t sequence) {
     return is_timely(packets_[sequence], 10ms) && (!is_sent_once || sequence >= progress.next_new);
