@@ -47,4 +47,6 @@ Routes have reports. Meshes do not yet: with them `pair-smoke-fades` failed on 5
 two faults that were fixed afterwards, a standing queue on LTE and drains on healthy paths, so the mesh version deserves a second measurement. It is the commit "Report the load of routes and lone mesh pairs",
 which "Keep load reports to relayed routes" removes.
 
+Direct paths have since got reports on request; see [the assured rate](assured-rate.md).
+
 Nothing could be deleted. Meshes with several senders still need the trains and the random stops, and will until beacons reach nodes that are not peers.

@@ -1,6 +1,10 @@
-# Posts are refused while fading links are idle (MISS83)
+# Posts were refused while fading links were idle (MISS83)
 
-**Open.** On seed 10 of `pair-smoke-fades`, bulk gets 9.3 Mbit/s against a bound of 28, and 215 posts are refused. Nothing confirmed is lost.
-The fix of MISS77, which lets a fast channel be measured while posts wait, did not change it (211 refusals before).
+On seed 10 of `pair-smoke-fades`, bulk got 9.3 Mbit/s against a bound of 28, and 215 posts were refused. Nothing confirmed was lost.
 
-The cause is not known. An untested guess is that one low sample of the rate limits the backlog so much that no later sample of a full second can form.
+**Cause.** The congestion controllers allowed 45 and 20 Mbit/s throughout, and the channel had no data. The store's rate was outdated and far too low, so it admitted about one message at a time. A new sample
+needs a second of unbroken backlog, which one message never makes.
+
+**Fix.** Once the samples have stopped, the rate is at least what the channel has carried in about the last 3 s. That seed then gets 28.3 Mbit/s.
+
+**Tests.** The case `bulk-refused-on-fading-links`, and `BulkLifetimeTest.LowFirstRateDoesNotLimitAFastChannel`.

@@ -60,5 +60,5 @@ Before the limits under **Left** were added, 17 of those 200 draws were under a 
 A delay that wanders starved uploads in the same way. [Private paths](../private-paths.md) fix that on direct links and stop most false leases, and [load reports](../load-reports.md)
 fix `relayed-bulk-starves-beside-commands`: its slowest upload has 835 kbit/s instead of 15.
 
-**Still open.** Several uploads beside commands can starve on a mesh, after a rise of its jitter or a restart behind a relay. That was 2 of 24 fresh draws of `spare-capacity`, against 4 before.
-The case `mesh-bulk-starves-beside-commands` is one of them.
+Several uploads beside commands still starved on a mesh, after a rise of its jitter or a restart behind a relay. [The assured rate](../assured-rate.md) closed that.
+Its tests are the case `mesh-bulk-starves-beside-commands`, the scenario `relay-jitter-commands`, `AssuredRateTest` and `ResidualJitterTest`.

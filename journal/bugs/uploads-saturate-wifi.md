@@ -1,6 +1,6 @@
 # Uploads that saturate a Wi-Fi mesh (MISS84 to MISS86, WRONG133, WRONG134)
 
-**Open. Found by** an independent tester (a model), in [a record of 64 daemons](../audit.md#tracing-the-record-of-64-daemons).
+**Found by** an independent tester (a model), in [a record of 64 daemons](../audit.md#tracing-the-record-of-64-daemons).
 
 **Cause.** Wi-Fi gives each waiting sender the same airtime. While N uploads keep the mesh saturated, the post gets one part in N + 1, and with it must send commands, voice and
 acknowledgements to all N, at 0.19 ms for each packet. Its own queue then stands at 100 to 400 ms in the simulator. The uploads do not yield to it.
@@ -17,3 +17,6 @@ The real fleet was worse than these cases: its daemons declared a path on the me
 
 **Wrong guess.** A simulation of the whole fleet with equal uploads missed only 10 of 21,000 commands, which suggested a fault of the host or the emulator. It had healthy LTE
 for most uploads, so few senders waited on the mesh. The number of waiting senders matters, and not the load.
+
+**Fix.** [Uploads now leave airtime](../wifi-uploads.md). The cases of MISS86 and WRONG134 pass on seven seeds, and no packet of any of the four cases is late. MISS84 and MISS85 stay open, for 0.03% of the post's commands
+and one reply in a hundred.

@@ -166,6 +166,7 @@ void ChannelBuffers::handle_channel_state(PeerId peer, const ChannelState& state
   if (!state.is_reachable || state.backlogged_rate <= 0) return;
   // A greeting that waits for a new path makes the channel look backlogged, and says nothing about its rate.
   if (state.backlogged_rate < kMinFragmentBytes && channel.get_output_bytes() < kMinFragmentBytes) return;
+  channel.rate_sample_time = now;
   RateSamples& rates = channel.current_rates;
   rates = {std::max(rates.max_rate, state.backlogged_rate), rates.rate_sum + state.backlogged_rate,
            rates.contended_rate_sum + (state.is_contended ? state.backlogged_rate : 0), rates.count + 1};
@@ -221,9 +222,12 @@ ChannelSnapshot ChannelBuffers::get_snapshot(PeerId peer, TimePoint now) const {
   const Channel& channel = entry->second;
   const bool is_rate_recent = now - channel.rate_period_start < 2 * kRatePeriod;
   const double recent_bytes = channel.recent_read_bytes.get_sum(now);
+  // A low rate lets so little be admitted that no backlog lasts until the next sample.
+  const bool is_outdated = channel.get_recent_rate() > 0 && now - channel.rate_sample_time > kMeasurementTimeout / 2;
+  const double min_rate = is_outdated ? channel.carried_bytes.get_rate(now) : 0;
   return {.session = channel.session,
           .is_reachable = channel.is_reachable,
-          .recent_rate = is_rate_recent ? channel.get_recent_rate() : 0,
+          .recent_rate = is_rate_recent ? std::max(channel.get_recent_rate(), min_rate) : 0,
           .is_contended = now < channel.contention_end_time || channel.has_contended_rates(),
           .is_contention_unconfirmed =
               now >= channel.contention_end_time && channel.has_contended_rates() &&

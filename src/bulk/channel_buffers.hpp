@@ -132,6 +132,7 @@ class ChannelBuffers final : public ChannelHandler {
     FrameQueue reports;
     std::size_t refill_bytes = 0;  // The peer becomes pending when output_bytes falls below this.
     DecayingSum recent_read_bytes{kOutputQueueTime};
+    TimePoint rate_sample_time = kDistantPast;
     DecayingSum carried_bytes{kMeasurementTimeout};
 
     bool is_reachable = false;

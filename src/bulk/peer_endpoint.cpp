@@ -19,7 +19,7 @@ constexpr std::size_t kMinStalledOutputBytes = 16'384;
 constexpr std::size_t kStalledOutputFactor = 8;
 // A serial radio carries this much in half the default lifetime. A larger backlog waits for a measured rate.
 constexpr std::uint64_t kMaxUnmeasuredBacklogBytes = std::uint64_t{2} << 20;
-// The backlog is urgent if it needs more than this fraction of the time until its first expiry.
+// The backlog is urgent if it needs more than the time until its first expiry, or beside other senders this fraction.
 constexpr double kMaxUnurgentTimeFraction = 0.5;
 constexpr Duration kRequiredRateInterval = 1s;
 
@@ -172,11 +172,10 @@ void PeerEndpoint::save_sent_sequences() {
   });
 }
 
-// The rate matters only beside other senders.
 void PeerEndpoint::update_required_rate() {
   required_rate_time_ = context_.now + kRequiredRateInterval;
   const double backlog_bytes = get_channel_bytes(get_channel_backlog());
-  if (backlog_bytes == 0 || !get_channel().is_contended) return buffers_.set_required_rate(*id_, 0);
+  if (backlog_bytes == 0) return buffers_.set_required_rate(*id_, 0);
   Duration remaining_time = context_.settings.lifetime;
   visit_outboxes([&](const Outbox& outbox) {
     for (const auto& [stream, stream_epochs] : outbox.get_epochs().get_streams()) {
@@ -189,8 +188,8 @@ void PeerEndpoint::update_required_rate() {
       }
     }
   });
-  buffers_.set_required_rate(
-      *id_, backlog_bytes / (kMaxUnurgentTimeFraction * to_seconds(std::max<Duration>(remaining_time, 1s))));
+  const double fraction = get_channel().is_contended ? kMaxUnurgentTimeFraction : 1;
+  buffers_.set_required_rate(*id_, backlog_bytes / (fraction * to_seconds(std::max<Duration>(remaining_time, 1s))));
 }
 
 TimePoint PeerEndpoint::get_next_timeout() const {

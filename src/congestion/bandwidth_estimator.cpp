@@ -50,7 +50,7 @@ void BandwidthEstimator::add_frame(std::size_t wire_size, TimePoint now) {
 }
 
 void BandwidthEstimator::add_sample(const Sample& sample) {
-  const Point departure{sample.send_time + sample.excess_delay, sample.cumulative_bytes};
+  const Point departure{sample.send_time + sample.excess_delay, sample.cumulative_bytes, sample.ambient_delay};
   // Frames leave a queue in order, so the base delay has risen, and the earlier departures are not comparable.
   if (!departures_.empty() && departure.time < departures_.back().time - 2 * (sample.jitter + kTimingError)) {
     departures_.clear();
@@ -71,6 +71,7 @@ void BandwidthEstimator::add_sample(const Sample& sample) {
   const Duration delay_floor = unlimited_delays_.update_minimum(sample, !sample.is_limited);
   const Duration delay_growth = sample.excess_delay - delays_.update_minimum(sample, true);
   if (!departures_.empty()) apply_bounds(sample, delay_floor, delay_growth);
+  bandwidth_ = std::max(bandwidth_, sample.min_bandwidth);
   departures_.push_back(departure);
   while (bursts_.size() > 1 && bursts_[1].cumulative_bytes <= departures_.front().cumulative_bytes &&
          sample.send_time - bursts_.front().time > kHistoryDuration) {
@@ -171,7 +172,8 @@ void BandwidthEstimator::apply_bounds(const Sample& sample, Duration delay_floor
   const auto anchor_bytes = static_cast<double>(sample.cumulative_bytes - anchor.cumulative_bytes);
   const Duration uncertainty = scale_duration(sample.jitter, tuning.uncertain_jitter_share) + kTimingError;
   const double upper = compute_rate(anchor_bytes, latest - kTimingError - anchor.time - uncertainty);
-  double lower = compute_rate(anchor_bytes, latest - kTimingError - anchor.time + uncertainty);
+  double lower = compute_rate(anchor_bytes, latest - kTimingError - anchor.time + uncertainty +
+                                                std::max(0us, sample.ambient_delay - anchor.ambient_delay));
   bool is_backlogged = anchor_bytes >= get_min_measured_bytes();
   // On a full path no frame has the lowest delay, so the base is too high, and a quick frame would overstate the rate.
   const bool is_full = sample.send_time - backlog_time_ < kFullPathMemory;
@@ -180,8 +182,8 @@ void BandwidthEstimator::apply_bounds(const Sample& sample, Duration delay_floor
   for (const Point& burst : bursts_) {
     if (burst.cumulative_bytes >= sample.cumulative_bytes) break;
     const auto byte_count = static_cast<double>(sample.cumulative_bytes - burst.cumulative_bytes);
-    lower = std::max(
-        lower, compute_rate(byte_count - std::max(base_bytes_, kSmallFrameBytes), latest - burst.time + base_error));
+    lower = std::max(lower, compute_rate(byte_count - std::max(base_bytes_, kSmallFrameBytes),
+                                         latest - burst.time + base_error + sample.ambient_delay));
     is_backlogged &=
         burst.cumulative_bytes < anchor.cumulative_bytes || compute_rate(byte_count, earliest - burst.time) <= upper;
   }

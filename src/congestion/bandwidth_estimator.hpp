@@ -27,6 +27,9 @@ class BandwidthEstimator {
     bool is_overestimate_costly = false;  // Video would then queue ahead of commands.
     // The send rate if the path has only small urgent frames, which cannot raise a low estimate, and otherwise 0.
     double sparse_rate = 0;
+    double min_bandwidth = 0;  // Known from other evidence.
+    // Already taken off excess_delay. It may have been transfer time, so the lower bounds count it.
+    Duration ambient_delay{};
   };
 
   void add_frame(std::size_t wire_size, TimePoint now);
@@ -67,6 +70,7 @@ class BandwidthEstimator {
   struct Point {
     TimePoint time;
     std::uint64_t cumulative_bytes = 0;
+    Duration ambient_delay{};
   };
 
   // The delay of a frame, and the bytes that were sent with it, up to its end.

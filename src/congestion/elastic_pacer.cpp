@@ -34,6 +34,7 @@ constexpr Duration kOverloadLossLifetime = 1500ms;
 // Outlasts the pauses of a sender at the minimum rate.
 constexpr Duration kUrgencyLifetime = 8s;
 constexpr int kBacklogLifetimeInRounds = 4;
+constexpr double kMaxUnusedFactor = 3;
 
 }  // namespace
 
@@ -41,9 +42,13 @@ bool ElasticPacer::add_frame(std::size_t wire_size, Tier tier, Duration max_debt
   const auto byte_count = static_cast<double>(wire_size);
   const bool is_elastic = tier == Tier::kElastic;
   const TimePoint ready_time = pacer_.get_ready_time();
+  // A burst that the assured rate starts replaces the debt, which would otherwise outlast that rate.
+  if (is_elastic && assured_rate_ > kMinRate && send_time_ != now && ready_time > now) {
+    pacer_.add_bytes(-get_rate() * to_seconds(ready_time - now), now);
+  }
   if (is_elastic || ready_time < now + max_debt) pacer_.add_bytes(byte_count, now);
   if (is_elastic) {
-    send_time_ = now;
+    burst_bytes_ = byte_count + (std::exchange(send_time_, now) == now ? burst_bytes_ : 0);
   } else {
     real_time_bytes_.add_value(byte_count, now);
   }
@@ -52,7 +57,11 @@ bool ElasticPacer::add_frame(std::size_t wire_size, Tier tier, Duration max_debt
 
 // Elastic traffic keeps kMinRate even where real-time traffic alone exceeds the rate.
 TimePoint ElasticPacer::get_ready_time() const {
-  return std::min(pacer_.get_ready_time(), send_time_ + from_seconds(kPairBytes / kMinRate));
+  return std::min({pacer_.get_ready_time(), send_time_ + from_seconds(kPairBytes / kMinRate), get_assured_time()});
+}
+
+TimePoint ElasticPacer::get_assured_time() const {
+  return assured_rate_ > kMinRate ? send_time_ + from_seconds(burst_bytes_ / assured_rate_) : kNever;
 }
 
 bool ElasticPacer::is_active(TimePoint now) const {
@@ -134,8 +143,12 @@ void ElasticPacer::raise_rate(const Conditions& conditions, Duration interval, T
     return pacer_.set_rate(warm_rate, now);
   }
   const Duration round =
-      get_control_delay(conditions.round_trip) + from_seconds(tuning.round_frame_count * kLargeFrameBytes / rate);
+      get_control_delay(conditions.round_trip) + from_seconds(tuning.round_frame_count * conditions.burst_bytes / rate);
   if (now - backlog_time_ > kBacklogLifetimeInRounds * round) return;
+  // The unused rates of many senders add up to an overload when their uploads start together.
+  if (conditions.contention >= kMaxIdleContention && rate > kInitialRate + kMaxUnusedFactor * conditions.send_rate) {
+    return;
+  }
   // Other senders' queue can come and go between two samples.
   const double round_count = std::min(1.0, to_seconds(interval) / to_seconds(round));
   clear_round_count_ += round_count;

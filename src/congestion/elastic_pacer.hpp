@@ -21,6 +21,7 @@ class ElasticPacer {
     Duration queue_limit{};
     double delay_scale = 1;
     Duration contention{};
+    double burst_bytes = 0;  // That leave together, and so give one sample.
     bool has_foreign_queue = false;
     bool is_thin = false;      // One small frame is a large part of the commands' slack.
     bool is_yielding = false;  // Other senders share the queue, and so do commands.
@@ -38,17 +39,23 @@ class ElasticPacer {
   void handle_fade(TimePoint now);
   void mark_backlogged(TimePoint now) { backlog_time_ = now; }
   void mark_urgent_backlog(TimePoint now) { urgent_backlog_time_ = now; }
+  // Elastic traffic may send at `rate` whatever the delay and the other classes.
+  void set_assured_rate(double rate) { assured_rate_ = rate; }
   void skip_slow_start() { skips_slow_start_ = true; }
 
   [[nodiscard]] double get_rate() const { return pacer_.get_rate(); }
   [[nodiscard]] double get_min_rate(const Conditions& conditions, TimePoint now) const;
   [[nodiscard]] TimePoint get_ready_time() const;
+  // Returns when the assured rate allows the next frame, or kNever.
+  [[nodiscard]] TimePoint get_assured_time() const;
   // Returns when the last elastic frame left.
   [[nodiscard]] TimePoint get_send_time() const { return send_time_; }
   // Returns the end of the last reduction's pause. A frame sent earlier does not reflect the reduction.
   [[nodiscard]] TimePoint get_reduction_time() const { return reduction_time_; }
   [[nodiscard]] bool is_starting() const { return reduction_time_ == kDistantPast; }
   [[nodiscard]] bool has_urgent_backlog(TimePoint now) const;
+  // True if elastic data has waited since the last elastic frame left.
+  [[nodiscard]] bool has_waiting_data() const { return backlog_time_ >= send_time_; }
   // True if elastic data has waited or left recently.
   [[nodiscard]] bool is_active(TimePoint now) const;
   // True if elastic data has waited recently, at a small share of what real-time traffic leaves of `link_rate`.
@@ -67,6 +74,8 @@ class ElasticPacer {
 
   Pacer pacer_{kInitialRate, 2ms};
   DecayingSum real_time_bytes_{1s};
+  double assured_rate_ = 0;
+  double burst_bytes_ = 0;  // Of the elastic frames that left at send_time_.
   double policed_rate_ = 0;
   double earlier_policed_rate_ = 0;  // Before the falls that are not confirmed.
   double first_overload_rate_ = 0;   // Of the overloads that follow each other closely.

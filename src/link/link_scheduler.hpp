@@ -64,7 +64,11 @@ class LinkScheduler {
   void handle_lease(PeerId allocator_peer, const std::optional<Lease>& lease);
   [[nodiscard]] bool has_lease() const { return now_ < lease_end_; }
   // Returns when that lease allows the next elastic frame.
-  [[nodiscard]] TimePoint get_lease_ready_time() const { return std::min(lease_pacer_.get_ready_time(), lease_end_); }
+  [[nodiscard]] TimePoint get_lease_ready_time() const {
+    return burst_time_ == now_ ? now_ : std::min(lease_pacer_.get_ready_time(), lease_end_);
+  }
+  // While `is_open`, the lease lets further elastic frames leave at this instant, and charges them as a debt.
+  void set_elastic_burst(bool is_open) { burst_time_ = is_open ? now_ : kDistantPast; }
   void charge_elastic_frame(std::size_t wire_size);
   [[nodiscard]] double get_elastic_rate() const { return elastic_bytes_.get_rate(now_); }
 
@@ -96,6 +100,7 @@ class LinkScheduler {
   Pacer lease_pacer_{1, 4ms};
   PeerId lease_peer_{};
   TimePoint lease_end_ = kDistantPast;
+  TimePoint burst_time_ = kDistantPast;
   DecayingSum elastic_bytes_{500ms};
   std::array<std::deque<PeerId>, kClassCount> waiters_;
   std::vector<std::array<bool, kClassCount>> is_waiting_;  // Indexed by peer.

@@ -118,6 +118,19 @@ TEST_F(BulkLifetimeTest, WaitingPostsLetAFastChannelBeMeasured) {
   EXPECT_GT(static_cast<double>(channel.sent_bytes - initial_bytes), 0.95 * 5 * kRate);
 }
 
+TEST_F(BulkLifetimeTest, LowFirstRateDoesNotLimitAFastChannel) {
+  constexpr std::size_t kMessageBytes = 100'000;
+  measure_rate(10'000);
+  network_.get_channel(0, 1).rate = 10e6;
+  ASSERT_TRUE(try_post(kMessageBytes / 2));
+  network_.run_for(200ms);
+  for (int tick = 0; tick < 20; ++tick) {
+    std::ignore = try_post(kMessageBytes);
+    network_.run_for(100ms);
+  }
+  for (int index = 0; index < 20; ++index) ASSERT_TRUE(try_post(kMessageBytes)) << index;
+}
+
 TEST_F(BulkLifetimeTest, PostsStopWaitingForARateThatIsNeverMeasured) {
   network_.run_for(1s);
   network_.get_channel(0, 1).rate = 0;

@@ -51,6 +51,12 @@ class CapacityAllocatorTest : public testing::TestWithParam<std::tuple<int, int>
     return result;
   }
 
+  void reset_network() {
+    allocator_ = {};
+    senders_.clear();
+    reporting_peer_.reset();
+  }
+
   void expect_allocation(Duration settle_time) {
     run_network(settle_time);
     const Result result = run_network(20s);
@@ -178,15 +184,30 @@ TEST_P(CapacityAllocatorTest, ElasticSendersGetWhatVideoLeaves) {
   EXPECT_GT(result.elastic_rate, 2);
 }
 
-TEST_P(CapacityAllocatorTest, CountsElasticTrafficToOtherNodes) {
+TEST_P(CapacityAllocatorTest, LeaseThatStarvesUploadsGrows) {
   links_ = {{8}};
   senders_.resize(2, {.rate = 2.5});
   senders_.resize(5, {.rate = 8, .tier = Tier::kElastic});
-  run_network(5s);
-  const double direct_rate = run_network(5s).elastic_rate;
-  reporting_peer_ = PeerId{4};
-  run_network(5s);
+  run_network(15s);
   const Result result = run_network(5s);
+  EXPECT_GT(result.video_rate - result.late_video_rate, 4.9);
+  EXPECT_GT(result.elastic_rate, 2);
+}
+
+// The capacity grows with time, so both runs measure the same seconds.
+TEST_P(CapacityAllocatorTest, CountsElasticTrafficToOtherNodes) {
+  const auto run_uploads = [&](std::optional<PeerId> reporting_peer) {
+    reset_network();
+    links_ = {{8}};
+    senders_.resize(2, {.rate = 2.5});
+    senders_.resize(5, {.rate = 8, .tier = Tier::kElastic});
+    run_network(10s);
+    reporting_peer_ = reporting_peer;
+    run_network(5s);
+    return run_network(5s);
+  };
+  const double direct_rate = run_uploads(std::nullopt).elastic_rate;
+  const Result result = run_uploads(PeerId{4});
   EXPECT_GT(result.video_rate - result.late_video_rate, 4.9);
   EXPECT_NEAR(result.elastic_rate, direct_rate, 0.1 * links_[0].rate);
 }

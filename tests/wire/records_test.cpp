@@ -205,10 +205,11 @@ RC_GTEST_PROP(RecordsTest, UsageRoundTrips, ()) {
 }
 
 RC_GTEST_PROP(RecordsTest, LoadRoundTrips, ()) {
-  const LoadRecord record{kPathIdCount - 1, draw_rate()};
+  const LoadRecord record{kPathIdCount - 1, draw_rate(), draw_rate(), *rc::gen::arbitrary<std::uint16_t>()};
   Bytes storage;
   const LoadRecord parsed = transmit_record(record, storage);
   RC_ASSERT(parsed.path_id == record.path_id && is_rounded_rate(parsed.rate, record.rate));
+  RC_ASSERT(is_rounded_rate(parsed.peak_rate, record.peak_rate) && parsed.requester_count == record.requester_count);
 }
 
 RC_GTEST_PROP(RecordsTest, TrainSpanRoundTrips, ()) {

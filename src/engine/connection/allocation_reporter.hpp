@@ -9,7 +9,9 @@ namespace kestrel {
 class AllocationReporter {
  public:
   AllocationReporter(ConnectionState& state, FrameWriter& writer, OutboundFlows& flows)
-      : state_(state), writer_(writer), demands_(flows.get_pending_demands()) {}
+      : state_(state), writer_(writer), demands_(flows.get_pending_demands()) {
+    load_request_times_.fill(kDistantPast);
+  }
 
   // Adds the records that are due to the open frame of `path`.
   void extend_frame(PeerPath& path);
@@ -30,6 +32,7 @@ class AllocationReporter {
   [[nodiscard]] CapacityAllocator* find_allocator(std::uint8_t path_id) const;
   void review_shared_queue(const InboundPath& inbound);
   void append_load_reports(PeerPath& path);
+  void append_load_requests(PeerPath& path);
   void append_yield_requests(PeerPath& path);
   template <typename AllocationRecord>
   bool try_append(PeerPath& path, const AllocationRecord& record);
@@ -41,6 +44,8 @@ class AllocationReporter {
   TimePoint grant_time_ = kDistantPast;
   TimePoint usage_time_ = kDistantPast;
   TimePoint load_report_time_ = kDistantPast;
+  TimePoint sent_request_time_ = kDistantPast;
+  std::array<TimePoint, kPathIdCount> load_request_times_;  // By the peer's path id.
   TimePoint yield_time_ = kDistantPast;
   TimePoint inbound_elastic_time_ = kDistantPast;
   TimePoint inbound_command_time_ = kDistantPast;

@@ -276,6 +276,7 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
   path.link.shared_backlog.add_frame(state_.peer, wire_size, path.model.congestion.get_estimator().get_bandwidth(),
                                      state_.get_now());
   path.model.add_frame(frame.sent, frame.ack_allowance);
+  path.link.get_scheduler().set_elastic_burst(path.model.congestion.has_open_aggregate(state_.get_now()));
   if (frame.has_urgent_load) {
     path.model.congestion.add_urgent_load(wire_size, state_.get_now());
     path.urgent_load.add_bytes(static_cast<double>(wire_size), state_.get_now());

@@ -45,14 +45,15 @@ OfferedPacket remove_counter(OfferedPacket packet, std::uint64_t implied_counter
   return packet;
 }
 
-// Returns true if most of the connection's load is on contended paths. A serial link is paced, and has no share.
+// Returns true if most of the connection's load is on paths where it may fall to a small share: for other senders, or
+// to the assured rate. A serial link is paced, and has no share.
 bool is_load_contended(const ConnectionState& state, TimePoint now) {
   double balance = 0;
   for (const auto& path : state.paths) {
     const CongestionController& congestion = path->model.congestion;
     const bool is_contended =
         !path->link.get_traits().is_byte_stream &&
-        (congestion.get_contention() >= kMaxLoneContention ||
+        (congestion.is_relayed() || congestion.has_commands(now) || congestion.get_contention() >= kMaxLoneContention ||
          congestion.get_elastic_rate() < kMinLoneShare * congestion.get_estimator().get_bandwidth());
     balance += (is_contended ? 1 : -1) * path->model.get_send_rate(now);
   }

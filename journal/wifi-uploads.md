@@ -1,0 +1,35 @@
+# Uploads on Wi-Fi
+
+## The problem
+
+[Two dozen uploads saturated a Wi-Fi mesh](bugs/uploads-saturate-wifi.md), and half of the post's commands were missed. Each upload kept its own wait near the target of 2 ms plus the jitter, and was
+satisfied. But senders take turns there, so a sparse sender waits for one turn of each other one. A wait of 4 ms meant ten waiting senders and no idle airtime. Any node that needed over a tenth of the
+airtime, such as the post or a drone with video, then queued without limit.
+
+The uploads also wasted the medium. They paced single frames and pairs, each of which paid 0.19 ms for a turn and 0.17 ms for its bytes, and needed acknowledgements.
+
+## Options
+
+"Post" is the case `wifi-uploads-starve-post`, and "pilot" is `wifi-uploads-beside-pilot`, whose video has another receiver than the uploads. Both ran for 20 s, on 2 seeds.
+
+| Design | Post: commands missed | Late | Bulk, Mbit/s | Pilot: frames | Bulk, Mbit/s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 42% | 11,224 | 20.9 | 5% | 23.6 |
+| Uploads yield to the queue of the frames that they receive | 9.2% | 1,559 | 19.6 | 23% | 21.8 |
+| And every second burst is up to 2 ms of airtime | 1.2% | 0 | 19.7 | 44% | 24.5 |
+| And every burst is | 1.6% | 0 | 20.0 | 38% | 25.0 |
+| Bursts of 3 ms, and up to 200 ms apart instead of 100 | 0.06% | 0 | 17.9 | 80% | 22.0 |
+| Bursts of 4 ms, and growth ends at half the contention (chosen) | 0.09% | 0 | 16.0 | 95% | 19.9 |
+
+Longer bursts do two things. They share one turn, and they make the same wait correspond to fewer waiting senders, so the medium has idle time. The interval matters because most uploads are slow: at 300 kbit/s, 100 ms hold only three frames.
+
+The rules apply to a peer in the link's subnet with a round trip under 20 ms, on a medium that carries three frames in 4 ms. The inbound queue counts only among six nodes or more: for a lone pair, unmeasured jitter looked like one.
+
+## Wrong guess
+
+*A lower target would leave idle airtime.* Beside bursts of 2 ms, targets down to 0.5 ms and slower growth gave the pilot 54 to 89% of the frames, in no order. Those runs had a fault in
+[the assured rate](assured-rate.md), which let most of each burst pass uncharged, so they say little about the target.
+
+## Left
+
+The pilot's drone still misses about one of its 100 replies, behind its own keyframe. The lab does not model collisions, which grow with the number of waiting senders.
