@@ -75,6 +75,9 @@ With real daemons, in one run of 120 s each, `serial-failover` went from 0.41% m
 Today the scenario misses 0.06% over 8 seeds, against a bound of 0.1%, so about one seed in six fails. Nearly all misses are spread evenly over the cuts, which are a quarter of the time, and are not caused by the
 failover. They match the radio's own rate for 23 bytes at 30% loss, which is 0.17% without other traffic. Only more repairs within the deadline would help: shorter frames, or fewer reports on the same radio.
 
+A count of the frames then showed that each was 7 bytes longer during the cuts, exactly when the radio was alone. Its own reports are slow and lossy, so over seven commands were unacknowledged, which the
+compact header could not state. Its highest value now stands for any distance up to 23. The misses fell from 0.065 to 0.025% (6 seeds), and no seed failed instead of two.
+
 **The three fixes did not solve it under the audit's load** (see the next section). In 15 minutes at 2b974cc, with the emulator lagging by up to 69 ms, the radio alone missed 0.05% when
 the post was cut (0.32% before) but 1.0% of 6,203 commands when one other node was (0.41% before, on another seed). 17 of the post's 33 warnings
 still rated a radio at 50 to 58 kbit/s. One vehicle got nothing for 600 ms.

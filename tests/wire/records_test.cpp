@@ -313,18 +313,25 @@ TEST(CompactSlotsTest, NoLossMakesARecordAmbiguous) {
   std::size_t flow_index = 0;
   double loss = 0;
   int compact_count = 0;
+  int far_floor_count = 0;
   const Bytes payload = {1, 2, 3};
   for (std::uint64_t number = 1; number < 300'000; ++number) {
     if (random.draw_uniform() < 0.05) flow_index = random.draw_integer() % floors.size();
     if (random.draw_uniform() < 0.01) loss = std::array{0.0, 0.3, 1.0}[random.draw_integer() % 3];
     const FlowId flow = make_flow_id(TrafficClass::kCommand, flow_index);
     const std::uint64_t floor = floors[flow_index] += random.draw_integer() % (random.draw_uniform() < 0.02 ? 130 : 4);
-    const std::uint64_t sequence = floor + random.draw_integer() % 9;
+    const std::uint64_t sequence = floor + random.draw_integer() % (number % 4 == 0 ? 26 : 9);
     const bool is_lost = random.draw_uniform() < loss;
-    const auto send_record = [&]<typename DataRecord>(const DataRecord& record) {
+    std::uint64_t stated_floor = floor;
+    const auto send_record = [&]<typename DataRecord>(DataRecord record) {
       const std::optional<CompactRecord> compact = sender.compress_record(record);
       if (!compact || is_lost) return;
       ++compact_count;
+      if (compact->floor_distance == 7) {
+        ++far_floor_count;
+        stated_floor = record.floor = sequence + (compact->is_parity ? compact->age_or_count : 0) - 23;
+        EXPECT_LE(stated_floor, floor);
+      }
       Bytes storage;
       EXPECT_TRUE(list_fields(transmit_compact<DataRecord>(*compact, receiver, storage)) == list_fields(record));
     };
@@ -338,7 +345,7 @@ TEST(CompactSlotsTest, NoLossMakesARecordAmbiguous) {
     }
     sender.add_record(flow, floor, number);
     if (!is_lost) {
-      receiver.add_record(flow, floor, number);
+      receiver.add_record(flow, stated_floor, number);
       unacknowledged.emplace_back(flow, floor, number);
     }
     for (; !unacknowledged.empty() && random.draw_uniform() < 0.45; unacknowledged.pop_back()) {
@@ -347,6 +354,7 @@ TEST(CompactSlotsTest, NoLossMakesARecordAmbiguous) {
     ASSERT_FALSE(HasFailure()) << number;
   }
   EXPECT_GT(compact_count, 30'000);
+  EXPECT_GT(far_floor_count, 10'000);
 }
 
 }  // namespace
