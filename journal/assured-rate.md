@@ -87,6 +87,9 @@ Wrong guesses:
 The floor had a fault of its own. To keep its frames from leaving a debt, the pacer did not charge a frame while the debt exceeded a round trip. That also made the second frame of every slow pair free.
 A burst that the floor starts now replaces the debt.
 
+Nodes' summaries are elastic too, and starve on a narrowband mesh that voice overloads. Their requests and floors raised the missed commands of `overload-voice-on-thin-mesh` from 0.54 to 0.66% (12 seeds).
+A link whose budget limits many nodes now sends no requests, which restored 0.54%.
+
 ## State
 
 On 100 fresh draws of `spare-capacity`, the slowest upload gets at least 0.75 of its bound, a tenth of its share of the spare capacity. Three are below the bound. The floor alone left 8 of 200 below it, four of them under a fifth.
