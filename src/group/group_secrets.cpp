@@ -64,10 +64,14 @@ bool GroupSecrets::is_in_use(const IpAddress& group, TimePoint now) const {
 }
 
 bool GroupSecrets::is_better(const SecretNotice& notice) const {
-  return std::ranges::any_of(groups_, [&](const auto& entry) {
-    const Group& group = entry.second;
-    return group.hash == notice.group && notice.version.replaces(group.best_version);
-  });
+  const auto [first, last] = groups_by_hash_.equal_range(notice.group);
+  return std::any_of(first, last,
+                     [&](const auto& entry) { return notice.version.replaces(entry.second->best_version); });
+}
+
+void GroupSecrets::remove_group(const IpAddress& group) {
+  const auto removed = groups_.extract(group);
+  absl::erase_if(groups_by_hash_, [&](const auto& entry) { return removed && entry.second == &removed.mapped(); });
 }
 
 void GroupSecrets::add_group(const IpAddress& address, bool is_listed, TimePoint now) {
@@ -77,6 +81,8 @@ void GroupSecrets::add_group(const IpAddress& address, bool is_listed, TimePoint
   copy_bytes(ByteView(derive_key(master_, format_address(address)).bytes).first(seed.size()), seed);
   Group& group = entry->second;
   group.hash = hash_group(address);
+  groups_by_hash_.emplace(group.hash, &group);
+  review_time_ = now;
   group.send_secret = &group.secrets.emplace_back(seed, expand_seed(seed, address));
   group.best_version = {false, is_listed ? creator_ | kListedFlag : creator_ & ~kListedFlag};
   group.adoption_time = now;
@@ -102,6 +108,7 @@ bool GroupSecrets::add_secret(const IpAddress& address, SecretVersion version, c
     group.best_version = version;
     group.adoption_time = now;
     group.is_announced = false;
+    review_time_ = now;
   }
   group.is_unshared = false;
   if (group.secrets.size() > kMaxSecretCount) {
@@ -111,7 +118,10 @@ bool GroupSecrets::add_secret(const IpAddress& address, SecretVersion version, c
 }
 
 void GroupSecrets::run_timeouts(TimePoint now) {
+  if (now < review_time_) return;
+  review_time_ = kNever;
   for (auto& [address, group] : groups_) {
+    if (now - group.adoption_time < kProvisionalDuration) review_time_ = now;
     if (now - group.adoption_time >= kSwitchDelay) group.send_secret = &group.secrets.back();
     if (now - group.adoption_time >= kProvisionalDuration) group.best_version.is_established = true;
   }

@@ -4,6 +4,8 @@
 // one. They need no rotation, because every frame is also sealed under the LinkKey, which a removed node loses.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <list>
 #include <map>
 #include <variant>
@@ -36,7 +38,7 @@ class GroupSecrets {
 
   // The secret of a node that only sends to the group, and does not list it, yields to those of the members.
   void add_group(const IpAddress& group, bool is_listed, TimePoint now);
-  void remove_group(const IpAddress& group) { groups_.erase(group); }
+  void remove_group(const IpAddress& group);
   // A member has a secret of `version`. Ignores other groups. Returns true if `seed` is set and was unknown.
   bool add_secret(const IpAddress& group, SecretVersion version, const std::optional<SecretSeed>& seed, TimePoint now);
   void run_timeouts(TimePoint now);
@@ -72,6 +74,8 @@ class GroupSecrets {
   SecretKey master_;
   std::uint32_t creator_;
   std::map<IpAddress, Group> groups_;
+  absl::btree_multimap<GroupHash, const Group*> groups_by_hash_;
+  TimePoint review_time_ = kDistantPast;  // No group has a timeout before then.
   IpAddress notice_cursor_;
 };
 

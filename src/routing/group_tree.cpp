@@ -23,7 +23,8 @@ constexpr Duration kReviewInterval = 1500ms;
 // The scores of mesh parents are in hops.
 constexpr double kNewForwarderPenalty = 2;
 constexpr double kSharedParentPenalty = 2.5;
-constexpr double kParentHysteresis = 0.4;
+// Below kLeafDepthWeight, so that a forwarder whose leaves all hear its parent loses them.
+constexpr double kParentHysteresis = 0.2;
 // A hop more delays only the leaf itself.
 constexpr double kLeafDepthWeight = 0.25;
 

@@ -41,6 +41,8 @@ constexpr int kForwardedCopyCount = 2;
 constexpr int kUrgentCopyCount = 10;
 // Just above the interval of speech, so that a repeat shares the frame of the next packet.
 constexpr Duration kVoiceRepeatInterval = 24ms;
+// A forwarder's small frames are this far apart, so that several talkers share them and a lone one does not wait.
+constexpr Duration kForwardingInterval = 9ms;
 constexpr Duration kPositionRepeatInterval = 60ms;
 // Forwarded positions and directed frames wait this long for more packets.
 constexpr Duration kBatchDelay = 25ms;
@@ -196,6 +198,7 @@ void GroupPort::handle_tree_update() {
 }
 
 void GroupPort::handle_beacon(const MeshNeighbor& neighbor) {
+  link_.get_airtime_budget().get_load().add_neighbor_rate(kElasticRateUnit * neighbor.beacon->elastic_rate, node_.now);
   // The parent has missed this node's choice.
   if (neighbor.is_parent && neighbor.beacon->child_count == 0) request_beacons(kEchoDelayPerNeighbor);
   if (neighbors_.has_pending_echo()) request_echoes();
@@ -358,6 +361,9 @@ TimePoint GroupPort::get_link_time(const RepeatQueue::Entry& entry) const {
 TimePoint GroupPort::get_ready_time(const RepeatQueue::Entry& entry) const {
   const StreamHeader& stream = entry.get_stream();
   TimePoint time = get_link_time(entry);
+  if (entry.route.is_forwarded && stream.kind == StreamKind::kOrdered && frame_size_ < get_capacity() / 2) {
+    time = std::max(time, packet_frame_time_ + (is_congested() ? 2 : 1) * kForwardingInterval);
+  }
   if (stream.traffic_class == TrafficClass::kPosition && stream.kind == StreamKind::kOrdered && entry.sent_count > 0) {
     time = std::max(time, position_pacer_.get_ready_time());
   }
@@ -430,7 +436,8 @@ void GroupPort::add_beacon(GroupFrame& frame) {
       {state_.trees[0].get_position(), state_.trees[1].get_position()},
       neighbors_.take_echoes(echo_count, has_all_echoes ? kMaxEchoCount : kShortEchoCount, now),
       state_.secrets.take_notices(kMaxNoticeCount),
-      std::ranges::any_of(sessions_.get_table(), [](const auto& entry) { return entry.second->edge.is_child(); })};
+      std::ranges::any_of(sessions_.get_table(), [](const auto& entry) { return entry.second->edge.is_child(); }),
+      static_cast<std::uint32_t>(link_.get_airtime_budget().get_load().get_controlled_rate(now) / kElasticRateUnit)};
   beacon_time_ = now;
   if (now >= requested_beacon_time_) {
     request_pacer_.add_bytes(
@@ -457,6 +464,8 @@ void GroupPort::send_broadcast(std::vector<RepeatQueue::Entry> entries) {
   const bool shares_frame = !children_.empty() && now - beacon_time_ >= kForwarderBeaconInterval * 3 / 4 &&
                             now < std::min(routine_beacon_time_, echo_time_) && size < get_capacity() * 2 / 3;
   if (entries.empty() || shares_frame) add_beacon(frame);
+  if (!entries.empty()) packet_frame_time_ = now;
+  frame_size_ = size;
   send_frame(frame, std::move(entries), *link_.get_settings().broadcast_endpoint);
 }
 

@@ -113,6 +113,8 @@ class GroupPort {
   TimePoint broadcast_time_ = kDistantPast;
   std::uint8_t link_sequence_ = 0;
   TimePoint frame_time_ = kDistantPast;
+  TimePoint packet_frame_time_ = kDistantPast;  // Of the last broadcast with packets.
+  std::size_t frame_size_ = 0;                  // Of the packets in the last broadcast.
   Duration frame_spacing_{};  // It follows a rise of the announced interval slowly, in case the first frames are lost.
   TimePoint beacon_time_ = kDistantPast;
   TimePoint routine_beacon_time_;

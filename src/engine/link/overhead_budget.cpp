@@ -32,6 +32,8 @@ constexpr std::array<TurnLimit, 9> kTurnLimits = {{
 // The turns that follow a handshake: the first probes of both ends, and their multicast subscriptions.
 constexpr double kTurnsPerConnection = 6;
 constexpr double kTurnsPerGroupExchange = 12;
+constexpr double kMinNeighborCount = 3;
+constexpr double kMaxContactSlowdown = 8;
 // Positions and elastic data may address every peer at once, so their queues pay this share of those turns too.
 constexpr double kDataConnectionShare = 0.4;
 // The rates hold at this queue delay, and are inversely proportional to it within the limits below.
@@ -193,7 +195,10 @@ void OverheadBudget::serve_queues() {
 }
 
 void OverheadBudget::charge_connection() {
-  charge_turns(OverheadPurpose::kFirstContact, get_connection_cost());
+  // A few sessions with neighbors give routes to all others, and the trees need none.
+  const double slowdown =
+      node_.connects_on_demand() ? std::clamp(++connection_count_ / kMinNeighborCount, 1.0, kMaxContactSlowdown) : 1;
+  charge_turns(OverheadPurpose::kFirstContact, slowdown * get_connection_cost());
   for (const OverheadPurpose purpose : {OverheadPurpose::kPosition, OverheadPurpose::kElastic}) {
     charge_turns(purpose, get_connection_cost() * kDataConnectionShare);
   }

@@ -96,7 +96,8 @@ class OverheadBudget {
   std::optional<std::pair<PeerId, OverheadPurpose>> granted_turn_;
   std::size_t remote_peer_count_ = 0;
   std::size_t heard_node_count_ = 0;
-  double queue_delay_;  // In seconds.
+  unsigned connection_count_ = 0;  // Of those that this node has opened while it connects on demand.
+  double queue_delay_;             // In seconds.
   Duration min_round_trip_ = Duration::max();
   // Multipoint only: the bytes that all nodes have sent beyond the channel's budget, as of channel_time_.
   double channel_debt_ = 0;

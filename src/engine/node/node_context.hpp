@@ -72,6 +72,11 @@ struct NodeContext {
   NodeContext(const EngineSettings& initial_settings, EngineOutput& engine_output, ChannelHandler* channel,
               DeliveryHandler& delivery, RandomSource& random_source, TimePoint start_time, ShardId shard = {});
 
+  // True in a large fleet whose beacons show the neighbors, where sessions and routes for all pairs would fill a mesh.
+  [[nodiscard]] bool connects_on_demand() const {
+    return !heard_nodes.empty() && directory.get_entries().size() > settings.idle_peer_count &&
+           settings.role != Role::kPost;
+  }
   [[nodiscard]] const ClassSettings& get_class(TrafficClass traffic_class) const {
     return settings.classes[to_index(traffic_class)];
   }

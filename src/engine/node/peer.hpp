@@ -107,7 +107,7 @@ class Peer {
   // A peer that is not pinned is connected on demand. See ConnectionPool.
   void set_pinned(bool is_pinned);
   [[nodiscard]] bool is_pinned() const { return is_pinned_ && is_present(); }
-  // True in a large fleet whose beacons show the neighbors, where routes to all idle peers would fill a mesh.
+  // True if the peer gets no route while it is idle, although it may be pinned.
   [[nodiscard]] bool is_on_demand() const;
   // True if a direct path is alive.
   [[nodiscard]] bool is_neighbor() const;

@@ -49,8 +49,7 @@ bool Peer::is_neighbor() const {
 
 bool Peer::is_on_demand() const {
   const ClassCounters& commands = counters_[to_index(TrafficClass::kCommand)];
-  return !node_.heard_nodes.empty() && node_.directory.get_entries().size() > node_.settings.idle_peer_count &&
-         !is_essential_role(node_.settings.role, settings_.role) && node_.settings.role != Role::kPost &&
+  return node_.connects_on_demand() && !is_essential_role(node_.settings.role, settings_.role) &&
          commands.offered_packets + commands.delivered_packets == 0;
 }
 
