@@ -132,8 +132,28 @@ GroupTree::MeshChoice GroupTree::select_mesh_parent(const TreeInputs& inputs, co
   return best;
 }
 
+// The first neighbor to announce another gateway is often a leaf. The forwarders follow within a few beacons.
+GroupTree::MeshChoice GroupTree::defer_change(const TreeInputs& inputs, const MeshChoice& choice, TimePoint now) {
+  const auto mesh = std::ranges::find(inputs.meshes, parent_mesh_);
+  MeshNeighbor* current = mesh != inputs.meshes.end() ? find_parent(**mesh) : nullptr;
+  const TimePoint change_time = std::exchange(change_time_, kNever);
+  if (current == nullptr || !current->is_usable() || choice.neighbor == nullptr || choice.neighbor == current)
+    return choice;
+  const TreePosition& offer = choice.neighbor->beacon->positions[index_];
+  const TreePosition& position = current->beacon->positions[index_];
+  const auto gateway = gateways_.find(position.gateway);
+  if (offer.gateway == position.gateway || offer.depth == 0 || choice.neighbor->beacon->child_count > 0 ||
+      now >= change_time || gateway == gateways_.end() || position.parent == inputs.instance ||
+      position.depth >= kMaxMeshDepth || gateway->second.uplink.contains_node(inputs.tag)) {
+    return choice;
+  }
+  change_time_ = std::min(change_time, now + (has_children_ ? 1 : 2) * kForwarderBeaconInterval);
+  return {*mesh, current, &gateway->second.uplink};
+}
+
 GroupTree::SessionChoice GroupTree::select_session_parent(const TreeInputs& inputs, const GroupTree* first_tree,
-                                                          bool needs_confirmation, TimePoint now) const {
+                                                          RootRank root_rank, bool needs_confirmation,
+                                                          TimePoint now) const {
   const std::optional<NodeTag> other_parent = first_tree != nullptr ? first_tree->session_parent_ : std::nullopt;
   // The second tree must keep its gateway while the first one tries others.
   const bool is_first_gateway =
@@ -144,7 +164,7 @@ GroupTree::SessionChoice GroupTree::select_session_parent(const TreeInputs& inpu
       index_ == 0 && !needs_confirmation && std::ranges::none_of(inputs.edges, [](const SessionEdge* edge) {
         return edge->is_usable && edge->trees[0].is_confirmed;
       });
-  SessionChoice best{.uplink = {inputs.rank, 0us, {inputs.tag}}};
+  SessionChoice best{.uplink = {root_rank, 0us, {inputs.tag}}};
   for (SessionEdge* edge : inputs.edges) {
     const SessionEdge::TreeState& state = edge->trees[index_];
     if (!edge->is_usable || !edge->relays_traffic || (needs_confirmation && !state.is_confirmed) ||
@@ -198,11 +218,17 @@ void GroupTree::update_position(const TreeInputs& inputs, const GroupTree* first
   }
   withdraw_lost_gateway(inputs, now);
   const GroupFilter groups = collect_groups(inputs);
-  const MeshChoice mesh_choice = select_mesh_parent(inputs, first_tree, now);
-  has_better_offer_ = false;
+  const MeshChoice mesh_choice = defer_change(inputs, select_mesh_parent(inputs, first_tree, now), now);
+  has_better_offer_ = change_time_ != kNever;
   if (now >= review_time_) review_time_ = now + scale_duration(kReviewInterval, 0.5 + inputs.random_share);
-  const SessionChoice confirmed = select_session_parent(inputs, first_tree, /*needs_confirmation=*/true, now);
-  const SessionChoice candidate = select_session_parent(inputs, first_tree, /*needs_confirmation=*/false, now);
+  // A better tag is no reason to replace the root of a working tree, which would change the parents of all nodes,
+  // unless the loss of one node would then cut both trees.
+  const bool follows_root =
+      position_.depth > 0 && mesh_choice.neighbor != nullptr && inputs.rank == RootRank::kRelay &&
+      (first_tree == nullptr || first_tree->position_.uplink.get_root() != mesh_choice.uplink->get_root());
+  const RootRank rank = follows_root ? RootRank::kLeaf : inputs.rank;
+  const SessionChoice confirmed = select_session_parent(inputs, first_tree, rank, /*needs_confirmation=*/true, now);
+  const SessionChoice candidate = select_session_parent(inputs, first_tree, rank, /*needs_confirmation=*/false, now);
   // All nodes with a session may see the same chance, and each new gateway makes the whole mesh change its parents.
   const bool has_chance = replaces_mesh_parent(candidate.uplink, mesh_choice);
   if (!has_chance || position_.depth == 0) {

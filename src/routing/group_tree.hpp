@@ -91,7 +91,9 @@ class GroupTree {
   [[nodiscard]] MeshChoice select_mesh_parent(const TreeInputs& inputs, const GroupTree* first_tree,
                                               TimePoint now) const;
   [[nodiscard]] SessionChoice select_session_parent(const TreeInputs& inputs, const GroupTree* first_tree,
-                                                    bool needs_confirmation, TimePoint now) const;
+                                                    RootRank root_rank, bool needs_confirmation, TimePoint now) const;
+  // Returns the current parent in place of a `choice` that would make a leaf forward, for a short time.
+  MeshChoice defer_change(const TreeInputs& inputs, const MeshChoice& choice, TimePoint now);
   // Returns the groups of the subtree, and sets `has_children_`.
   GroupFilter collect_groups(const TreeInputs& inputs);
 
@@ -108,6 +110,7 @@ class GroupTree {
   NodeTag trial_peer_{};               // The last that this node has asked to be its parent.
   TimePoint trial_end_ = kDistantPast;
   TimePoint review_time_ = kDistantPast;  // Until then, a working mesh parent stays.
+  TimePoint change_time_ = kNever;        // Until then, a parent with a worse gateway stays.
   std::uint32_t own_sequence_ = 0;
   TimePoint own_sequence_time_ = kDistantPast;
 };

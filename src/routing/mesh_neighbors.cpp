@@ -150,6 +150,7 @@ std::vector<const MeshNeighbor*> MeshNeighbors::expire_neighbors(Duration extra_
   });
   std::vector<const MeshNeighbor*> lost_neighbors;
   has_listeners_ = false;
+  forwarder_count_ = 0;
   min_round_trip_.reset();
   next_expiry_time_ = kNever;
   for (auto& [instance, neighbor] : table_) {
@@ -158,6 +159,7 @@ std::vector<const MeshNeighbor*> MeshNeighbors::expire_neighbors(Duration extra_
       lost_neighbors.push_back(neighbor.get());
     }
     add_to_summary(*neighbor, now);
+    forwarder_count_ += neighbor->is_usable() && neighbor->beacon->child_count > 0 ? 1 : 0;
   }
   const auto is_obsolete = [&](const auto& entry) {
     return !entry.second->is_heard && now - entry.second->expiry_time > kLostNeighborLifetime &&

@@ -74,7 +74,8 @@ class MeshNeighbors {
   [[nodiscard]] std::size_t get_heard_count() const { return heard_count_; }
   // Returns the neighbors whose last beacon has named this node as a parent. They may not be usable.
   [[nodiscard]] const absl::btree_set<InstanceId>& get_children() const { return children_; }
-  // These two notice the loss of a neighbor only when expire_neighbors has reviewed the table.
+  // These three notice the loss of a neighbor only when expire_neighbors has reviewed the table.
+  [[nodiscard]] int get_forwarder_count() const { return forwarder_count_; }
   [[nodiscard]] bool has_listeners() const { return has_listeners_; }
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.value_or(0us); }
   // Returns the share of broadcasts that are lost.
@@ -111,6 +112,7 @@ class MeshNeighbors {
   Table table_;
   absl::btree_set<InstanceId> children_;
   std::size_t heard_count_ = 0;
+  int forwarder_count_ = 0;
   bool has_listeners_ = false;
   std::optional<Duration> min_round_trip_;
   TimePoint next_expiry_time_ = kNever;

@@ -79,6 +79,10 @@ class GroupTreeTest : public testing::TestWithParam<std::uint64_t> {
     }
   }
 
+  [[nodiscard]] int get_root(std::size_t tree) const {
+    return static_cast<int>(nodes_.back().trees[tree].get_position().uplink.get_root()) - 1;
+  }
+
   // Expects that the parents of each running node lead to `root` through running nodes.
   void expect_spanning_tree(std::size_t tree, int root) const {
     for (const Node& start : nodes_) {
@@ -125,8 +129,9 @@ TEST_P(GroupTreeTest, ElectsADifferentRootForEachTreeWithoutAPost) {
   run_for(10s);
   nodes_[0].is_running = false;
   run_for(8s);
-  expect_spanning_tree(0, 1);
-  expect_spanning_tree(1, kNodeCount - 1);
+  const std::array roots{get_root(0), get_root(1)};
+  EXPECT_NE(roots[0], roots[1]);
+  for (std::size_t tree = 0; tree < kTreeCount; ++tree) expect_spanning_tree(tree, roots[tree]);
 }
 
 TEST_P(GroupTreeTest, EchoesNeverUnderstateTheAgeOfAFrame) {

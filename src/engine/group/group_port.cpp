@@ -19,6 +19,7 @@ constexpr Duration kVoiceFrameInterval = 60ms;
 constexpr Duration kVoiceHangover = 300ms;
 // On a link with a queue, neighbors time out this much later.
 constexpr Duration kMaxQueueDuration = 2s;
+constexpr Duration kMinElasticQueueDelay = 30ms;
 constexpr std::size_t kForwarderEchoCount = 4;
 constexpr std::size_t kShortEchoCount = 12;
 // Beacons with new echoes may take this many times the rate of routine ones.
@@ -78,7 +79,12 @@ GroupPort::GroupPort(GroupState& state, GroupSessions& sessions, Link& link)
   timer_.schedule(routine_beacon_time_);
 }
 
-bool GroupPort::is_congested() const { return link_.get_airtime_budget().has_queue(node_.now); }
+// The budget leaves a queue of video or bulk to their controllers, but it delays the beacons all the same.
+bool GroupPort::is_congested() const {
+  const AirtimeBudget& budget = link_.get_airtime_budget();
+  return budget.has_queue(node_.now) ||
+         (budget.has_yielding_load(node_.now) && budget.get_queue_delay(node_.now) > kMinElasticQueueDelay);
+}
 
 Duration GroupPort::draw_delay(Duration max_delay) const {
   return scale_duration(max_delay, node_.jitter.draw_uniform());
@@ -265,8 +271,11 @@ void GroupPort::queue_broadcast(const SharedPacket& packet, const RouteState& ro
   const bool is_voice = stream.traffic_class == TrafficClass::kVoice;
   const int source_count = plan_copy_count(std::max(neighbors_.get_loss(), kMinBroadcastLoss));
   // The two trees can share a forwarder, whose loss the other's copies then do not cover.
+  const int lone_count = plan_copy_count(std::max(neighbors_.get_loss(), kMinDirectedLoss)) - 1;
+  // The listeners also hear about half of the other forwarders in range.
+  const int sender_count = std::max(1, neighbors_.get_forwarder_count() / 2);
   const int forwarded_count =
-      std::max(kForwardedCopyCount, plan_copy_count(std::max(neighbors_.get_loss(), kMinDirectedLoss)) - 1);
+      std::max(sender_count < 4 ? kForwardedCopyCount : 1, (lone_count + sender_count - 1) / sender_count);
   RepeatQueue::Entry entry{.stored = packet,
                            .route = route,
                            .is_source = is_source,
@@ -362,7 +371,10 @@ TimePoint GroupPort::get_ready_time(const RepeatQueue::Entry& entry) const {
   const StreamHeader& stream = entry.get_stream();
   TimePoint time = get_link_time(entry);
   if (entry.route.is_forwarded && stream.kind == StreamKind::kOrdered && frame_size_ < get_capacity() / 2) {
-    time = std::max(time, packet_frame_time_ + (is_congested() ? 2 : 1) * kForwardingInterval);
+    // A long route leaves a packet little time beyond its own delay, so the waits of all hops share one interval.
+    const TimePoint latest_time = entry.route.ingress_time + entry.route.reference_delay + kForwardingInterval;
+    time = std::max(time, is_congested() ? packet_frame_time_ + 2 * kForwardingInterval
+                                         : std::min(packet_frame_time_ + kForwardingInterval, latest_time));
   }
   if (stream.traffic_class == TrafficClass::kPosition && stream.kind == StreamKind::kOrdered && entry.sent_count > 0) {
     time = std::max(time, position_pacer_.get_ready_time());
