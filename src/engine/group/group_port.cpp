@@ -357,8 +357,11 @@ TimePoint GroupPort::get_link_time(const RepeatQueue::Entry& entry) const {
   // The budget gives each node a share, which a forwarder of several talkers would exceed, so the talkers yield
   // instead. They need not while the link has carried as much without a queue, because the queue is then another
   // class's.
-  const bool is_exempt = label.kind == FrameKind::kOriginal && label.traffic_class == TrafficClass::kVoice &&
-                         !entry.is_directed && (entry.route.is_forwarded || load_.is_proven(node_.now));
+  // Thinning bounds the positions of many origins, and a forwarder of them would exceed its share too.
+  const bool is_exempt =
+      label.kind == FrameKind::kOriginal && !entry.is_directed &&
+      (label.traffic_class == TrafficClass::kVoice ? entry.route.is_forwarded || load_.is_proven(node_.now)
+                                                   : has_many_origins_);
   if (is_exempt && !link_.get_airtime_budget().has_long_queue(node_.now)) {
     return std::max(link_.probe.get_ready_time(),
                     link_.is_paced() ? node_.now + link_.get_scheduler().get_backlog() : kDistantPast);

@@ -12,6 +12,7 @@ constexpr Duration kRecentPacketLifetime = 500ms;
 constexpr std::size_t kMaxRecentPacketCount = 256;
 // After this silence within speech, a child tests its paths to the parent.
 constexpr Duration kMaxVoiceSilence = 150ms;
+constexpr Duration kMaxRoundTripError = 1ms;
 constexpr std::size_t kMaxSealedPacketCount = 128;
 constexpr Duration kMaxUnknownSecretGap = 30s;
 constexpr Duration kSecretRequestDelayPerPeer = 1ms;
@@ -423,8 +424,10 @@ MeshNeighbor* GroupRouter::handle_broadcast(GroupPort& port, const GroupFrameHea
   std::optional<HopTiming> timing;
   if (const std::optional<Duration> round_trip = neighbor->get_round_trip(node_.now)) {
     // The neighbor's few frames so far may all have met a queue, which is no part of the link's delay.
-    const Duration link_round_trip = std::min(*round_trip, neighbors.get_min_round_trip() + kMaxNeighborSpread);
-    timing = {link_round_trip, link_round_trip, neighbor->outbound_delay.get_value(node_.now)};
+    // Half of the first value is taken off a packet's age, so its error must stay small over many hops.
+    timing = {std::min(*round_trip, neighbors.get_min_round_trip() + kMaxRoundTripError),
+              std::min(*round_trip, neighbors.get_min_round_trip() + kMaxNeighborSpread),
+              neighbor->outbound_delay.get_value(node_.now)};
   }
   if (newest != nullptr) {
     // A neighbor whose frames are late counts as lost, and its session then verifies the longer delay.

@@ -115,7 +115,12 @@ void GroupService::handle_link_change() {
 
 Duration GroupService::draw_key_delay() const {
   const auto peer_count = static_cast<double>(node_.directory.get_entries().size());
-  return scale_duration(kKeyDelayPerPeer, peer_count * node_.jitter.draw_uniform());
+  const double delay_factor = node_.jitter.draw_uniform();
+  if (peer_count <= static_cast<double>(node_.settings.idle_peer_count))
+    return scale_duration(kKeyDelayPerPeer, peer_count * delay_factor);
+  // In a large fleet, each further key would cross all meshes, so the others wait for that of the first tree's root.
+  const bool is_root = active_->state.trees[0].get_position().uplink.get_root() == active_->state.tag;
+  return is_root ? 0us : scale_duration(kRotationDelay, 1 + delay_factor / 2);
 }
 
 void GroupService::revoke_peer(const Key& public_key) {

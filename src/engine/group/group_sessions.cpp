@@ -19,6 +19,7 @@ constexpr Duration kMaxContactRequestGap = 30s;
 constexpr Duration kBurstDuration = 1s;
 constexpr Duration kRetryInterval = 700ms;
 constexpr std::size_t kSecretRequestCount = 2;
+constexpr std::size_t kKeyPushCount = 3;
 constexpr int kMaxBackoffCount = 4;
 constexpr Duration kOwnCopiesDuration = 20s;
 
@@ -134,9 +135,24 @@ void GroupSessions::handle_hello(PeerId peer, const Hello& hello) {
     return;
   }
   session->key = hello.key->compute_version();
-  if (state_.keys.add_key(*hello.key, state_.node.now)) pushes_key_to_neighbors_ = false;
+  if (state_.keys.add_key(*hello.key, state_.node.now)) {
+    pushes_key_to_neighbors_ = false;
+    if (hello.key->epoch > 1) spread_key();
+  }
   session->needs_hello |=
       lacks_key(*session) && (session->is_acknowledged || session->sent_key != state_.keys.get_newest().version);
+}
+
+// A few pushes from each node reach nearly all of a mesh sooner than beacons, which make the rest ask.
+void GroupSessions::spread_key() {
+  if (!state_.node.connects_on_demand()) return;
+  std::vector<GroupSession*> neighbors;
+  for (const auto& [peer, session] : table_) {
+    if (session->is_neighbor && session->report.is_reachable && lacks_key(*session)) neighbors.push_back(session.get());
+  }
+  for (std::size_t count = 0; count < kKeyPushCount && !neighbors.empty(); ++count) {
+    neighbors[state_.node.jitter.draw_integer() % neighbors.size()]->needs_hello = true;
+  }
 }
 
 void GroupSessions::handle_beacon(const MeshNeighbor& neighbor, KeyVersion newest_key) {
@@ -340,8 +356,11 @@ GroupSessions::Urgency GroupSessions::get_urgency(const GroupSession& session, c
     if (session.report.state == PathState::kDead) return Urgency::kUseful;
     return session.report.shared_link && !is_root && !is_edge ? Urgency::kIntroduction : Urgency::kImmediate;
   }
+  // Such a peer gets the key from its own neighbors.
+  const bool is_far =
+      state_.node.connects_on_demand() && (session.report.state == PathState::kDead || session.report.shared_link);
   if (session.needs_loss_notice || state.rank != sent.rank || state.is_receiver_excluded != sent.is_receiver_excluded ||
-      (needs_key && (pushes_key_to_neighbors_ || !session.is_neighbor))) {
+      (needs_key && (pushes_key_to_neighbors_ || (!session.is_neighbor && !is_far)))) {
     return Urgency::kUseful;
   }
   Urgency urgency = Urgency::kNone;

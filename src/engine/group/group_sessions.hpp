@@ -108,6 +108,7 @@ class GroupSessions {
   [[nodiscard]] Hello::State make_state(const GroupSession& session) const;
   [[nodiscard]] bool lacks_key(const GroupSession& session) const;
   [[nodiscard]] Urgency get_urgency(const GroupSession& session, const Hello::State& state) const;
+  void spread_key();
   bool acquire_turn(const GroupSession& session, Urgency urgency);
   void review_session(GroupSession& session);
   void send_hello(GroupSession& session, bool uses_all_paths);

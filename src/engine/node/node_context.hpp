@@ -74,8 +74,10 @@ struct NodeContext {
 
   // True in a large fleet whose beacons show the neighbors, where sessions and routes for all pairs would fill a mesh.
   [[nodiscard]] bool connects_on_demand() const {
-    return !heard_nodes.empty() && directory.get_entries().size() > settings.idle_peer_count &&
-           settings.role != Role::kPost;
+    // A node with a certificate knows few peers beyond its neighbors.
+    return settings.role != Role::kPost && !heard_nodes.empty() &&
+           (directory.get_entries().size() > settings.idle_peer_count ||
+            (settings.certificate && heard_nodes.size() > settings.idle_peer_count / 2));
   }
   [[nodiscard]] const ClassSettings& get_class(TrafficClass traffic_class) const {
     return settings.classes[to_index(traffic_class)];
