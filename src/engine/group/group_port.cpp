@@ -376,8 +376,9 @@ TimePoint GroupPort::get_ready_time(const RepeatQueue::Entry& entry) const {
   if (entry.route.is_forwarded && stream.kind == StreamKind::kOrdered && frame_size_ < get_capacity() / 2) {
     // A long route leaves a packet little time beyond its own delay, so the waits of all hops share one interval.
     const TimePoint latest_time = entry.route.ingress_time + entry.route.reference_delay + kForwardingInterval;
-    time = std::max(time, is_congested() ? packet_frame_time_ + 2 * kForwardingInterval
-                                         : std::min(packet_frame_time_ + kForwardingInterval, latest_time));
+    time = std::max(time, link_.get_airtime_budget().has_long_queue(node_.now)
+                              ? packet_frame_time_ + 2 * kForwardingInterval
+                              : std::min(packet_frame_time_ + kForwardingInterval, latest_time));
   }
   if (stream.traffic_class == TrafficClass::kPosition && stream.kind == StreamKind::kOrdered && entry.sent_count > 0) {
     time = std::max(time, position_pacer_.get_ready_time());

@@ -19,6 +19,9 @@ constexpr std::size_t kFirstChunkSize = 192;
 constexpr std::size_t kCommandChunkSize = 32;
 constexpr Duration kCommandChunkInterval = 100ms;
 constexpr std::size_t kWitnessCount = 2;
+// Summaries on all sessions of a large mesh at once would fill it. A few from each node reach nearly all at once.
+constexpr double kPromptPeerCount = 3;
+constexpr Duration kIdlePeerInterval = 2s;
 constexpr Duration kAskDuration = 1s;
 
 // The position class delays no command. But the repeats of a control stream can fill a radio, and a revocation must
@@ -51,11 +54,17 @@ void PolicyService::update_settings() {
   if (inventory == inventory_) return;
   inventory_ = std::move(inventory);
   ++revision_;
-  for (const auto& peer : peers_) {
-    if (!peer || peer->get_connection() == nullptr) continue;
+  const auto is_connected = [](const auto& peer) { return peer && peer->get_connection() != nullptr; };
+  const auto connection_count = static_cast<double>(std::ranges::count_if(peers_, is_connected));
+  for (const auto& peer : peers_ | std::views::filter(is_connected)) {
     first_connection_time_ = std::min(first_connection_time_, node_.now);
     PeerState& state = states_[peer->get_id()];
     state.summary_retry = {};
+    if (peer->is_on_demand()) {
+      const double rank = connection_count * node_.jitter.draw_uniform();
+      if (rank > kPromptPeerCount)
+        state.summary_retry.due_time = node_.now + scale_duration(kIdlePeerInterval, rank - kPromptPeerCount);
+    }
     state.next_fetch_time = kDistantPast;
     review_witness(*peer, state);
     schedule_peer(peer->get_id());

@@ -14,6 +14,8 @@ constexpr Duration kMinIdleDuration = 30s;
 constexpr Duration kMinAcceptedIdleDuration = kMinIdleDuration / 2;
 // The sessions of all nodes of a mesh with random other peers join the meshes of a fleet that has no post.
 constexpr std::size_t kMinRemoteConnectionCount = 2;
+// Enough for routes in each direction.
+constexpr std::size_t kMinNeighborCount = 14;
 constexpr Duration kReleaseInterval = 500ms;
 constexpr Duration kReleaseTimeout = 3s;
 constexpr Duration kRefusalLifetime = 600s;
@@ -64,8 +66,12 @@ bool Peer::needs_route() const {
 }
 
 bool Peer::needs_contact() const {
-  const bool is_sought =
-      is_out_of_range() ? node_.pool.connection_count < kMinRemoteConnectionCount : node_.pool.seeks_neighbors();
+  const PoolCounts& pool = node_.pool;
+  bool is_sought = pool.seeks_neighbors();
+  if (is_on_demand()) {
+    is_sought &=
+        is_out_of_range() ? pool.connection_count < kMinRemoteConnectionCount : pool.neighbor_count < kMinNeighborCount;
+  }
   return needs_route() || (is_present() && (is_pinned_ || is_sought)) || node_.now < contact_end_ ||
          has_inherited_paths();
 }
