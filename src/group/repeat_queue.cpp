@@ -82,6 +82,10 @@ std::vector<RepeatQueue::Entry> RepeatQueue::take_entries(std::size_t capacity, 
   std::size_t size = 0;
   for (Entry* entry : candidates) {
     const bool is_new_stream = std::ranges::count(taken, entry->get_stream(), &Entry::get_stream) == 0;
+    // A repeat that is not due waits for the next packet of its stream, whose header it can share.
+    if (is_new_stream && entry->sent_count > 0 && entry->due_time > now &&
+        entry->get_stream().traffic_class == TrafficClass::kVoice)
+      continue;
     size += get_entry_size(entry->stored->packet, is_new_stream);
     if (size > capacity && !taken.empty()) break;
     taken.push_back(*entry);

@@ -38,6 +38,7 @@ constexpr double kMinDirectedLoss = 0.01;
 constexpr int kMaxCopyCount = 6;
 // Each node hears two forwarders.
 constexpr int kForwardedCopyCount = 2;
+constexpr int kMinSingleCopySenderCount = 7;
 // An alert is sent once, so its copies must outlast a fade.
 constexpr int kUrgentCopyCount = 10;
 // Just above the interval of speech, so that a repeat shares the frame of the next packet.
@@ -272,10 +273,10 @@ void GroupPort::queue_broadcast(const SharedPacket& packet, const RouteState& ro
   const int source_count = plan_copy_count(std::max(neighbors_.get_loss(), kMinBroadcastLoss));
   // The two trees can share a forwarder, whose loss the other's copies then do not cover.
   const int lone_count = plan_copy_count(std::max(neighbors_.get_loss(), kMinDirectedLoss)) - 1;
-  // The listeners also hear about half of the other forwarders in range.
-  const int sender_count = std::max(1, neighbors_.get_forwarder_count() / 2);
-  const int forwarded_count =
-      std::max(sender_count < 4 ? kForwardedCopyCount : 1, (lone_count + sender_count - 1) / sender_count);
+  // The listeners also hear most of the other forwarders in range.
+  const int sender_count = std::max(1, neighbors_.get_forwarder_count() - 1);
+  const int forwarded_count = std::max(sender_count < kMinSingleCopySenderCount ? kForwardedCopyCount : 1,
+                                       (lone_count + sender_count - 1) / sender_count);
   RepeatQueue::Entry entry{.stored = packet,
                            .route = route,
                            .is_source = is_source,
