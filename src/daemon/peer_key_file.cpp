@@ -8,7 +8,7 @@ namespace kestrel {
 
 PeerKeyFile::PeerKeyFile(const std::filesystem::path& state_directory)
     : file_(state_directory / "peer-keys",
-            "a peer that is removed at the next restart will keep the groups' key for about two minutes") {}
+            "a peer that is removed at the next restart will keep the groups' key for up to an hour") {}
 
 void PeerKeyFile::start(std::function<void(std::vector<Key>)> handle_load) {
   file_.start([this, handle_load = std::move(handle_load)] {

@@ -31,7 +31,7 @@ KeyRing::Entry::Entry(LinkKey group_key)
 KeyRing::KeyRing(RandomSource& random, TimePoint now) : random_(random) {
   draw_key(0, {}, now);
   // A peer may have been removed while the daemon was stopped. The key that this node is about to get does not count.
-  request_rotation(Duration(random_.draw_integer() % (kStartRotationDelay / 1us)), now + kStartRotationDelay);
+  start_rotation_time_ = now + kStartRotationDelay + Duration(random_.draw_integer() % (kStartRotationDelay / 1us));
   request_time_ = now + kProvisionalDuration;
 }
 
@@ -49,7 +49,7 @@ void KeyRing::install_key(LinkKey key, TimePoint now) {
   const bool is_provisional = entries_.empty() || send_key_->version.epoch == 0;
   rotation_time_ = now + (key.epoch == 0 ? kProvisionalDuration
                                          : kKeyLifetime + Duration(random_.draw_integer() % (kRotationJitter / 1us)));
-  if (key.epoch > 1 && now >= request_time_) requested_rotation_time_ = kNever;
+  if (key.epoch > 1 && now >= request_time_) requested_rotation_time_ = start_rotation_time_ = kNever;
   entries_.emplace_back(std::move(key));
   if (entries_.size() == 1) send_key_ = entries_.begin();
   switch_time_ = std::min(switch_time_, now + kSwitchDelay);
@@ -130,8 +130,8 @@ bool KeyRing::run_timeouts(TimePoint now) {
       return true;
     }
   }
-  if (now >= requested_rotation_time_) {
-    requested_rotation_time_ = kNever;
+  if (now >= std::min(requested_rotation_time_, start_rotation_time_)) {
+    requested_rotation_time_ = start_rotation_time_ = kNever;
     draw_key(next_epoch, list_required_exclusions(/*keeps_foreign_ones=*/true), now);
     return true;
   }
@@ -147,8 +147,8 @@ bool KeyRing::run_timeouts(TimePoint now) {
 }
 
 TimePoint KeyRing::get_next_timeout() const {
-  return std::min(
-      {switch_time_, replacement_time_, rotation_time_, requested_rotation_time_, entries_.front().expiry_time});
+  return std::min({switch_time_, replacement_time_, rotation_time_, requested_rotation_time_, start_rotation_time_,
+                   entries_.front().expiry_time});
 }
 
 }  // namespace kestrel

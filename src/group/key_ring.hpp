@@ -70,6 +70,8 @@ class KeyRing {
   // Draws a key after `delay`, unless a peer sends a new one before. A node that has no session may hold the current
   // one.
   void request_rotation(Duration delay, TimePoint now);
+  // In a large fleet some node has always just started, and each new key loads all meshes.
+  void cancel_start_rotation() { start_rotation_time_ = kNever; }
   // Every peer holds the newest key.
   void complete_switch(TimePoint now);
 
@@ -92,6 +94,7 @@ class KeyRing {
   Duration replacement_delay_{};
   TimePoint rotation_time_ = kNever;
   TimePoint requested_rotation_time_ = kNever;
+  TimePoint start_rotation_time_ = kNever;
   TimePoint request_time_ = kDistantPast;
 };
 

@@ -116,8 +116,7 @@ void GroupService::handle_link_change() {
 Duration GroupService::draw_key_delay() const {
   const auto peer_count = static_cast<double>(node_.directory.get_entries().size());
   const double delay_factor = node_.jitter.draw_uniform();
-  if (peer_count <= static_cast<double>(node_.settings.idle_peer_count))
-    return scale_duration(kKeyDelayPerPeer, peer_count * delay_factor);
+  if (!node_.is_in_large_fleet()) return scale_duration(kKeyDelayPerPeer, peer_count * delay_factor);
   // In a large fleet, each further key would cross all meshes, so the others wait for that of the first tree's root.
   const bool is_root = active_->state.trees[0].get_position().uplink.get_root() == active_->state.tag;
   return is_root ? 0us : scale_duration(kRotationDelay, 1 + delay_factor / 2);
@@ -186,6 +185,7 @@ void GroupService::update_trees() {
   const auto session_count = static_cast<std::int64_t>(sessions.get_table().size());
   state.min_update_time = now + std::max(kMinUpdateInterval, kUpdateIntervalPerSession * session_count);
   const bool was_switch_pending = state.keys.is_switch_pending();
+  if (node_.is_in_large_fleet()) state.keys.cancel_start_rotation();
   if (state.keys.run_timeouts(now)) sessions.handle_own_key();
   TreeInputs inputs{state.tag, state.get_instance(), state.get_rank(), state.group_filter, node_.jitter.draw_uniform()};
   for (const auto& port : state.ports) {

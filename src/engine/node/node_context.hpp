@@ -72,12 +72,14 @@ struct NodeContext {
   NodeContext(const EngineSettings& initial_settings, EngineOutput& engine_output, ChannelHandler* channel,
               DeliveryHandler& delivery, RandomSource& random_source, TimePoint start_time, ShardId shard = {});
 
+  // A node with a certificate knows few peers beyond its neighbors.
+  [[nodiscard]] bool is_in_large_fleet() const {
+    return directory.get_entries().size() > settings.idle_peer_count ||
+           (settings.certificate && heard_nodes.size() > settings.idle_peer_count / 2);
+  }
   // True in a large fleet whose beacons show the neighbors, where sessions and routes for all pairs would fill a mesh.
   [[nodiscard]] bool connects_on_demand() const {
-    // A node with a certificate knows few peers beyond its neighbors.
-    return settings.role != Role::kPost && !heard_nodes.empty() &&
-           (directory.get_entries().size() > settings.idle_peer_count ||
-            (settings.certificate && heard_nodes.size() > settings.idle_peer_count / 2));
+    return settings.role != Role::kPost && !heard_nodes.empty() && is_in_large_fleet();
   }
   [[nodiscard]] const ClassSettings& get_class(TrafficClass traffic_class) const {
     return settings.classes[to_index(traffic_class)];
