@@ -37,11 +37,11 @@ bool StreamRecord::mark_late(std::uint64_t sequence) {
   return true;
 }
 
-void StreamRecord::add_route_delay(Duration delay, Duration memory, TimePoint now) {
+void QuickestDelay::add_sample(Duration delay, Duration memory, TimePoint now) {
   // A route that is about as quick renews the memory, and one that is much slower waits until it has ended.
-  if (delay <= quickest_delay_ + quickest_delay_ / 4 || now >= quickest_end_) {
-    quickest_delay_ = delay;
-    quickest_end_ = now + memory;
+  if (delay <= delay_ + delay_ / 4 || now >= end_) {
+    delay_ = delay;
+    end_ = now + memory;
   }
 }
 

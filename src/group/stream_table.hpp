@@ -9,6 +9,18 @@
 
 namespace kestrel {
 
+// The delay of the quickest route over which a stream's packets have recently arrived.
+class QuickestDelay {
+ public:
+  // The route of a packet counts for `memory`.
+  void add_sample(Duration delay, Duration memory, TimePoint now);
+  [[nodiscard]] Duration get_value(TimePoint now) const { return now < end_ ? delay_ : Duration::max(); }
+
+ private:
+  Duration delay_{};
+  TimePoint end_ = kDistantPast;
+};
+
 class StreamRecord {
  public:
   // A packet that is too far behind the newest one counts as seen.
@@ -18,12 +30,10 @@ class StreamRecord {
   void mark_seen(std::uint64_t sequence);
   // Returns true once for each packet that is newer than all that were seen or late.
   bool mark_late(std::uint64_t sequence);
-  // The route of a packet counts for `memory`.
-  void add_route_delay(Duration delay, Duration memory, TimePoint now);
-  [[nodiscard]] Duration get_quickest_delay(TimePoint now) const {
-    return now < quickest_end_ ? quickest_delay_ : Duration::max();
-  }
 
+  // By the delays that the routes have confirmed, and by those or the packets' ages if they are higher.
+  QuickestDelay confirmed_delay;
+  QuickestDelay observed_delay;
   TimePoint receive_time;
   bool is_position = false;
   bool is_remote = false;
@@ -35,8 +45,6 @@ class StreamRecord {
   std::bitset<kWindowSize> seen_;
   std::uint64_t end_ = 0;
   std::uint64_t late_end_ = 0;
-  Duration quickest_delay_{};
-  TimePoint quickest_end_ = kDistantPast;
 };
 
 class StreamTable {

@@ -35,6 +35,16 @@ class KeyRingTest : public testing::Test {
 
 TEST_F(KeyRingTest, TwoNodesAgreeOnOneKey) { EXPECT_EQ(first_.get_send_key().version, second_.get_send_key().version); }
 
+TEST_F(KeyRingTest, ACanceledStartRotationKeepsTheKeyButNotAfterARequest) {
+  KeyRing restarted(random_, now_);
+  restarted.add_key(first_.get_newest().key, now_);
+  restarted.cancel_start_rotation();
+  EXPECT_FALSE(restarted.run_timeouts(now_ + 2min));
+  restarted.request_rotation(1s, now_ + 2min);
+  restarted.cancel_start_rotation();
+  EXPECT_TRUE(restarted.run_timeouts(now_ + 3min));
+}
+
 TEST_F(KeyRingTest, ARestartedNodeAdoptsTheKeyAndReplacesItLater) {
   KeyRing restarted(random_, now_);
   EXPECT_FALSE(first_.add_key(restarted.get_newest().key, now_));

@@ -46,6 +46,16 @@ TEST_F(RepeatQueueTest, SendsByClassAndPriorityWithRepeatsLast) {
   EXPECT_THAT(take_frame(1), IsEmpty());
 }
 
+TEST_F(RepeatQueueTest, AnEarlyRepeatOfVoiceSharesOnlyAFrameOfItsOwnStream) {
+  add_packet(1, TrafficClass::kVoice);
+  take_frame(1000);
+  now_ += 12ms;
+  add_packet(7, TrafficClass::kVoice, 1);
+  EXPECT_THAT(take_frame(1000), ElementsAre(7));
+  add_packet(2, TrafficClass::kVoice);
+  EXPECT_THAT(take_frame(1000), ElementsAre(2, 1));
+}
+
 TEST_F(RepeatQueueTest, CountsOnlyAPacketThatWasNeverSentAsDropped) {
   add_packet(1, TrafficClass::kVoice);
   take_frame(1000);

@@ -327,9 +327,13 @@ bool GroupRouter::accept_packet(const GroupPacket& packet, const RouteState& rou
   const Duration delay = estimate_route_delay(route);
   // The reference of the packet's route may be outdated.
   const Duration estimated_age = node_.now - route.ingress_time - route.round_trip / 2;
-  record->add_route_delay(std::max(delay, estimated_age - deadlines.deadline / 8),
-                          kRouteMemoryFactor * deadlines.deadline, node_.now);
-  const Duration quickest_delay = std::min(delay, record->get_quickest_delay(node_.now));
+  const Duration memory = kRouteMemoryFactor * deadlines.deadline;
+  record->confirmed_delay.add_sample(delay, memory, node_.now);
+  record->observed_delay.add_sample(std::max(delay, estimated_age - deadlines.deadline / 8), memory, node_.now);
+  // A queue on the usual route must not make a detour of a few more hops count as the quickest route.
+  const bool may_be_detour = route.is_forwarded && delay < deadlines.deadline * 3 / 2;
+  const Duration quickest_delay =
+      std::min(delay, (may_be_detour ? record->confirmed_delay : record->observed_delay).get_value(node_.now));
   const bool is_new = !record->has_seen(packet.sequence);
   // The receiver may have refused an earlier copy because the origin's own path is quicker.
   if (!is_new && (route.is_forwarded || !source.peer)) return false;
