@@ -30,7 +30,8 @@ def find_disturbances(faults: list[Fault]) -> IntervalSet:
 
 def find_due_intervals(directory: Path, revocation: Event, node: str) -> IntervalSet:
     """Returns the times at which node and the one that applied revocation had been undisturbed for long enough."""
-    if node.startswith("scout-"):  # The faults of other nodes can break its route.
+    # The faults of other nodes can break a scout's route, and a guest that is revoked itself gets no policy.
+    if node.startswith(("scout-", "guest-")):
         return IntervalSet()
     origin_faults = read_faults(directory, revocation["node"])
     losses = [fault.start for fault in origin_faults if may_lose_policy(fault, origin_faults)]

@@ -170,6 +170,10 @@ def record_fleet(arguments: argparse.Namespace, directory: Path) -> None:
         request_stop(directory)
         wait_until_drained(plan, list(plan.nodes), directory, arguments.drain_timeout, supervise)
         time.sleep(2)  # The readers take the last files, and each node reports its last status.
+        supervise()
+        for client in clients.values():  # A stopping daemon would answer their waiting requests with 503.
+            client.kill()
+            client.wait()
     finally:
         result = subprocess.run(["kestrel-lab", "down"], capture_output=True, text=True)
         if result.returncode != 0:
