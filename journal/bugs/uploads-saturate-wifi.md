@@ -20,3 +20,7 @@ for most uploads, so few senders waited on the mesh. The number of waiting sende
 
 **Fix.** [Uploads now leave airtime](../wifi-uploads.md). The cases of MISS86 and WRONG134 pass on seven seeds, and no packet of any of the four cases is late. MISS84 and MISS85 stay open, for 0.03% of the post's commands
 and one reply in a hundred.
+
+**The whole fleet still fails,** as the tester found after that fix. In `wifi-fleet-lte-stalls`, on three seeds, the worst pair gets 76% of its commands on average, the worst listener 79% of the voice at worst, and one seed has 14 late commands.
+A variant on five other seeds was no better than at 07dc61c: 75% against 84% of commands, and 86% against 92% for the worst pair of the group. Frames without video or bulk come at about 3,400 a second, which at 0.22 ms each is
+three quarters of the airtime unless they aggregate. So the small cases had reproduced only one of the causes.
