@@ -73,8 +73,9 @@ std::optional<Record> CompactSlots::expand_record(const CompactRecord& record, s
       expand_low_bits(record.sequence_bits, kSequenceBits, static_cast<std::int64_t>(slot.floor));
   const std::uint64_t floor_distance =
       record.floor_distance == kMaxSmallField ? kFarFloorDistance : record.floor_distance;
-  if (!slot.flow || std::cmp_less(sequence, floor_distance) || record.bytes.size() > kMaxPayloadSize)
+  if (!slot.flow || std::cmp_less(sequence, floor_distance) || record.bytes.size() > kMaxPayloadSize) {
     return std::nullopt;
+  }
   const auto last = static_cast<std::uint64_t>(sequence);
   if (!record.is_parity) {
     return PacketRecord{.flow = *slot.flow,
