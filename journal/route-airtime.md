@@ -40,6 +40,25 @@ one-way delay can be wrong: a sixth of the round trip on a mesh, and half elsewh
 | A hop asks for one acknowledgement of video or bulk in 50 ms | Half a point fewer commands, and a third less bulk. The hop's model probably takes the silence for a queue. |
 | Handshakes to peers out of range every 20 s | No change |
 
+## Fresh draws and real daemons
+
+"After" also has that day's changes to groups, to the verified delay, to uploads on Wi-Fi and to a hub's dead paths, so these rows do not isolate the routes' gain.
+
+| Ten fresh campaigns, means | 07dc61c | After |
+| --- | --- | --- |
+| Late commands, in all | 34 | 0 |
+| Commands on time | 95.1% | 97.7% |
+| Worst pair; in the worst draw | 84.6%; 59% | 92.3%; 76% |
+| Longest blackout; draws within 500 ms | 956 ms; 3 | 540 ms; 6 |
+| Frames decodable | 83.9% | 92.4% |
+
+The target of 99.9% on the worst pair is missed in every draw.
+
+Real daemons ran on a host with three times as many runnable threads as cores. Three runs of five hops had 97.0%, 98.8% and 100% of the commands on time and none late. The first missed its bound.
+
+The audit ran twice for 60 s, with 36 daemons on a Wi-Fi channel that uploads fill. With only the routes' changes, 81 relayed commands were late and 63% of 4,400 were missed. With the other changes too, 2 were late and 74% were missed.
+A command took 45 to 55 ms over two hops whose idle delay is 11 ms, so the longer routes delivered almost nothing, for up to 12 s after a restart. The first record, with 64 daemons, had missed 76% and delivered about a third late. Uploads must leave more of the channel idle.
+
 ## Cost
 
 Where relayed commands alone exceed a thin mesh (`relayed-commands-exceed-shared-mesh`), 21% are on time instead of 33%, and uploads get a third more. The other two overloads of a thin mesh gained.
