@@ -64,6 +64,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [status-evidence.md](status-evidence.md) | What may the status conclude about idle peers, incoming video and delay? |
 | [event-log.md](event-log.md) | Where do events come from, and how are they kept without waiting for the disk? |
 | [node-summaries.md](node-summaries.md) | How does a post learn the state of 1,000 nodes, and why one of them lost its video? |
+| [allowances.md](allowances.md) | How do a metered link and its allowance bind both ends, across restarts and wrong clocks? |
 | [fleet-state.md](fleet-state.md) | How do a roster, priorities and summaries reach their nodes at little cost? |
 | [classification.md](classification.md) | Which class does a packet get? |
 | [flow-classes.md](flow-classes.md) | Why does a whole flow have one class? |

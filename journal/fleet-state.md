@@ -2,7 +2,7 @@
 
 *(Removed: the signed roster, roles, video priorities, allowances, summaries and the event log. No promise needs them, they changed the
 output of `kestrel fleet`, and a node that started with an empty disk trusted a revoked key until a peer sent it the roster. The commit
-"Replace the deadline rule, the link scheduler, the store format and the file channel" has the code. The P1 verdict and the stream alerts remain. [Summaries](node-summaries.md) have returned in another form, and so has the [video focus](video-focus.md).)*
+"Replace the deadline rule, the link scheduler, the store format and the file channel" has the code. The P1 verdict and the stream alerts remain. [Summaries](node-summaries.md) and [allowances](allowances.md) have returned in another form, and so has the [video focus](video-focus.md).)*
 
 ## Problem
 

@@ -60,6 +60,12 @@ groups:
         annotations:
           summary: "Link {{ $labels.link }} of {{ $labels.instance }} is down."
 
+      - alert: KestrelAllowanceNearlySpent
+        expr: kestrel_link_used_bytes > 0.8 * kestrel_link_allowance_bytes
+        labels: { severity: warning }
+        annotations:
+          summary: "Link {{ $labels.link }} of {{ $labels.instance }} has used over 80% of its allowance."
+
       - alert: KestrelStoreUnavailable
         expr: kestrel_bulk_store_available == 0 or kestrel_bulk_corrupt_stores_total > 0 or kestrel_bulk_lost_messages > 0
         for: 30s

@@ -13,7 +13,7 @@ import {
   createStreamPanel,
 } from "./panels.js";
 import { createPlots } from "./plots.js";
-import { createReportedStreamPanel } from "./summaries.js";
+import { createReportedStreamPanel, createUsagePanel } from "./summaries.js";
 import { createTimeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -55,6 +55,7 @@ function renderStatus() {
     events: eventLog ? createTimeline(eventLog, status, peer?.name ?? null) : [],
     streams: [createStreamPanel(selectedPeers), createIncomingVideoPanel(selectedPeers)],
     bulk: createBulkPanel(status.bulk),
+    usage: createUsagePanel(peer ? [] : status.links, selectedPeers),
   };
   preserveFocus(() => {
     for (const [id, content] of Object.entries(contents)) updateChildren(getElement(id), content);

@@ -1,11 +1,12 @@
 // What the peers report about themselves.
 
 import { createElement, createLabel, createNote, createPeerLink, createRemainderNote, createTable } from "./dom.js";
-import { compareNames, formatMilliseconds, formatPercent, formatRate } from "./format.js";
+import { compareNames, formatBytes, formatMilliseconds, formatPercent, formatRate } from "./format.js";
 
 const MAX_LISTED_STREAMS = 24;
+const MAX_LISTED_LINKS = 12;
 const VIDEO_STATE_ORDER = ["stopped", "degraded", "flowing"];
-const STATE_LABELS = { alive: "holding", unused: "enforced", flowing: "holding" };
+const STATE_LABELS = { alive: "holding", unused: "enforced", flowing: "holding", within: "holding", spent: "failing" };
 
 const createOtherPeer = ({ peer }) => (peer === null ? "this node" : createPeerLink(peer));
 
@@ -49,6 +50,28 @@ export function createSummaryPanel({ summary }) {
       createState(stream, summary),
     ]),
     summary.omitted_count > 0 && createNote(`${summary.omitted_count} more items did not fit the report.`),
+  ];
+}
+
+// Has the metered links of this node, unless `ownLinks` is empty, and of `peers`. The fullest allowance comes first.
+export function createUsagePanel(ownLinks, peers) {
+  const getShare = ({ usage }) => (usage.allowance_bytes === null ? 0 : usage.used_bytes / usage.allowance_bytes);
+  const links = [...ownLinks, ...peers.flatMap((peer) => peer.summary?.links.map((link) => ({ ...link, peer })) ?? [])]
+    .filter(({ usage }) => usage)
+    .sort((left, right) => getShare(right) - getShare(left) || right.usage.used_bytes - left.usage.used_bytes);
+  if (links.length === 0) return [];
+  const createRow = ({ peer, name, usage }) => [
+    peer ? createPeerLink(peer.name) : "this node",
+    name,
+    [formatBytes(usage.used_bytes), peer ? createElement("small", {}, describeAge(peer.summary)) : null],
+    usage.allowance_bytes === null
+      ? "none"
+      : [formatBytes(usage.allowance_bytes), " ", createLabel(STATE_LABELS[usage.state] ?? "warning", usage.state)],
+  ];
+  return [
+    createElement("h2", {}, "Metered links ", createElement("small", {}, "in this billing period")),
+    createTable(["Node", "Link", "Used", "Allowance"], links.slice(0, MAX_LISTED_LINKS).map(createRow)),
+    createRemainderNote(links, MAX_LISTED_LINKS),
   ];
 }
 

@@ -106,6 +106,15 @@ void write_links(MetricWriter& writer, const std::vector<LinkStatus>& links) {
   }
 }
 
+void write_link_usages(MetricWriter& writer, const LinkUsages& usages) {
+  writer.start_family("link_used_bytes", "Bytes of both directions on the metered link in this billing period.");
+  for (const auto& [name, usage] : usages) writer.add_sample({{"link", name}}, usage.used_bytes);
+  writer.start_family("link_allowance_bytes", "The limit of kestrel_link_used_bytes.");
+  for (const auto& [name, usage] : usages) {
+    if (usage.allowance_bytes > 0) writer.add_sample({{"link", name}}, usage.allowance_bytes);
+  }
+}
+
 void write_peers(MetricWriter& writer, const Snapshot& snapshot) {
   const std::vector<PeerStatus>& peers = snapshot.engine.peers;
   const auto add_family = [&](std::string_view name, std::string_view help, auto get_value) {
@@ -232,6 +241,17 @@ void write_summaries(MetricWriter& writer, const std::vector<NodeView>& nodes) {
                  writer.add_sample({{"peer", name}, {"link", link.name}}, to_index(link.state));
                }
              });
+  const auto add_usage_family = [&](std::string_view family, std::string_view help, std::uint64_t LinkUsage::* member) {
+    add_family(family, help, [&](const std::string& name, const NodeSummary& summary) {
+      for (const ReportedLink& link : summary.links) {
+        const std::uint64_t size = link.usage.value_or(LinkUsage()).*member;
+        if (size > 0) writer.add_sample({{"peer", name}, {"link", link.name}}, size);
+      }
+    });
+  };
+  add_usage_family("reported_link_used_bytes", "The peer's kestrel_link_used_bytes.", &LinkUsage::used_bytes);
+  add_usage_family("reported_link_allowance_bytes", "The peer's kestrel_link_allowance_bytes.",
+                   &LinkUsage::allowance_bytes);
   add_family("reported_command_sources", "Nodes whose commands reach the peer mostly on this link of the peer.",
              [&](const std::string& name, const NodeSummary& summary) {
                std::map<std::string_view, std::size_t> counts;
@@ -322,6 +342,7 @@ std::string format_metrics(const Snapshot& snapshot) {
                     snapshot.daemon.problems.size());
   write_classes(writer, snapshot.engine);
   write_links(writer, snapshot.engine.links);
+  write_link_usages(writer, snapshot.fleet->link_usages);
   write_peers(writer, snapshot);
   write_host_drops(writer, *snapshot.fleet);
   write_paths(writer, snapshot.engine.peers);

@@ -60,6 +60,8 @@ std::string format_status_json(const Snapshot& snapshot);
 Json encode_peer(const Snapshot& snapshot, const PeerStatus& peer);
 // Null for a peer that has sent none.
 Json encode_peer_summary(const Snapshot& snapshot, const PeerStatus& peer);
+// Has the fields that a summary carries.
+Json encode_link_usage(const LinkUsage& usage);
 Json encode_bulk_usage(const BulkUsage& usage);
 // Null on a node without a certificate.
 Json encode_membership(const EngineStatus& engine);

@@ -101,12 +101,22 @@ Json encode_delays(const std::array<DelayTotals, kRealTimeClassCount>& delays) {
   return result;
 }
 
-Json encode_link(const LinkStatus& link, bool is_silent) {
+Json encode_own_usage(const LinkUsages& usages, const std::string& link_name) {
+  const auto entry = usages.find(link_name);
+  if (entry == usages.end()) return {};
+  Json result = encode_link_usage(entry->second);
+  result["previous_bytes"] = entry->second.previous_bytes;
+  result["reset_time_ms"] = entry->second.reset_date.time_since_epoch() / 1ms;
+  return result;
+}
+
+Json encode_link(const LinkStatus& link, bool is_silent, const LinkUsages& usages) {
   return {{"name", link.name},
           {"type", kLinkTypeNames[to_index(link.type)]},
           {"up", link.is_up},
           {"silent", is_silent},
           {"metered", link.is_metered},
+          {"usage", encode_own_usage(usages, link.name)},
           {"sent_bytes", encode_counters(kByteUseNames, link.sent_bytes)},
           {"received_bytes", link.received_bytes}};
 }
@@ -118,10 +128,10 @@ Json encode_list(const std::vector<Item>& items, Encoder encode_item) {
   return result;
 }
 
-Json encode_links(const EngineStatus& engine) {
+Json encode_links(const EngineStatus& engine, const LinkUsages& usages) {
   const std::vector<LinkHealth> states = list_link_healths(engine);
   return encode_list(engine.links, [&](const LinkStatus& link) {
-    return encode_link(link, states[&link - engine.links.data()] == LinkHealth::kSilent);
+    return encode_link(link, states[&link - engine.links.data()] == LinkHealth::kSilent, usages);
   });
 }
 
@@ -159,6 +169,12 @@ Json encode_bulk(const BulkStatus& bulk) {
 }
 
 }  // namespace
+
+Json encode_link_usage(const LinkUsage& usage) {
+  return {{"used_bytes", usage.used_bytes},
+          {"allowance_bytes", usage.allowance_bytes > 0 ? Json(usage.allowance_bytes) : Json()},
+          {"state", kAllowanceStateNames[to_index(usage.get_state())]}};
+}
 
 Json encode_bulk_usage(const BulkUsage& usage) {
   return {{"stored", encode_totals(usage.stored)},
@@ -214,7 +230,7 @@ std::string format_status_json(const Snapshot& snapshot) {
                                   {"alerts", encode_alerts(snapshot)},
                                   {"membership", encode_membership(engine)},
                                   {"video_focus", encode_video_focus(engine.video_focus)},
-                                  {"links", encode_links(engine)},
+                                  {"links", encode_links(engine, snapshot.fleet->link_usages)},
                                   {"classes", encode_classes(engine.classes)},
                                   {"rejected_frames", encode_counters(kFrameErrorNames, engine.rejected_frames)},
                                   {"relay_dropped_frames", encode_counters(kRelayDropNames, engine.relay_drops)},

@@ -48,7 +48,9 @@ Json encode_peer_summary(const Snapshot& snapshot, const PeerStatus& peer) {
     return list;
   };
   const auto encode_link = [](const ReportedLink& link) {
-    return Json{{"name", link.name}, {"state", kLinkHealthNames[to_index(link.state)]}};
+    return Json{{"name", link.name},
+                {"state", kLinkHealthNames[to_index(link.state)]},
+                {"usage", link.usage ? encode_link_usage(*link.usage) : Json()}};
   };
   const auto encode_commands = [](const ReportedCommands& commands) {
     return Json{

@@ -400,14 +400,14 @@ std::string format_node_status(const Json& status, const StatusViewOptions& opti
   const Json& peers = status.at("peers");
   const LinkColumns columns(status);
   const bool shows_paths = options.shows_paths || peers.size() <= kMaxDetailedPeerCount;
-  return join_tables(
-      {list_summary(status), list_alerts(status.at("alerts")), list_membership(status), list_video_focus(status),
-       list_peers(peers, shows_paths ? nullptr : &columns),
-       shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_streams(peers),
-       list_incoming_streams(peers), list_reported_streams(peers), list_reported_incoming_streams(peers),
-       list_reported_commands(peers, shows_paths), list_reported_links(peers, shows_paths),
-       list_classes(status.at("classes"), Json()), list_links(status.at("links"), columns), list_store(status)},
-      options.uses_color);
+  return join_tables({list_summary(status), list_alerts(status.at("alerts")), list_membership(status),
+                      list_video_focus(status), list_peers(peers, shows_paths ? nullptr : &columns),
+                      shows_paths ? list_paths(peers) : list_avoided_links(peers, columns), list_streams(peers),
+                      list_incoming_streams(peers), list_reported_streams(peers), list_reported_incoming_streams(peers),
+                      list_reported_commands(peers, shows_paths), list_reported_links(peers, shows_paths),
+                      list_classes(status.at("classes"), Json()), list_links(status.at("links"), columns),
+                      list_link_usages(status, peers), list_store(status)},
+                     options.uses_color);
 }
 
 std::string format_peer_status(const Json& peer, bool uses_color) {
@@ -430,7 +430,7 @@ std::string format_peer_status(const Json& peer, bool uses_color) {
   return join_tables(
       {list_peers(peers, nullptr), notes, list_paths(peers), list_streams(peers), list_incoming_streams(peers),
        list_reported_streams(peers), list_reported_incoming_streams(peers), list_reported_commands(peers, true),
-       list_reported_links(peers, true), list_classes(peer.at("classes"), peer)},
+       list_reported_links(peers, true), list_link_usages(Json(), peers), list_classes(peer.at("classes"), peer)},
       uses_color);
 }
 

@@ -1,8 +1,10 @@
 #include "cli/summary_view.hpp"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 namespace kestrel {
@@ -50,6 +52,11 @@ Rows list_items(const Json& peers, const char* key, std::vector<std::string> tit
   return rows;
 }
 
+Style get_usage_style(const Json& usage) {
+  if (usage.is_null() || usage.at("state") == "within") return Style::kPlain;
+  return usage.at("state") == "near" ? Style::kWarning : Style::kFailing;
+}
+
 bool accept_item(const Json& /*item*/) { return true; }
 
 Cell make_state_cell(const Json& item, const std::string& suffix = "") {
@@ -67,7 +74,8 @@ std::string_view find_reported_problem(const Json& peer) {
                                    {"links", "a link fails"}}) {
     if (std::ranges::any_of(summary.at(key), has_problem)) return label;
   }
-  return {};
+  const auto is_low = [](const Json& link) { return get_usage_style(link.at("usage")) != Style::kPlain; };
+  return std::ranges::any_of(summary.at("links"), is_low) ? "allowance" : "";
 }
 
 std::string format_command_links(const Json& peer) {
@@ -79,6 +87,36 @@ std::string format_command_links(const Json& peer) {
     }
   }
   return names.empty() ? "-" : fmt::format("{}", fmt::join(names, ", "));
+}
+
+Rows list_link_usages(const Json& status, const Json& peers) {
+  std::multimap<Style, Row, std::greater<>> rows_by_severity;
+  const auto add_rows = [&](const Json& node, const Json& links, const std::string& age) {
+    for (const Json& link : links) {
+      const Json& usage = link.at("usage");
+      if (usage.is_null()) continue;
+      const Json& allowance = usage.at("allowance_bytes");
+      const bool is_own = usage.contains("reset_time_ms");
+      const std::time_t reset_time = usage.value("reset_time_ms", std::int64_t{0}) / 1000;
+      rows_by_severity.emplace(
+          get_usage_style(usage),
+          Row{node.at("name").get<std::string>(), link.at("name").get<std::string>(),
+              format_bytes(usage.at("used_bytes")), allowance.is_null() ? "none" : format_bytes(allowance),
+              Cell(allowance.is_null() ? "-" : usage.at("state").get<std::string>(), get_usage_style(usage)),
+              is_own ? fmt::format("{:%F}", fmt::gmtime(reset_time)) : "-",
+              is_own ? format_bytes(usage.at("previous_bytes")) : "-", age});
+    }
+  };
+  if (!status.is_null()) add_rows(status, status.at("links"), "-");
+  for (const Json& peer : peers) {
+    const Json& summary = peer.at("summary");
+    if (!summary.is_null()) add_rows(peer, summary.at("links"), format_milliseconds(summary.at("age_ms")) + " ago");
+  }
+  if (rows_by_severity.empty()) return {};
+  Rows rows = {
+      make_heading({"NODE", "METERED LINK", "USED", "ALLOWANCE", "STATE", "RESETS", "LAST PERIOD", "REPORTED"})};
+  for (auto& entry : rows_by_severity) rows.push_back(std::move(entry.second));
+  return rows;
 }
 
 Rows list_reported_links(const Json& peers, bool shows_all) {

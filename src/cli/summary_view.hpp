@@ -13,6 +13,9 @@ std::string_view find_reported_problem(const Json& peer);
 // Returns the links on which the peer's commands arrive, or "-".
 std::string format_command_links(const Json& peer);
 
+// Has the metered links of the node whose status is `status`, and those that `peers` report.
+std::vector<Row> list_link_usages(const Json& status, const Json& peers);
+
 // Each returns a table with a heading, or no rows. The first two omit the items without a problem unless `shows_all`.
 std::vector<Row> list_reported_links(const Json& peers, bool shows_all);
 std::vector<Row> list_reported_commands(const Json& peers, bool shows_all);

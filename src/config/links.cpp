@@ -87,13 +87,22 @@ void read_serial_link(const TomlTable& table, LinkConfig& link, LinkSettings& se
   settings.is_multipoint = table.find_value("multipoint").get_boolean().value_or(false);
 }
 
+void read_allowance(const TomlTable& table, LinkSettings& settings) {
+  if (!settings.is_metered) {
+    return table.reject_keys({"allowance_bytes", "reset_day"}, "applies only to a metered link; add metered = true");
+  }
+  settings.allowance.bytes = table.find_value("allowance_bytes").get_integer(1, INT64_MAX).value_or(0);
+  settings.allowance.reset_day = table.find_value("reset_day").get_integer(1, 31).value_or(1);
+}
+
 }  // namespace
 
 void read_links(const TomlValue& value, Config& config) {
   LinkResources resources;
   for (const TomlValue& item : value.list_items()) {
-    const TomlTable table(item, {"name", "type", "rate_kbit", "metered", "interface", "port", "gateway", "broadcast",
-                                 "dscp", "shared", "posts", "device", "baud", "multipoint"});
+    const TomlTable table(
+        item, {"name", "type", "rate_kbit", "metered", "allowance_bytes", "reset_day", "interface", "port", "gateway",
+               "broadcast", "dscp", "shared", "posts", "device", "baud", "multipoint"});
     LinkConfig& link = config.links.emplace_back();
     LinkSettings& settings = config.engine.links.emplace_back();
     const TomlValue name = table.require_value("name", "\"mesh\"");
@@ -103,6 +112,7 @@ void read_links(const TomlValue& value, Config& config) {
     }
     settings.rate_kbit = table.find_value("rate_kbit").get_number(kMinRateKbit, kMaxRateKbit).value_or(0);
     settings.is_metered = table.find_value("metered").get_boolean().value_or(false);
+    read_allowance(table, settings);
 
     const auto configurable_types = std::span(kLinkTypeNames).first(to_index(LinkType::kRelay));
     const auto type = table.require_value("type", "\"udp\" or \"serial\"").get_choice(configurable_types);

@@ -61,6 +61,8 @@ class Daemon {
   void handle_dns_addresses(const std::string& host, const std::vector<IpAddress>& addresses);
   void schedule_network_update();
   void update_network();
+  // Returns the configuration with what the daemon has learned since it read the file.
+  [[nodiscard]] Config make_engine_config() const;
   void publish_config(Config config);
   void update_tunnel(std::span<const IpPrefix> obsolete_addresses);
   void handle_peers(const std::vector<PeerEntry>& peers);
@@ -97,6 +99,7 @@ class Daemon {
   FocusManager focus_{config_, data_plane_, fleet_};
   DnsResolver dns_resolver_;
   DnsAddresses dns_addresses_;
+  std::set<std::string> spent_links_;
   std::shared_ptr<const Config> published_config_;
   std::unique_ptr<BulkService> bulk_;
   FileChannel file_channel_{std::bind_front(&DataPlane::notify_channel_readable, &data_plane_)};
@@ -176,7 +179,7 @@ Result<> Daemon::start() {
 
   if (Result<> result = start_bulk_service(); !result) return result;
   config_ = policies_.apply_to_config(std::move(config_));
-  published_config_ = std::make_shared<const Config>(resolve_config(config_, dns_addresses_));
+  published_config_ = std::make_shared<const Config>(make_engine_config());
   data_plane_.start(*published_config_, *bulk_, file_channel_);
   certified_peers_.start(config_.engine.trust_store, [this](const RegistryChange& change) {
     if (!change.additions.empty()) data_plane_.apply_registry_change(change);
@@ -193,7 +196,12 @@ Result<> Daemon::start() {
 
   files_.emplace(file_channel_, *bulk_, get_file_settings(config_),
                  [](std::string_view text) { spdlog::info("files: {}", text); });
-  fleet_.start(*bulk_, std::bind_front(&FileService::list_problems, &*files_));
+  fleet_.start(*bulk_, std::bind_front(&FileService::list_problems, &*files_), [this](std::set<std::string> names) {
+    loop_.post_task([this, names = std::move(names)] {
+      spent_links_ = names;
+      publish_config(make_engine_config());
+    });
+  });
   policies_.save_configured_policies();
   const auto add_routes = [this](Router& router, const std::shared_ptr<TaskQueue>& task_queue) {
     files_->add_routes(router, task_queue);
@@ -289,7 +297,7 @@ void Daemon::apply_config(Config config) {
   peer_key_file_.update_peers(config_.engine.peers);
   link_manager_.update_config(config_);
   update_dns_hosts();
-  publish_config(resolve_config(config_, dns_addresses_));
+  publish_config(make_engine_config());
   files_->update_settings(get_file_settings(certified_peers_.extend_config(config_)));
   link_manager_.refresh_links();
   lan_manager_.update_config(config_);
@@ -349,11 +357,17 @@ void Daemon::schedule_network_update() {
 void Daemon::update_network() {
   network_update_time_ = kNever;
   update_tunnel({});
-  Config config = resolve_config(config_, dns_addresses_);
+  Config config = make_engine_config();
   if (config.engine.peers != published_config_->engine.peers ||
       config.engine.links != published_config_->engine.links) {
     publish_config(std::move(config));
   }
+}
+
+Config Daemon::make_engine_config() const {
+  Config config = resolve_config(config_, dns_addresses_);
+  for (LinkSettings& link : config.engine.links) link.is_spent = spent_links_.contains(link.name);
+  return config;
 }
 
 void Daemon::publish_config(Config config) {

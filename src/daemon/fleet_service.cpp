@@ -8,9 +8,11 @@
 
 namespace kestrel {
 
-void FleetService::start(BulkService& bulk, ProblemSource list_other_problems) {
+void FleetService::start(BulkService& bulk, ProblemSource list_other_problems, SpentLinksHandler handle_spent_links) {
   bulk_ = &bulk;
   list_other_problems_ = std::move(list_other_problems);
+  handle_spent_links_ = std::move(handle_spent_links);
+  usage_file_.start();
   events_.emplace(EventLogSettings{event_path_});
   events_->add_event(EventKind::kDaemon, Topic::kDaemon, "the daemon started");
   thread_ = std::thread(&FleetService::run_loop, this);
@@ -20,6 +22,7 @@ void FleetService::stop() {
   if (!thread_.joinable()) return;
   loop_.post_task([this] { is_stopping_ = true; });
   thread_.join();
+  usage_file_.stop();
   for (const Event& event : history_.flush_events()) events_->add_event(event);
   events_->add_event(EventKind::kDaemon, Topic::kDaemon, "the daemon stopped");
 }
@@ -42,6 +45,8 @@ void FleetService::request_sample() {
 
 void FleetService::handle_sample(FleetSample sample) {
   sample_time_ = sample.time + get_sample_interval(sample);
+  sample.link_usages = usage_file_.add_sample(sample.engine.links, sample.time);
+  update_spent_links(sample.link_usages);
   const auto new_status = std::make_shared<FleetStatus>(monitor_.add_sample(sample));
   for (const SummaryUpdate& update : summaries_.add_sample(sample.engine, *new_status, sample.time)) {
     publish_summary_(update);
@@ -61,6 +66,14 @@ void FleetService::handle_sample(FleetSample sample) {
   std::shared_ptr<const FleetStatus> status = new_status;
   const std::lock_guard lock(status_mutex_);
   status_.swap(status);
+}
+
+void FleetService::update_spent_links(const LinkUsages& usages) {
+  std::set<std::string> names;
+  for (const auto& [name, usage] : usages) {
+    if (usage.get_state() == AllowanceState::kSpent) names.insert(name);
+  }
+  if (std::exchange(spent_links_, names) != names) handle_spent_links_(std::move(names));
 }
 
 std::shared_ptr<const FleetStatus> FleetService::get_fleet_status() {

@@ -27,6 +27,14 @@ inline constexpr std::array<std::string_view, 3> kLinkTypeNames = {"udp", "seria
 // The second port of a UDP link; see engine/link/port_selector.hpp. It lies above Linux's ephemeral range.
 constexpr std::uint16_t get_alternate_port(std::uint16_t port) { return 61'000 + port % 4096; }
 
+// Of a metered link. The engine only passes it on in its status.
+struct Allowance {
+  std::uint64_t bytes = 0;  // Of both directions in one billing period, or 0 for no limit.
+  unsigned reset_day = 1;   // Of the month.
+
+  bool operator==(const Allowance&) const = default;
+};
+
 struct LinkSettings {
   std::string name;
   LinkType type = LinkType::kUdp;
@@ -42,6 +50,8 @@ struct LinkSettings {
   std::string socket_name;  // UDP only: "INTERFACE:PORT", which identifies the link when a reload renames it.
   // UDP only: where this link reaches the posts, which a node with a certificate needs to know no more about.
   std::vector<Endpoint> post_endpoints;
+  Allowance allowance;
+  bool is_spent = false;  // The driver sets it while the allowance is. Both ends then send only urgent classes on it.
 
   bool operator==(const LinkSettings&) const = default;
 };

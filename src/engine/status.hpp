@@ -62,6 +62,8 @@ struct ClassCounters {
   std::array<std::uint64_t, kDropReasonNames.size()> dropped_packets{};
 };
 
+inline constexpr std::string_view kSpentAllowanceReason = "the allowance of a link is spent";
+
 struct PathStatus {
   std::string link_name;               // For a relayed path, "via" and the relay's name.
   std::string endpoint;                // Empty unless the link is UDP.
@@ -173,6 +175,7 @@ struct LinkStatus {
   std::uint64_t received_bytes = 0;
   std::uint64_t sent_frame_count = 0;
   std::uint64_t load_frame_count = 0;  // Those of them with video, default or bulk data.
+  Allowance allowance;
 };
 
 struct EngineStatus {

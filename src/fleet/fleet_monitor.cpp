@@ -50,6 +50,7 @@ FleetStatus FleetMonitor::add_sample(const FleetSample& sample) {
     status.nodes.back().has_recent_commands = sample.time - monitors.offered_commands.time < kDropAlertTime;
     monitors.summaries.add_sample(peer, sample.time, status.nodes.back(), status.past_problems);
   }
+  status.link_usages = sample.link_usages;
   status.host_drops = sample.host_drops;
   for (std::size_t index = 0; index < host_drops_.size(); ++index) {
     host_drops_[index].add_sample(sample.host_drops[index], sample.time);

@@ -11,6 +11,7 @@ struct FleetSample {
   std::uint64_t late_write_count = 0;  // As in FleetStatus.
   Duration command_deadline = 80ms;    // The configured one.
   TimePoint time;
+  LinkUsages link_usages;
 };
 
 // Returns the time from `sample` to the next one.

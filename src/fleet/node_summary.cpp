@@ -22,7 +22,10 @@ struct Encoder {
     writer.write_varint(static_cast<std::uint64_t>(value));
     std::ranges::copy(writer.get_written_bytes(), std::back_inserter(bytes));
   }
-  void visit_optional(std::optional<std::uint32_t> value) { visit_number(value ? std::uint64_t{*value} + 1 : 0); }
+  bool visit_presence(const auto& value) {
+    visit_number(value.has_value());
+    return value.has_value();
+  }
   void visit_age(Duration age) { visit_number(std::min<std::uint64_t>(age / kAgeUnit, kMaxAgeCount)); }
   void visit_cause(StreamCause cause) { visit_number(cause); }
   void visit_text(const auto& text) {
@@ -38,8 +41,9 @@ struct Decoder {
   void visit_number(Number& value, Number max_value = std::numeric_limits<Number>::max()) {
     value = static_cast<Number>(reader.read_varint(static_cast<std::uint64_t>(max_value)));
   }
-  void visit_optional(std::optional<std::uint32_t>& value) {
-    if (const std::uint64_t code = reader.read_varint(UINT32_MAX); code > 0) value = code - 1;
+  bool visit_presence(auto& value) {
+    if (reader.read_varint(1) == 1) value.emplace();
+    return value.has_value();
   }
   void visit_age(Duration& age) { age = kAgeUnit * static_cast<Duration::rep>(reader.read_varint(kMaxAgeCount)); }
   void visit_cause(StreamCause& cause) {
@@ -75,6 +79,9 @@ void visit_fields(auto& visitor, Is<ReportedLink> auto& link) {
   visitor.visit_number(link.has_recipient_path);
   visitor.visit_age(link.state_age);
   visit_fields(visitor, link.past_outage);
+  if (!visitor.visit_presence(link.usage)) return;
+  visitor.visit_number(link.usage->used_bytes);
+  visitor.visit_number(link.usage->allowance_bytes);
 }
 
 void visit_fields(auto& visitor, Is<ReportedCommands> auto& commands) {
@@ -100,7 +107,7 @@ void visit_fields(auto& visitor, Is<ReportedIncomingStream> auto& stream) {
   visitor.visit_text(stream.peer);
   visitor.visit_text(stream.destination);
   visitor.visit_number(stream.state, VideoState::kStopped);
-  visitor.visit_optional(stream.frame_rate);
+  if (visitor.visit_presence(stream.frame_rate)) visitor.visit_number(*stream.frame_rate);
   visitor.visit_age(stream.state_age);
 }
 

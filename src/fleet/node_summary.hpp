@@ -23,8 +23,11 @@ struct ReportedLink {
   bool has_recipient_path = false;
   Duration state_age{};
   PastOutage past_outage;
+  std::optional<LinkUsage> usage;  // Of a metered link.
 
-  [[nodiscard]] bool has_problem() const { return state >= LinkHealth::kSilent; }
+  [[nodiscard]] AllowanceState get_allowance_state() const { return usage.value_or(LinkUsage()).get_state(); }
+  [[nodiscard]] bool has_outage() const { return state >= LinkHealth::kSilent; }
+  [[nodiscard]] bool has_problem() const { return has_outage() || get_allowance_state() != AllowanceState::kWithin; }
 };
 
 struct ReportedCommands {

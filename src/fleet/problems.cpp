@@ -151,6 +151,16 @@ Problem describe_lost_contact(const std::string& peer_name, Contact contact) {
   return problem;
 }
 
+Problem describe_allowance(AllowanceState state) {
+  const bool is_spent = state == AllowanceState::kSpent;
+  return {.topic = Topic::kLink,
+          .subject = "allowance",
+          .severity = is_spent ? Severity::kFailing : Severity::kWarning,
+          .message = is_spent ? "the allowance is spent, so the link carries only commands, voice and positions"
+                              : "80% of the allowance is used",
+          .remedy = "restore another link, or raise allowance_bytes on that node and reload"};
+}
+
 void report_problems(const EngineStatus& engine, const FleetStatus& status, ProblemTracker& tracker) {
   const LinkLabels labels = list_link_labels(engine.links);
   for (std::size_t index = 0; index < engine.peers.size(); ++index) {
@@ -160,6 +170,12 @@ void report_problems(const EngineStatus& engine, const FleetStatus& status, Prob
     report_incoming_streams(peer, node, tracker);
     report_outgoing_streams(node, tracker);
     report_summary_problems(peer, node, tracker);
+  }
+  for (const auto& [name, usage] : status.link_usages) {
+    if (usage.get_state() == AllowanceState::kWithin) continue;
+    Problem problem = describe_allowance(usage.get_state());
+    problem.link = name;
+    tracker.report_problem(std::move(problem), {});
   }
   report_host_drops(status, tracker);
 }

@@ -79,6 +79,7 @@ struct FleetStatus {
   std::vector<PastProblem> past_problems;  // Those that are new in this sample.
   // Of every problem of the node, and not only of those above.
   std::map<ProblemKey, std::chrono::steady_clock::time_point> problem_start_times;
+  LinkUsages link_usages;
   HostDropCounts host_drops{};
   std::array<bool, kHostDropNames.size()> has_recent_host_drops{};
   std::uint64_t late_write_count = 0;  // Real-time packets whose write to the host ended after their deadline.
@@ -90,6 +91,9 @@ struct DaemonStatus {
   std::string config_digest;  // Of the configuration in force.
   std::vector<Problem> problems;
 };
+
+// `state` is not kWithin. The result names no link.
+Problem describe_allowance(AllowanceState state);
 
 // `contact` is neither kConnected nor kIdle.
 Problem describe_lost_contact(const std::string& peer_name, Contact contact);

@@ -13,10 +13,15 @@ constexpr double kMinDegradedRatio = 0.3;
 constexpr double kStoppedRateKbit = 1;
 constexpr std::size_t kMaxStreamCount = 16;
 
-StreamCause get_stream_cause(const StreamStatus& stream) {
+StreamCause get_stream_cause(const PeerStatus& peer, const StreamStatus& stream) {
   const std::string_view reason = stream.shed_reason;
   if (reason.empty()) return StreamCause::kNone;
-  if (reason.starts_with("no live link")) return StreamCause::kNoLink;
+  if (reason.starts_with("no live link")) {
+    const auto is_spent = [](const PathStatus& path) {
+      return path.avoidance_reasons[to_index(TrafficClass::kVideo)] == kSpentAllowanceReason;
+    };
+    return std::ranges::any_of(peer.paths, is_spent) ? StreamCause::kAllowance : StreamCause::kNoLink;
+  }
   if (reason.starts_with("the usable links are slower")) return StreamCause::kTooSlow;
   if (reason.starts_with("other streams")) return StreamCause::kLowerPriority;
   return reason.starts_with("a frame missed") ? StreamCause::kLateFrames : StreamCause::kCongested;
@@ -40,6 +45,7 @@ StreamAdvice get_stream_advice(StreamCause cause) {
        "use smaller and more frequent keyframes, or a lower bit rate"},
       {"its sender and its receiver have no contact", "check the power, the daemon and the radio coverage of both"},
       {"it is sent, but does not arrive", "check the loss and the delay of its links with `kestrel status NODE`"},
+      {"the allowance of its link is spent", "restore another link, or raise allowance_bytes at that end and reload"},
   }};
   return kAdvice[to_index(cause)];
 }
@@ -79,7 +85,7 @@ void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
       stream.span.end_time = now;
     }
     stream.offer_time = offered_.time;
-    stream.summary.cause = std::max(stream.summary.cause, get_stream_cause(status));
+    stream.summary.cause = std::max(stream.summary.cause, get_stream_cause(peer, status));
     stream.summary.offered_rate_kbit += status.offered_rate_kbit;
     stream.summary.shed_ratio = std::max(stream.summary.shed_ratio, status.shed_ratio);
   }

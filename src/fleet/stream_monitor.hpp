@@ -22,10 +22,11 @@ enum class StreamCause : std::uint8_t {
   kLateFrames,
   kUnreachable,
   kNotArriving,
+  kAllowance,
 };
-inline constexpr std::array<std::string_view, 10> kStreamCauseNames = {
-    "none",     "unknown",        "no_input",    "no_link",     "congested",
-    "too_slow", "lower_priority", "late_frames", "unreachable", "not_arriving"};
+inline constexpr std::array<std::string_view, 11> kStreamCauseNames = {
+    "none",           "unknown",     "no_input",    "no_link",      "congested", "too_slow",
+    "lower_priority", "late_frames", "unreachable", "not_arriving", "allowance"};
 
 struct StreamSummary {
   std::string destination;  // "address:port"

@@ -12,6 +12,7 @@ constexpr double kMinFigureChange = 0.25;
 constexpr std::uint32_t kRateUnitKbit = 50;
 constexpr std::uint32_t kShedUnitPercent = 5;
 constexpr std::uint32_t kFrameRateUnit = 2;
+constexpr std::uint64_t kUsageUnitBytes = 1'000'000;
 
 std::uint32_t round_figure(double value) { return static_cast<std::uint32_t>(std::clamp(value + 0.5, 0.0, 1e9)); }
 
@@ -22,9 +23,17 @@ bool has_moved(std::uint32_t old_value, std::uint32_t value, std::uint32_t unit)
 
 SummaryChange compare_items(const ReportedLink& old_link, const ReportedLink& link) {
   const auto get_state = [](const ReportedLink& item) {
-    return std::tie(item.name, item.state, item.has_recipient_path);
+    return std::tuple(item.name, item.state, item.has_recipient_path, item.usage.has_value(),
+                      item.get_allowance_state());
   };
-  return get_state(old_link) != get_state(link) ? SummaryChange::kState : SummaryChange::kNone;
+  if (get_state(old_link) != get_state(link)) return SummaryChange::kState;
+  const LinkUsage old_usage = old_link.usage.value_or(LinkUsage());
+  const LinkUsage usage = link.usage.value_or(LinkUsage());
+  // The difference wraps at a reset.
+  return usage.allowance_bytes != old_usage.allowance_bytes ||
+                 usage.used_bytes - old_usage.used_bytes >= std::max(kUsageUnitBytes, old_usage.used_bytes / 100)
+             ? SummaryChange::kFigures
+             : SummaryChange::kNone;
 }
 
 SummaryChange compare_items(const ReportedCommands& old_commands, const ReportedCommands& commands) {
@@ -124,13 +133,14 @@ SummaryBuilder::History& SummaryBuilder::update_history(ItemKind kind, std::stri
   return history;
 }
 
-void SummaryBuilder::add_links(const EngineStatus& engine, NodeSummary& summary) {
+void SummaryBuilder::add_links(const EngineStatus& engine, const LinkUsages& usages, NodeSummary& summary) {
   const std::vector<LinkHealth> states = list_link_healths(engine);
   for (std::size_t index = 0; index < states.size(); ++index) {
     ReportedLink& link = summary.links.emplace_back(ReportedLink{engine.links[index].name, states[index]});
     History& history = update_history(ItemKind::kLink, link.name, std::string(kLinkHealthNames[to_index(link.state)]));
     link.state_age = now_ - history.state_time;
-    link.past_outage = history.track_outage(link.has_problem(), link.state == LinkHealth::kDown, {}, now_);
+    link.past_outage = history.track_outage(link.has_outage(), link.state == LinkHealth::kDown, {}, now_);
+    if (const auto usage = usages.find(link.name); usage != usages.end()) link.usage = usage->second;
   }
 }
 
@@ -175,7 +185,7 @@ std::vector<SummaryUpdate> SummaryBuilder::add_sample(const EngineStatus& engine
                                                       TimePoint now) {
   now_ = now;
   NodeSummary whole;
-  add_links(engine, whole);
+  add_links(engine, status.link_usages, whole);
   for (std::size_t index = 0; index < engine.peers.size(); ++index) {
     add_peer(engine.peers[index], status.nodes[index], whole);
   }

@@ -36,7 +36,7 @@ class SummaryBuilder {
   enum class ItemKind : std::uint8_t { kLink, kCommands, kStream, kIncomingStream };
 
   History& update_history(ItemKind kind, std::string name, std::string state);
-  void add_links(const EngineStatus& engine, NodeSummary& summary);
+  void add_links(const EngineStatus& engine, const LinkUsages& usages, NodeSummary& summary);
   void add_peer(const PeerStatus& peer, const NodeView& node, NodeSummary& summary);
 
   TimePoint now_;

@@ -62,7 +62,7 @@ std::vector<PastProblem> SummaryMonitor::list_unseen_outages(const std::string& 
   std::vector<PastProblem> problems;
   for (const ReportedLink& link : summary.links) {
     const PastOutage& outage = link.past_outage;
-    if (is_unseen(link.name, outage, link.state >= LinkHealth::kSilent, link.state == LinkHealth::kDown) &&
+    if (is_unseen(link.name, outage, link.has_outage(), link.state == LinkHealth::kDown) &&
         is_news(link, outage.is_total) && problems.empty()) {
       problems.push_back({describe_links(node, {link.name}, outage.is_total), outage.duration, outage.end_age});
     }
@@ -120,6 +120,13 @@ void report_summary_problems(const PeerStatus& peer, const NodeView& node, Probl
       age = std::min(age, link.state_age);
     }
     if (!names.empty()) report_problem(describe_links(node.name, names, state == LinkHealth::kDown), age);
+  }
+  if (const auto link = std::ranges::max_element(summary.links, {}, &ReportedLink::get_allowance_state);
+      link != summary.links.end() && link->get_allowance_state() != AllowanceState::kWithin) {
+    Problem problem = describe_allowance(link->get_allowance_state());
+    problem.node = node.name;
+    problem.message = fmt::format("reports of its link {}: {}", link->name, problem.message);
+    report_problem(std::move(problem), 0us);
   }
   if (const auto commands = std::ranges::find_if(summary.commands, &ReportedCommands::is_failing);
       commands != summary.commands.end()) {

@@ -37,6 +37,7 @@ enum class ExtensionType : std::uint16_t {
   kRelease = 2,
   kReleaseRefusal = 3,
   kCertificateSerial = 8,
+  kMetering = 12,
 };
 
 // A type, a size and a value. The receiver skips a type that it does not know.

@@ -108,6 +108,8 @@ TEST_F(ConfigTest, ReadsEveryKey) {
     shared = false
     rate_kbit = 2000.5
     metered = true
+    allowance_bytes = 5_000_000_000
+    reset_day = 17
     [[link]]
     name = "radio"
     type = "serial"
@@ -167,12 +169,18 @@ TEST_F(ConfigTest, ReadsEveryKey) {
       config.links,
       ElementsAre(LinkConfig{"lte", LinkType::kUdp, "wwan0", 9000, parse_address("100.64.0.1")},
                   LinkConfig{.name = "radio", .type = LinkType::kSerial, .device = "/dev/ttyUSB0", .baud = 57600}));
-  EXPECT_THAT(
-      engine.links,
-      ElementsAre(
-          LinkSettings{
-              "lte", LinkType::kUdp, 2000.5, true, false, parse_endpoint("100.64.0.255:9000"), false, {}, "wwan0:9000"},
-          LinkSettings{"radio", LinkType::kSerial, 32, false, true}));
+  EXPECT_THAT(engine.links, ElementsAre(LinkSettings{"lte",
+                                                     LinkType::kUdp,
+                                                     2000.5,
+                                                     true,
+                                                     false,
+                                                     parse_endpoint("100.64.0.255:9000"),
+                                                     false,
+                                                     {},
+                                                     "wwan0:9000",
+                                                     {},
+                                                     {5'000'000'000, 17}},
+                                        LinkSettings{"radio", LinkType::kSerial, 32, false, true}));
   EXPECT_EQ(engine.peers[0], (PeerSettings{"post-1",
                                            *decode_key(make_key(1)),
                                            {*parse_prefix("10.99.0.1/32"), *parse_prefix("192.168.50.0/24")},
@@ -234,6 +242,8 @@ TEST_F(ConfigTest, ReportsLineKeyAndRemedy) {
       {"[[link]]\nname = \"a\"\ntype = \"udp\"\ngateway = \"10.0.0.1\"",
        ":8: link.gateway: needs the link's interface"},
       {mesh + "baud = 9600", ":9: link.baud: applies only to a link with type = \"serial\"; remove it"},
+      {mesh + "allowance_bytes = 1000", ":9: link.allowance_bytes: applies only to a metered link"},
+      {mesh + "metered = true\nreset_day = 32", ":10: link.reset_day: 32 is out of range"},
       {mesh + mesh + "port = 1", ":10: link.name: \"mesh\" is already used on line 6"},
       {mesh + "[[link]]\nname = \"any\"\ntype = \"udp\"", ":9: link.port: link \"mesh\" also uses port 7470"},
       {format_serial_link("radio") + "rate_kbit = 0", ":10: link.rate_kbit: 0 is out of range"},

@@ -1,6 +1,8 @@
-"""A post shows what the other nodes report about themselves, on real daemons."""
+"""A post shows what the other nodes report about themselves, and allowances bind both ends, on real daemons."""
 
 import json
+import re
+import time
 import unittest
 from pathlib import Path
 
@@ -8,10 +10,11 @@ from browser import Browser, fetch_text, find_free_port
 from lab_driver import Fleet, run_tests, wait_until
 
 SCENARIO = Path(__file__).with_name("summaries.toml").resolve()
+ALLOWANCE_BYTES = 400_000
 NO_LINK_REASON = "no live link is fast enough for video"
 
 
-class SummaryTest(unittest.TestCase):
+class FleetViewTest(unittest.TestCase):
     def start_fleet(self, *options):
         self.fleet = self.enterContext(Fleet("--traffic", *options, scenario=SCENARIO))
 
@@ -39,16 +42,18 @@ class SummaryTest(unittest.TestCase):
 
         self.wait_for_summary(post, is_healthy, "the drone's links, commands and frames")
 
-    def wait_for_event(self, post, kind, *texts):
+    def wait_for_event(self, post, kind, *texts, peer="drone-1"):
         def has_event():
             events = map(json.loads, self.run_kestrel(post, "events", "--json").splitlines())
             return any(
-                event["kind"] == kind and "drone-1" in event["peers"] and all(t in event["message"] for t in texts)
+                event["kind"] == kind and peer in event["peers"] and all(t in event["message"] for t in texts)
                 for event in events
             )
 
         wait_until(has_event, f"{post} has no {kind} event with {texts}")
 
+
+class SummaryTest(FleetViewTest):
     def check_outage(self, check_views):
         for post in ("post-1", "standby-1"):
             self.wait_for_healthy_drone(post)
@@ -108,6 +113,51 @@ class SummaryTest(unittest.TestCase):
         browser.wait_for_text("#peer .alert", "contact lost on every link")
         self.assertIn("check the peer's power", browser.wait_for_text("#peer .alert", "video from it has stopped"))
         self.assertNotIn("kestrel status", "".join(browser.list_texts("#peer .alert")))
+
+
+class AllowanceTest(FleetViewTest):
+    """The first post's mesh is metered, so the drone must stop its video."""
+
+    def set_allowance(self, size):
+        path = Path(self.fleet.run_command("exec", "post-1", "printenv", "KESTREL_CONFIG").stdout.strip())
+        text = re.sub(r"metered = true\nallowance_bytes = \d+\nreset_day = \d+\n", "", path.read_text())
+        # The next reset is about two weeks away.
+        reset_day = (time.gmtime().tm_mday + 13) % 28 + 1
+        keys = f"metered = true\nallowance_bytes = {size}\nreset_day = {reset_day}\n"
+        path.write_text(text.replace('name = "mesh"\n', f'name = "mesh"\n{keys}'))
+        self.fleet.run_command("kill", "post-1")
+        self.fleet.run_command("start", "post-1")
+
+    def get_usage(self):
+        links = json.loads(self.run_kestrel("post-1", "status", "--json")).get("links", [])
+        return next((link["usage"] for link in links if link["name"] == "mesh"), None) or {}
+
+    def test_spent_allowance_stops_a_peers_video_and_survives_a_crash(self):
+        port = find_free_port()
+        url = f"http://127.0.0.1:{port}/"
+        browser = self.enterContext(Browser())
+        self.start_fleet("--set", "certificates=true", "--dashboard", "standby-1", "--dashboard-port", port)
+        self.set_allowance(ALLOWANCE_BYTES)
+        self.wait_for_event("post-1", "raised", "video", "the allowance of its link is spent")
+        self.assertRegex(self.run_kestrel("post-1", "status"), r"post-1 +mesh +[\d.]+ [kM]B +400 kB +spent +\d{4}-")
+        self.assertIn("mesh: the allowance is spent", self.run_kestrel("post-1", "events"))
+        ping = ("exec", "drone-1", "kestrel", "ping", "post-1", "--link", "mesh", "-c", 5, "--class")
+        self.fleet.run_command(*ping, "command")
+        result = self.fleet.run_command(*ping, "default", check=False)
+        self.assertIn("the allowance of a link is spent", result.stdout + result.stderr)
+
+        self.wait_for_event("standby-1", "raised", "its link mesh: the allowance is spent", peer="post-1")
+        browser.open_page(url)
+        self.assertRegex(browser.wait_for_text("#usage tbody tr", "post-1"), r"(?s)mesh.*400 kB\s+spent")
+        self.assertIn(
+            f'kestrel_reported_link_allowance_bytes{{peer="post-1",link="mesh"}} {ALLOWANCE_BYTES}\n',
+            fetch_text(url + "metrics"),
+        )
+
+        self.set_allowance(1000 * ALLOWANCE_BYTES)
+        wait_until(self.get_usage, "the restarted post shows no usage")
+        self.assertGreater(self.get_usage()["used_bytes"], 0.7 * ALLOWANCE_BYTES)
+        self.wait_for_healthy_drone("post-1")
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 
 #include "engine/connection/allocation_reporter.hpp"
 #include "engine/connection/deadline_reporter.hpp"
+#include "engine/connection/metering_reporter.hpp"
 #include "engine/connection/path_prober.hpp"
 #include "engine/connection/path_table.hpp"
 #include "engine/flow/inbound_flows.hpp"
@@ -95,6 +96,7 @@ class Connection final : private FrameWriter::Piggyback {
   PathTable path_table_;
   PathProber prober_;
   DeadlineReporter deadline_reporter_{state_, writer_};
+  MeteringReporter metering_reporter_{state_, writer_};
   HopSender hop_sender_{state_, writer_};
   DriftingMinimum inbound_delay_{400e-6};
   TimePoint resume_time_ = kDistantPast;

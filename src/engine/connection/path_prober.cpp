@@ -173,7 +173,7 @@ bool PathProber::may_replace_slow_path(const PeerPath& path) const {
   const auto is_candidate = [](const PeerPath& other) {
     return other.is_alive() && !other.link.get_traits().is_reserved_for_commands;
   };
-  if (!path.link.get_settings().is_metered || !bounds || !is_candidate(path) || path.link.is_relayed()) return false;
+  if (!path.is_metered() || !bounds || !is_candidate(path) || path.link.is_relayed()) return false;
   Duration min_reference = Duration::max();
   for (const auto& other : state_.paths) {
     if (is_candidate(*other)) min_reference = std::min(min_reference, other->get_path_delay(now).reference);
@@ -209,8 +209,7 @@ Duration PathProber::get_evidence_interval(const PeerPath& path) const {
     return other->is_alive() && other->get_path_delay(now).reference + bounds->opposite_delay < kShortRoundTrip;
   };
   const bool may_become_best = bounds && has_recent_offer(TrafficClass::kCommand, 1s) && !path.link.is_relayed() &&
-                               !path.link.get_settings().is_metered &&
-                               !path.link.get_traits().is_reserved_for_commands &&
+                               !path.is_metered() && !path.link.get_traits().is_reserved_for_commands &&
                                std::ranges::none_of(state_.paths, has_short_round_trip);
   return may_become_best || may_replace_slow_path(path) ? kCandidateInterval : Duration::max();
 }
@@ -231,7 +230,8 @@ TimePoint PathProber::get_ping_time(const PeerPath& path, const Needs& needs) co
   const TimePoint now = state_.get_now();
   const Liveness& liveness = path.model.liveness;
   const bool is_slow = path.get_one_way_delay() > kSlowPathDelay && path.model.delay.has_forward_delay();
-  const bool is_metered = path.link.get_settings().is_metered;
+  // The probes of a failed path do not reach the peer, so they cost it nothing.
+  const bool is_metered = liveness.is_alive() ? path.is_metered() : path.link.get_settings().is_metered;
   const bool is_needed = needs.is_every_path_overdue && (has_recent_offer(TrafficClass::kVoice, 1s) ||
                                                          now - state_.offer_times[to_index(TrafficClass::kVideo)] < 1s);
   const bool carries_video = now - state_.offer_times[to_index(TrafficClass::kVideo)] < 1s && !is_slow &&
@@ -406,7 +406,7 @@ void PathProber::send_train(PeerPath& path, const Needs& needs) {
       path.model.get_shared_capacity(now) > 0 || (needs.is_shedding && capacity > 3 * needs.video_demand) ||
       (capacity > 2 * needs.video_demand &&
        path.model.get_contention() > from_seconds(tuning.train_contention_seconds)) ||
-      (path.link.get_settings().is_metered && !is_urgent)) {
+      (path.is_metered() && !is_urgent)) {
     return;
   }
   const bool has_other_path = std::ranges::any_of(

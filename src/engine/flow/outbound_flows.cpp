@@ -64,7 +64,7 @@ bool is_load_contended(const ConnectionState& state, TimePoint now) {
 double sum_live_capacity(const ConnectionState& state, TimePoint now) {
   double rate = 0;
   for (const auto& path : state.paths) {
-    if (path->get_state(now) == PathState::kDead) continue;
+    if (path->get_state(now) == PathState::kDead || path->is_spent()) continue;
     rate += path->link.get_traits().is_byte_stream ? path->link.get_rate()
                                                    : path->model.congestion.get_estimator().get_bandwidth();
   }
@@ -652,8 +652,8 @@ void OutboundFlows::report_channel_state() {
   ChannelHandler* handler = state_.node.channel_handler;
   if (handler == nullptr) return;
   const TimePoint now = state_.get_now();
-  const std::ptrdiff_t live_count =
-      std::ranges::count_if(state_.paths, [&](const auto& path) { return path->get_state(now) != PathState::kDead; });
+  const std::ptrdiff_t live_count = std::ranges::count_if(
+      state_.paths, [&](const auto& path) { return path->get_state(now) != PathState::kDead && !path->is_spent(); });
   const std::ptrdiff_t previous_count = std::exchange(live_path_count_, live_count);
   const bool is_reachable = live_count > 0;
   const bool has_lost_path = live_count < previous_count;

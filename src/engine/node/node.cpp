@@ -731,6 +731,7 @@ EngineStatus Node::get_status() const {
     link_status.type = settings.type;
     link_status.is_up = link.is_up();
     link_status.is_metered = settings.is_metered;
+    link_status.allowance = settings.allowance;
   }
   return status;
 }

@@ -18,7 +18,8 @@ bool is_live_hop(const std::unique_ptr<PeerPath>& path) { return !path->link.is_
 
 bool is_similar(const HopState& first, const HopState& second) {
   return first.path_id == second.path_id && first.link == second.link && first.is_alive == second.is_alive &&
-         first.is_on_link == second.is_on_link && first.max_message_size == second.max_message_size &&
+         first.is_on_link == second.is_on_link && first.is_metered == second.is_metered &&
+         first.is_spent == second.is_spent && first.max_message_size == second.max_message_size &&
          abs(first.cost - second.cost) < kSharedCostTolerance && abs(first.answer_time - second.answer_time) < 1s;
 }
 
@@ -83,7 +84,8 @@ NeighborTable::HopStates NeighborTable::list_hop_states(PeerId peer) const {
       if (path->link.is_relayed()) continue;
       hops.push_back({path->id, path->link.get_id(), path->is_alive(),
                       connection->get_hop_sender().get_max_message_size(*path), get_hop_cost(*path),
-                      path->model.liveness.get_progress_time(), path->is_on_link()});
+                      path->model.liveness.get_progress_time(), path->is_on_link(), path->is_metered(),
+                      path->is_spent()});
     }
   }
   return hops;
@@ -158,7 +160,8 @@ void NeighborTable::add_properties(const Hop& hop, RouteProperties& properties) 
   const HopState state = *find_hop(hop);
   properties.max_message_size = std::min(properties.max_message_size, state.max_message_size);
   properties.leaves_mesh |= !state.is_on_link;
-  properties.is_metered |= link.get_settings().is_metered;
+  properties.is_metered |= state.is_metered;
+  properties.is_spent |= state.is_spent;
   const double rate_kbit = link.get_settings().rate_kbit;
   if (link.is_serial() && (properties.serial_rate_kbit == 0 || rate_kbit < properties.serial_rate_kbit)) {
     properties.serial_rate_kbit = rate_kbit;

@@ -24,6 +24,8 @@ struct HopState {
   Duration cost{};
   TimePoint answer_time;  // Of the last acknowledgement.
   bool is_on_link = false;
+  bool is_metered = false;
+  bool is_spent = false;
 };
 
 class NeighborTable {

@@ -72,11 +72,13 @@ void RelayLink::set_dormant(bool is_dormant) {
 
 void RelayLink::refresh_settings() {
   const bool is_metered = properties_.is_metered || is_dormant_;
-  if (is_metered == get_settings().is_metered && properties_.serial_rate_kbit == get_settings().rate_kbit) {
+  if (is_metered == get_settings().is_metered && properties_.is_spent == get_settings().is_spent &&
+      properties_.serial_rate_kbit == get_settings().rate_kbit) {
     return;
   }
   LinkSettings settings = get_settings();
   settings.is_metered = is_metered;
+  settings.is_spent = properties_.is_spent;
   settings.rate_kbit = properties_.serial_rate_kbit;
   update_settings(settings);
 }

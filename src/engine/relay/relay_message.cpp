@@ -22,6 +22,7 @@ enum Flag : std::uint8_t {
 
 constexpr std::uint8_t kKindMask = 0x03;
 constexpr std::uint8_t kHasExtensionsFlag = 0x80;  // In the byte with the hop counts.
+constexpr std::uint8_t kSpentFlag = 0x40;          // The same.
 constexpr std::size_t kMessageSizeUnit = 8;
 constexpr int kCountBits = 3;
 static_assert(kMaxRelayCount == (1 << kCountBits) - 1);
@@ -126,7 +127,8 @@ Bytes encode_relay_message(const RelayMessage& message) {
     writer.write_byte(extensions_flag | message.max_relay_count << kCountBits | message.return_hops.size());
     writer.write_integer(message.query_id, 2);
   } else {
-    writer.write_byte(extensions_flag | message.onward_hops.size() << kCountBits | message.return_hops.size());
+    writer.write_byte(extensions_flag | (properties.is_spent ? kSpentFlag : 0) |
+                      message.onward_hops.size() << kCountBits | message.return_hops.size());
     write_properties(writer, properties);
     write_hops(writer, message.onward_hops);
   }
@@ -172,14 +174,13 @@ std::optional<RelayMessage> decode_relay_message(ByteView bytes) {
   const std::uint8_t flags = reader.read_byte();
   const std::uint8_t counts = reader.read_byte();
   RelayMessage message{.kind = static_cast<Kind>(flags & kKindMask),
-                       .properties = {.is_metered = (flags & kMetered) != 0},
+                       .properties = {.is_metered = (flags & kMetered) != 0, .is_spent = (counts & kSpentFlag) != 0},
                        .renews_route = (flags & kRenewsRoute) != 0,
                        .is_train_ping = (flags & kTrainPing) != 0,
                        .is_urgent = (flags & kUrgent) != 0,
                        .allows_serial = (flags & kAllowsSerial) != 0,
                        .allows_metered = (flags & kAllowsMetered) != 0};
   message.properties.leaves_mesh = !is_query(message.kind) && (flags & kLeavesMesh) != 0;
-  if ((counts & ~kHasExtensionsFlag) >> 2 * kCountBits != 0) return std::nullopt;
   const std::size_t upper_count = counts >> kCountBits & kMaxRelayCount;
   if (message.kind == Kind::kQuery) {
     message.max_relay_count = upper_count;

@@ -37,6 +37,7 @@ struct RouteProperties {
   double serial_rate_kbit = 0;  // Of the slowest serial hop, or 0 if there is none.
   bool is_metered = false;
   bool leaves_mesh = false;  // Some hop joins two nodes that are not in one subnet.
+  bool is_spent = false;
 };
 
 struct RelayMessage {

@@ -113,7 +113,7 @@ bool RouteSet::is_slower_than_direct_path(const Route& route) const {
   return std::ranges::any_of(peer_.get_connection()->get_state().paths, [&](const auto& direct) {
     if (direct->link.is_relayed() || direct->link.is_serial() || !direct->is_alive() ||
         direct->model.loss.get_loss() > kMaxSufficientLoss ||
-        (direct->link.get_settings().is_metered && !route.link->has_metered_hop()) ||
+        (direct->is_metered() && !route.link->has_metered_hop()) ||
         direct->get_one_way_delay() + direct->get_delay_rise(node_.now) < kSlowPathDelay) {
       return false;
     }

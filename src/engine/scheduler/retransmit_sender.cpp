@@ -174,7 +174,7 @@ bool RetransmitSender::send_spare_parity() {
   request.backlog_bytes = pending_parity_ * size;
   const PathChoice choice = context_.selector.choose_path(request);
   if (choice.option == nullptr || choice.option->path->link.get_traits().is_reserved_for_commands ||
-      choice.option->path->link.get_settings().is_metered) {
+      choice.option->path->is_metered()) {
     return false;
   }
   send_parity(*choice.option->path, window_first_, window_size_, --pending_parity_, 0);

@@ -1,0 +1,44 @@
+// The bytes that each metered link has carried in its billing period, across restarts. It reads no clock.
+#pragma once
+
+#include <chrono>
+#include <map>
+
+#include "fleet/link_health.hpp"
+
+namespace kestrel {
+
+class MeteredUsage {
+ public:
+  // `stored_text` is an earlier result of take_text. A line that cannot be read is skipped.
+  explicit MeteredUsage(std::string_view stored_text);
+
+  // Returns the usage of each metered link, by name. `today` is the date on the wall clock, in UTC.
+  LinkUsages add_sample(const std::vector<LinkStatus>& links, std::chrono::sys_days today);
+
+  [[nodiscard]] bool is_save_due(TimePoint now) const;
+  [[nodiscard]] bool has_changes() const { return has_changes_; }
+  std::string take_text(TimePoint now);
+
+ private:
+  struct Period {
+    std::chrono::sys_days last_day;  // The latest date on which it was counted.
+    std::uint64_t bytes = 0;
+  };
+
+  struct Account {
+    void set_date(std::chrono::sys_days today, unsigned reset_day);
+
+    Period current;
+    Period previous;  // Its last_day is 0 if there is none.
+  };
+
+  std::map<std::string, Account> accounts_;
+  std::map<std::string, std::uint64_t> engine_totals_;  // Of all links, at the last sample.
+  std::uint64_t unsaved_bytes_ = 0;
+  bool has_changes_ = false;
+  bool has_large_changes_ = false;
+  TimePoint save_time_ = kDistantPast;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,91 @@
+#include "fleet/metered_usage.hpp"
+
+#include <gmock/gmock.h>
+
+namespace kestrel {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::sys_days;
+
+class MeteredUsageTest : public testing::Test {
+ protected:
+  LinkUsage add_bytes(std::uint64_t size, std::chrono::year_month_day date) {
+    links[0].received_bytes += size / 2;
+    links[0].sent_bytes[to_index(ByteUse::kHeader)] += size / 2;
+    return usage.add_sample(links, date).at("my lte");
+  }
+
+  void restart_daemon() {
+    usage = MeteredUsage(usage.take_text({}));
+    links[0].received_bytes = 0;
+    links[0].sent_bytes = {};
+  }
+
+  std::vector<LinkStatus> links = {{.name = "my lte", .is_metered = true, .allowance = {1000, 15}}};
+  MeteredUsage usage{""};
+};
+
+TEST_F(MeteredUsageTest, TotalOfBothDirectionsSurvivesRestartsUntilTheResetDay) {
+  EXPECT_EQ(add_bytes(700, 2027y / 1 / 20).get_state(), AllowanceState::kWithin);
+  restart_daemon();
+  EXPECT_EQ(add_bytes(100, 2027y / 2 / 1).get_state(), AllowanceState::kNear);
+  restart_daemon();
+  const LinkUsage spent = add_bytes(200, 2027y / 2 / 14);
+  EXPECT_EQ(spent.get_state(), AllowanceState::kSpent);
+  EXPECT_EQ(spent.reset_date, sys_days(2027y / 2 / 15));
+  restart_daemon();
+  const LinkUsage next = add_bytes(10, 2027y / 2 / 15);
+  EXPECT_EQ(next.used_bytes, 10);
+  EXPECT_EQ(next.previous_bytes, 1000);
+}
+
+TEST_F(MeteredUsageTest, ShortMonthResetsOnItsLastDay) {
+  links[0].allowance.reset_day = 31;
+  add_bytes(100, 2027y / 1 / 31);
+  EXPECT_EQ(add_bytes(0, 2027y / 2 / 27).used_bytes, 100);
+  EXPECT_EQ(add_bytes(0, 2027y / 2 / 28).used_bytes, 0);
+  EXPECT_EQ(add_bytes(0, 2027y / 3 / 30).reset_date, sys_days(2027y / 3 / 31));
+}
+
+TEST_F(MeteredUsageTest, WrongClockAndNewResetDayLoseNoBytes) {
+  add_bytes(2, 2027y / 1 / 1);
+  add_bytes(100, 2027y / 1 / 20);
+  restart_daemon();
+  EXPECT_EQ(add_bytes(100, 1970y / 1 / 1).used_bytes, 200);
+  EXPECT_EQ(add_bytes(100, 2027y / 1 / 21).used_bytes, 300);
+  add_bytes(100, 2046y / 9 / 1);
+  restart_daemon();
+  EXPECT_EQ(add_bytes(100, 2027y / 1 / 22).used_bytes, 500);
+  links[0].allowance.reset_day = 21;
+  EXPECT_EQ(add_bytes(0, 2027y / 1 / 22).used_bytes, 500);
+  EXPECT_EQ(add_bytes(0, 2027y / 2 / 21).used_bytes, 0);
+}
+
+TEST_F(MeteredUsageTest, LinkCountsOnlyWhileItIsMetered) {
+  links[0].is_metered = false;
+  links[0].received_bytes = 5000;
+  EXPECT_THAT(usage.add_sample(links, 2027y / 1 / 20), testing::IsEmpty());
+  links[0].is_metered = true;
+  EXPECT_EQ(add_bytes(100, 2027y / 1 / 20).used_bytes, 100);
+}
+
+TEST_F(MeteredUsageTest, LargeChangeIsSavedSoonerThanASmallOne) {
+  const TimePoint start_time;
+  usage.take_text(start_time);
+  add_bytes(0, 2027y / 1 / 20);
+  EXPECT_FALSE(usage.is_save_due(start_time + 1h));
+  add_bytes(2, 2027y / 1 / 20);
+  EXPECT_FALSE(usage.is_save_due(start_time + 59s));
+  EXPECT_TRUE(usage.is_save_due(start_time + 60s));
+  add_bytes(20, 2027y / 1 / 20);
+  EXPECT_TRUE(usage.is_save_due(start_time + 2s));
+}
+
+TEST_F(MeteredUsageTest, DamagedLineCostsOnlyItself) {
+  usage = MeteredUsage("x\n99999999999 1 0 0 sat\n20838 500 0 0 my lte\n20838 7");
+  EXPECT_EQ(add_bytes(0, 2027y / 1 / 20).used_bytes, 500);
+}
+
+}  // namespace
+}  // namespace kestrel
