@@ -86,7 +86,8 @@ std::vector<Event> AlertHistory::collect_events(Duration end_delay) {
       batch.add_event(EventKind::kRaised, episode.problem, to_wall_time(counts.size() == 1 ? episode.start_time : now_),
                       {});
     }
-    const bool has_ended = episode.end_time <= now_ - end_delay;
+    // A problem that was only part of starting must not lend its start time to a later one.
+    const bool has_ended = episode.end_time <= now_ - (counts.empty() ? 0us : end_delay);
     if (has_ended && !counts.empty()) {
       // The last message may only describe the recovery.
       episode.problem.message =

@@ -41,6 +41,12 @@ class AlertHistoryTest : public testing::Test {
   Duration clock_step{};
 };
 
+TEST_F(AlertHistoryTest, ProblemOfTheStartIsNotPartOfALaterOutage) {
+  run_for(2s, {make_problem("a")});
+  run_for(4s);
+  EXPECT_THAT(run_for(1s, {make_problem("a")}), ElementsAre("6 raised a: lost"));
+}
+
 TEST_F(AlertHistoryTest, OutageHasItsTrueStartEachNewMessageAndItsEnd) {
   run_for(20s);
   Problem problem = make_problem("a", "no answer");

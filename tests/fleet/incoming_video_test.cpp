@@ -23,9 +23,10 @@ bool keep_all(int /*frame_index*/, int /*packet_index*/) { return true; }
 class IncomingVideoTest : public testing::TestWithParam<Format> {
  protected:
   // Returns the verdict after each frame of the last two seconds.
-  std::vector<std::optional<VideoState>> run_stream(const PacketFilter& is_delivered) {
+  std::vector<std::optional<VideoState>> run_stream(const PacketFilter& is_delivered,
+                                                    int frame_count = 8 * kFrameRate) {
     std::vector<std::optional<VideoState>> states;
-    for (int index = 0; index < 8 * kFrameRate; ++index) {
+    for (int index = 0; index < frame_count; ++index) {
       now += Duration(1s) / kFrameRate;
       ++timestamp_;
       for (int packet_index = 0; packet_index < kPacketsPerFrame; ++packet_index) {
@@ -88,6 +89,11 @@ class IncomingVideoTest : public testing::TestWithParam<Format> {
 TEST_P(IncomingVideoTest, WholeStreamFlowsAtItsFrameRate) {
   EXPECT_THAT(run_stream(keep_all), Each(VideoState::kFlowing));
   EXPECT_NEAR(*get_status().incoming_streams.at(0).frame_rate, kFrameRate, 1);
+}
+
+TEST_P(IncomingVideoTest, NewStreamHasItsTrueFrameRate) {
+  run_stream(keep_all, kFrameRate / 2);
+  EXPECT_NEAR(*get_status().incoming_streams.at(0).frame_rate, kFrameRate, 3);
 }
 
 TEST_P(IncomingVideoTest, OneLostFrameInEachSecondStillFlows) {

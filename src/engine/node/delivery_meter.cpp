@@ -104,10 +104,13 @@ void DeliveryMeter::fill_status(PeerStatus& status, TimePoint now) const {
     if (!stream.is_video || now - stream.span.end_time >= kStreamLifetime) continue;
     const double total_seconds = stream.total_seconds.get_sum(stream.frame_time);
     const bool has_frames = stream.span.end_time - stream.boundary_time <= kMaxBoundaryInterval;
+    // The sums of a new stream have not had the time to fill.
+    const double weight =
+        1 - std::exp(-to_seconds(std::max(now - stream.span.start_time, kReviewInterval)) / to_seconds(kTimeConstant));
     status.incoming_streams.push_back(
         {.destination = format_endpoint(stream.destination),
-         .rate_kbit = stream.bytes.get_rate(now) / kBytesPerKbit,
-         .frame_rate = has_frames ? std::optional(stream.frames.get_rate(now)) : std::nullopt,
+         .rate_kbit = stream.bytes.get_rate(now) / weight / kBytesPerKbit,
+         .frame_rate = has_frames ? std::optional(stream.frames.get_rate(now) / weight) : std::nullopt,
          .frozen_ratio =
              has_frames && total_seconds > 0 ? stream.frozen_seconds.get_sum(stream.frame_time) / total_seconds : 0,
          .frame_age = now - stream.frame_time,
