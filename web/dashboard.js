@@ -50,7 +50,7 @@ function renderStatus() {
       nameFilter: getElement("name-filter").value,
       showsProblemsOnly: getElement("problems-only").checked,
     }),
-    "fleet-video": createReportedStreamPanel(selectedPeers),
+    "fleet-video": createReportedStreamPanel(selectedPeers, status.video_focus),
     plots: createPlots(history, Object.keys(status.classes), peer?.name ?? null),
     events: eventLog ? createTimeline(eventLog, status, peer?.name ?? null) : [],
     streams: [createStreamPanel(selectedPeers), createIncomingVideoPanel(selectedPeers)],

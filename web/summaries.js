@@ -76,7 +76,7 @@ export function createUsagePanel(ownLinks, peers) {
 }
 
 // The streams with a problem come first.
-export function createReportedStreamPanel(peers) {
+export function createReportedStreamPanel(peers, focus) {
   const getRank = ({ stream, peer }) =>
     peer.summary.current
       ? Math.min(...[stream, stream.reception ?? stream].map(({ state }) => VIDEO_STATE_ORDER.indexOf(state)))
@@ -84,12 +84,19 @@ export function createReportedStreamPanel(peers) {
   const entries = peers
     .flatMap((peer) => peer.summary?.streams.map((stream) => ({ peer, stream })) ?? [])
     .sort((left, right) => getRank(left) - getRank(right) || compareNames(left.peer.name, right.peer.name));
-  if (entries.length === 0) return [];
+  const focusNote =
+    focus &&
+    createNote(
+      "Focus: ",
+      createPeerLink(focus.node),
+      ` for ${formatMilliseconds(focus.remaining_ms)} more, set by ${focus.issuer} (${focus.state}).`,
+    );
+  if (entries.length === 0) return [focusNote];
   const createRow = ({ peer, stream }) => [
-    createPeerLink(peer.name),
+    [createPeerLink(peer.name), stream.focused ? [" ", createLabel("enforced", "focused")] : null],
     [createOtherPeer(stream), createElement("small", {}, stream.destination)],
     createState(stream, peer.summary),
-    describeReception(stream.reception),
+    [describeReception(stream.reception), stream.on_fallback ? createElement("small", {}, "of its fallback") : null],
     [formatRate(stream.offered_rate_kbit), createElement("small", {}, `usable ${formatRate(stream.usable_rate_kbit)}`)],
     formatPercent(stream.shed_ratio),
     describeAge(peer.summary),
@@ -97,6 +104,7 @@ export function createReportedStreamPanel(peers) {
   ];
   return [
     createElement("h2", {}, "The fleet's video ", createElement("small", {}, "as its senders report it")),
+    focusNote,
     createTable(
       ["From", "To", "State", "Complete frames", "Offered", "Shed", "Reported", "Reason and remedy"],
       entries.slice(0, MAX_LISTED_STREAMS).map(createRow),

@@ -68,6 +68,8 @@ Json encode_peer_summary(const Snapshot& snapshot, const PeerStatus& peer) {
                 {"offered_rate_kbit", stream.offered_rate_kbit},
                 {"usable_rate_kbit", stream.usable_rate_kbit},
                 {"shed_ratio", stream.shed_percent / 100.0},
+                {"focused", stream.is_focused},
+                {"on_fallback", stream.is_on_fallback},
                 {"reception", find_reception(snapshot, peer, stream)}};
   };
   const auto encode_incoming_stream = [](const ReportedIncomingStream& stream) {

@@ -138,12 +138,14 @@ Rows list_reported_streams(const Json& peers) {
       peers, "streams", {"NODE", "SENDS VIDEO TO", "OFFERED", "USABLE", "SHED", "COMPLETE FRAMES", "STATE"},
       accept_item, [](const Json& stream) {
         const Json& reason = stream.at("reason");
+        const std::string notes = fmt::format("{}{}", stream.at("focused") ? ", focused" : "",
+                                              stream.at("on_fallback") ? ", on its fallback" : "");
         return Row{fmt::format("{} at {}", format_peer(stream), stream.at("destination").get<std::string>()),
                    format_rate(stream.at("offered_rate_kbit")),
                    format_rate(stream.at("usable_rate_kbit")),
                    format_percent(stream.at("shed_ratio")),
                    format_reception(stream.at("reception")),
-                   make_state_cell(stream, reason.is_null() ? "" : ": " + reason.get<std::string>())};
+                   make_state_cell(stream, reason.is_null() ? notes : notes + ": " + reason.get<std::string>())};
       });
 }
 

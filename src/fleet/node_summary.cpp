@@ -101,6 +101,8 @@ void visit_fields(auto& visitor, Is<ReportedStream> auto& stream) {
   visitor.visit_number(stream.shed_percent, std::uint32_t{100});
   visitor.visit_age(stream.state_age);
   visit_fields(visitor, stream.past_outage);
+  visitor.visit_number(stream.is_focused);
+  visitor.visit_number(stream.is_on_fallback);
 }
 
 void visit_fields(auto& visitor, Is<ReportedIncomingStream> auto& stream) {

@@ -49,6 +49,8 @@ struct ReportedStream {
   std::uint32_t shed_percent = 0;
   Duration state_age{};
   PastOutage past_outage;
+  bool is_focused = false;
+  bool is_on_fallback = false;
 
   [[nodiscard]] bool has_problem() const { return state != VideoState::kFlowing; }
 };

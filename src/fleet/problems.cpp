@@ -41,6 +41,12 @@ void report_host_drops(const FleetStatus& status, ProblemTracker& tracker) {
 void report_outgoing_streams(const NodeView& node, ProblemTracker& tracker) {
   for (const StreamSummary& stream : node.streams) {
     const StreamAdvice advice = get_stream_advice(stream.cause);
+    if (!stream.fallback_problem.empty()) {
+      tracker.report_problem({Topic::kVideo, node.name, "fallback of " + stream.destination, Severity::kWarning,
+                              fmt::format("video to it cannot use its fallback: {}", stream.fallback_problem),
+                              "correct the camera's second stream, or the rule that names it"},
+                             kDegradedStreamTiming);
+    }
     if (stream.is_stopped) {
       tracker.report_problem({Topic::kVideo, node.name, stream.destination, Severity::kWarning,
                               fmt::format("video to it has stopped: {}", advice.reason), advice.remedy},

@@ -37,8 +37,9 @@ StreamAdvice get_stream_advice(StreamCause cause) {
       {"no live link is fast enough for video",
        "restore a mesh or LTE link, or move the node nearer to a relay; a serial radio never carries video"},
       {"the usable links are congested",
-       "lower the encoders' bit rates, or give the stream that matters a higher priority"},
-      {"the usable links are slower than the stream", "lower the encoder's bit rate to the usable rate"},
+       "choose the stream that matters with `kestrel video focus NODE`, or lower the encoders' bit rates"},
+      {"the usable links are slower than the stream",
+       "lower the encoder's bit rate to the usable rate, or give the stream a fallback"},
       {"other streams of equal or higher priority use the capacity",
        "lower the encoders' bit rates, or give the stream that matters a higher priority"},
       {"a frame missed its deadline, and the frames up to the next keyframe depend on it",
@@ -86,6 +87,9 @@ void StreamMonitor::add_sample(const PeerStatus& peer, TimePoint now) {
     }
     stream.offer_time = offered_.time;
     stream.summary.cause = std::max(stream.summary.cause, get_stream_cause(peer, status));
+    stream.summary.is_focused |= status.is_focused;
+    stream.summary.is_on_fallback |= status.is_on_fallback;
+    if (!status.fallback_problem.empty()) stream.summary.fallback_problem = status.fallback_problem;
     stream.summary.offered_rate_kbit += status.offered_rate_kbit;
     stream.summary.shed_ratio = std::max(stream.summary.shed_ratio, status.shed_ratio);
   }

@@ -34,6 +34,9 @@ struct StreamSummary {
   bool is_stopped = false;  // Nothing arrives. With a cause but without this, some frames do.
   double offered_rate_kbit = 0;
   double shed_ratio = 0;
+  bool is_focused = false;
+  bool is_on_fallback = false;
+  std::string fallback_problem;
 };
 
 struct StreamAdvice {

@@ -43,7 +43,10 @@ SummaryChange compare_items(const ReportedCommands& old_commands, const Reported
 
 SummaryChange compare_items(const ReportedStream& old_stream, const ReportedStream& stream) {
   const bool has_new_cause = old_stream.cause != stream.cause;
-  if (old_stream.state != stream.state || (has_new_cause && stream.has_problem())) return SummaryChange::kUrgent;
+  if (old_stream.state != stream.state || old_stream.is_focused != stream.is_focused ||
+      old_stream.is_on_fallback != stream.is_on_fallback || (has_new_cause && stream.has_problem())) {
+    return SummaryChange::kUrgent;
+  }
   if (old_stream.peer != stream.peer || old_stream.destination != stream.destination) return SummaryChange::kState;
   return has_new_cause || has_moved(old_stream.offered_rate_kbit, stream.offered_rate_kbit, kRateUnitKbit) ||
                  has_moved(old_stream.usable_rate_kbit, stream.usable_rate_kbit, kRateUnitKbit) ||
@@ -169,7 +172,9 @@ void SummaryBuilder::add_peer(const PeerStatus& peer, const NodeView& node, Node
          // The ratio decays for many seconds after the last shed frame.
          .shed_percent = stream.cause == StreamCause::kNone ? 0 : round_figure(100 * std::min(1.0, stream.shed_ratio)),
          .state_age = now_ - history.state_time,
-         .past_outage = history.track_outage(state != VideoState::kFlowing, stream.is_stopped, stream.cause, now_)});
+         .past_outage = history.track_outage(state != VideoState::kFlowing, stream.is_stopped, stream.cause, now_),
+         .is_focused = stream.is_focused,
+         .is_on_fallback = stream.is_on_fallback});
   }
   for (const IncomingStreamStatus& stream : peer.incoming_streams) {
     const VideoState state = judge_incoming_stream(stream);

@@ -25,11 +25,12 @@ Problem describe_links(const std::string& node, const std::vector<std::string_vi
 
 Problem describe_stream(const std::string& node, const ReportedStream& stream, bool is_stopped, StreamCause cause) {
   const StreamAdvice advice = get_stream_advice(cause);
+  const char* const running_text = stream.is_on_fallback ? "is replaced by its fallback" : "is being shed";
   return {Topic::kVideo,
           node,
           "reported video",
           Severity::kWarning,
-          fmt::format("reports that its video {}: {}", is_stopped ? "has stopped" : "is being shed", advice.reason),
+          fmt::format("reports that its video {}: {}", is_stopped ? "has stopped" : running_text, advice.reason),
           advice.remedy,
           fmt::format("the stream to {} at {}", get_peer_label(stream.peer), stream.destination)};
 }
@@ -135,9 +136,10 @@ void report_summary_problems(const PeerStatus& peer, const NodeView& node, Probl
                     fmt::format("those to {}", get_peer_label(commands->peer))},
                    commands->state_age);
   }
-  // The alert about an incoming stream already has its sender's reason.
+  // The alert about an incoming stream already has its sender's reason. A fallback arrives whole, and has no such
+  // alert.
   const auto is_not_received = [&](const ReportedStream& stream) {
-    return !stream.peer.empty() ||
+    return !stream.peer.empty() || (stream.is_on_fallback && stream.state != VideoState::kStopped) ||
            std::ranges::count(peer.incoming_streams, stream.destination, &IncomingStreamStatus::destination) == 0;
   };
   if (const ReportedStream* stream = find_worst_stream(summary.streams, is_not_received)) {

@@ -115,6 +115,17 @@ TEST_F(SummaryTest, StreamToAnotherNodeIsAProblemOnlyIfMuchIsShed) {
   EXPECT_EQ(status.problems.at(0).detail, "the stream to crew at 10.99.0.3:5600");
 }
 
+TEST_F(SummaryTest, FocusAndFallbackAreUrgentAndAFallbackIsAProblem) {
+  to_post.streams[0].is_focused = true;
+  run_for(1s);
+  EXPECT_EQ(change_counts[to_index(SummaryChange::kUrgent)], 1);
+  EXPECT_TRUE(status.nodes[0].summary->streams.at(0).is_focused);
+  shed_stream(to_post);
+  to_post.streams[0].is_on_fallback = true;
+  run_for(1s);
+  EXPECT_THAT(list_messages(), ElementsAre(HasSubstr("is replaced by its fallback: the usable links are slower")));
+}
+
 TEST_F(SummaryTest, PeerThatIsNoPostLearnsOnlyOfItsOwnStreamsAndOfTheirEnd) {
   EXPECT_EQ(updates.size(), 1);
   to_crew.streams = {{.flow = "10.99.0.2:40000 > 10.99.0.3:5600", .offered_rate_kbit = 4000}};

@@ -138,6 +138,14 @@ class LayoutTest(BrowserTest):
         self.assertEqual(self.browser.list_texts("#fleet-video td:first-child")[:2], ["engine-777", "engine-1"])
         self.browser.wait_for_text("#grid .command-link", "mesh")
 
+    def test_focus_and_fallback_are_shown(self):
+        self.open_fleet(["a"])
+        self.add_summaries("mesh", "a")
+        self.status["peers"][0]["summary"]["streams"][0].update(focused=True, on_fallback=True)
+        self.status["video_focus"] = {"node": "a", "issuer": "post-1", "remaining_ms": 540_000, "state": "confirmed"}
+        self.browser.wait_for_text("#fleet-video .note", "Focus: a for 9 min more, set by post-1")
+        self.assertIn("focused", self.browser.wait_for_text("#fleet-video tbody tr", "of its fallback"))
+
     def test_summary_text_stays_text_and_an_old_summary_is_marked(self):
         markup = "<img src=x onerror=alert(1)>"
         self.open_fleet(["a"])

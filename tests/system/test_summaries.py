@@ -46,7 +46,7 @@ class FleetViewTest(unittest.TestCase):
         def has_event():
             events = map(json.loads, self.run_kestrel(post, "events", "--json").splitlines())
             return any(
-                event["kind"] == kind and peer in event["peers"] and all(t in event["message"] for t in texts)
+                event.get("kind") == kind and peer in event["peers"] and all(t in event["message"] for t in texts)
                 for event in events
             )
 
