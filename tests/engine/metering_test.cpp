@@ -13,6 +13,7 @@ constexpr std::size_t kPacketSize = 1000;
 
 void set_spent(FieldNetwork& network, std::size_t node, bool is_spent) {
   FieldNetwork::Host& host = network.hosts[node];
+  host.settings.links[0].is_metered = true;
   host.settings.links[0].is_spent = is_spent;
   host.engine->update_settings(host.settings, host.get_now());
 }
@@ -52,7 +53,7 @@ TEST(MeteringTest, SpentAllowanceStopsLowerClassesAtAnyNodeOfARouteUntilItIsRese
 
       set_spent(network, spent_node, false);
       // The sender learns of the reset from the answer to its next probe.
-      EXPECT_GT(send_packets(network, destination, FieldNetwork::kVideoPort), 0);
+      network.run_for(26s);
       EXPECT_EQ(send_packets(network, destination, FieldNetwork::kVideoPort), kPacketCount);
     }
   }

@@ -18,7 +18,7 @@ constexpr int kPassiveIntervalFactor = 4;
 constexpr Duration kHubPingInterval = 25ms;
 // Within the shortest common NAT timeouts, and about 1 MB a day.
 constexpr Duration kMeteredIdleInterval = 25s;
-// The hops of a relayed route keep their own NAT mappings.
+// The hops of a relayed route keep their own NAT mappings. Only a probe shows the reset of a hop's spent allowance.
 constexpr Duration kDormantRouteInterval = 240s;
 // Outlasts a pause in speech, and an outage that stops the peer's packets.
 constexpr Duration kActivityLifetime = 8s;
@@ -252,7 +252,8 @@ TimePoint PathProber::get_ping_time(const PeerPath& path, const Needs& needs) co
           ? kIdleInterval
           : std::clamp(kHubPingInterval * path.remote_peer_count, kIdleInterval, kMeteredIdleInterval);
   const Duration idle_interval = scale_duration(
-      is_metered ? (path.link.is_relayed() ? kDormantRouteInterval : kMeteredIdleInterval) : unmetered_interval,
+      is_metered ? (path.link.is_relayed() && !path.is_spent() ? kDormantRouteInterval : kMeteredIdleInterval)
+                 : unmetered_interval,
       1 - 0.2 * schedules_[path.id].phase);
 
   if (!liveness.is_alive()) {
