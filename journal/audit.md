@@ -466,6 +466,45 @@ The real daemons of 07dc61c passed the same schedule, with 47 power losses and 3
 **The first control passed**, which looked like a power loss without effect. The lab replaces `LD_PRELOAD`, so the daemons had synced as usual. Mounting the image again also failed once with EIO,
 probably because another process's mount namespace kept the old file system alive. Each power loss now mounts a copy of the image.
 
+## The trees, the video focus and the fleet view on real daemons
+
+An independent tester (a model) followed the manual on each feature as it was built. The host was overloaded throughout, so the missed ratios are inconclusive, and some late packets may be the host's.
+
+| Record | Nodes, duration | Messages confirmed | Group voice missed, direct and relayed | Late packets | Other safety violations |
+| --- | --- | --- | --- | --- | --- |
+| 07dc61c, restarts and pauses | 12, 40 s | 3,633 | 0.1%, 29% | 0 | 0 |
+| The trees before their landing, with cuts too | 13, 60 s | 4,776 | 0.7%, 2.2% | 2 | 0 |
+| The same, all faults | 17, 120 s | 14,495 | 1.7%, 2.1% | 6 | 0 |
+| 31adddd, `--overlap` | 10, 130 s | 10,180 | No listener over the limit | 0 | 0 |
+| 31adddd, `--power-loss`, all other faults | 12, 130 s | 9,852 | One listener over the limit | 0 | 0 |
+| b334f8d, all faults | 64, 60 s | 21,497 | 27%, 75% | 186 | 0 |
+| 7599db6, the same, after uploads left airtime | 64, 60 s | 19,380 | 27%, 79% | 203 | 0 |
+| 533c94a, all faults | 20, 120 s | 13,884 | 3.9%, 17% | 80 | **1 `outbox.duplicate`** ([WRONG137](bugs/role-file-repeats-at-returning-post.md)) |
+
+**No record passed.** Those with disk losses also had marked repeats. The whole fleet [also fails in the simulator](bugs/uploads-saturate-wifi.md), so the host does not explain its two rows.
+The last row's group voice is much worse than the third's. It has two more scouts, and guests in the groups, and was not traced. Of its late packets, 44 came in the first second after a drone had only a relay left, and 34 were commands to guests.
+
+| Feature | What was tried | Found |
+| --- | --- | --- |
+| Groups on a chain of four hops | First packets, every class, 4 kB datagrams, restarts of each party, reloads, a removed peer, a pause, a slow hop | A restart cost at most 0.5 s, and the post's death nothing. The first 0.4 s of group commands to the farthest member were lost. |
+| Video focus | Bad input, roles, expiry, and 98 random rounds of commands, cuts, restarts and wipes | Once, the earlier of two commands that were 0.4 s apart won after a partition. After the fix, 56 rounds passed. |
+| Fallback, with FFmpeg in H.264 and H.265 | Bad rules, a fall and return of the rate, and restarts of encoders and daemons | The restart of either encoder froze the player. Both were fixed, and now cost at most 0.3 s. A restart of the daemon after one of the encoder still freezes it. |
+| Fleet view | 27 random rounds of link failures, cameras, slow links, restarts and wipes | It matched within 4 s each time. A new stream showed 5 frames a second for 30, and an outage's start was too early. Their fixes were not tested again. |
+| Allowances | Not tested | |
+
+Other findings: [a talker's positions stop on its radio](bugs/voice-starves-positions-on-radio.md), and five failovers to the satellite stopped voice for 1.7 to 1.8 s, which matches the hold of HANG93.
+Three blackouts were seen once each, and three simulated scenarios did not reproduce them: voice to a vehicle that uploads on its satellite stopped twice for 4 s, and commands stopped for 5 s after a delay step.
+
+The audit had three errors of its own. It expected a guest to join a scout whose relays were stopped, and two revoked guests to learn of each other's revocation. It also counted the 503 that a waiting reader gets when the daemons stop.
+
+### Tests that their authors changed
+
+| Test | Verdict of the second reader |
+| --- | --- |
+| The tests of group keys, nonces, formats and `MovesAMemberToUnicastAndBack` | As strict as those that they replace |
+| `GroupTrafficReachesMembersWithoutConnections`, the two tests of replays, and `VoiceCrossesFiveHopsOfNodesThatAreNoMembers` | Weaker when they were read, because each ignored the loss of a stream's first packets. Their later versions were not read. |
+| `CapacityAllocatorTest.CountsElasticTrafficToOtherNodes` | As strict, by reading. No mutation was run. |
+
 ## Exceptions to the requirements
 
 The requirements allow a fade longer than the deadline, a partition longer than the lifetime, a link's capacity, data already sent when a rate
