@@ -30,3 +30,24 @@ The reason matters most when the drone has no path to the post. Each link and st
 
 The first rule took an outage as seen if any summary had shown it. But the first summary after an outage can show only its last second, as "being shed", which hid 13 s without video
 in a unit test. An outage now counts as seen only at its worst state.
+
+## Cost
+
+The simulator with `--set summaries=true` against `false`, on seeds that were not used before. Changes have their 95% intervals.
+
+| Scenario | Commands on time, worst pair | Decodable frames | Uploads |
+| --- | --- | --- | --- |
+| `scale-incident`, 1,000 nodes, 3 seeds | 100% in every run, with and without | 100% | 219.9 to 219.8 Mbit/s |
+| `fleet-smoke`, 8 seeds | 100% without. With them, 99.94% in two runs, which is one missed command. | 96.0% to 96.7% (+0.7 ± 1.1) | 71.3 to 70.6 Mbit/s (-0.7 ± 0.5) |
+
+So uploads may lose 1% in `fleet-smoke`. The cause was not traced. `scale-incident` has no failures, so it measures the steady state and not a change on all nodes, whose rate only
+`SummarySpreadTest` bounds, with 200 nodes. No run had several hops.
+
+`fleet-smoke` with 53 real daemons, four alternating runs each, beside a build from before the summaries, with the role `post` in both:
+
+| | Missed control commands of 19,200, and the link emulator's lateness at p99 | Decodable frames | Uploads | Busiest daemon |
+| --- | --- | --- | --- | --- |
+| Without | 0 (0.5 ms), 6 (2.0), 1 (2.8), 21 (4.9) | 92.8 to 95.5% | 68.4 to 71.0 Mbit/s | 0.69 to 0.75 cores |
+| With | 7 (2.3), 3 (3.4), 11 (4.8), 21 (5.2) | 92.5 to 94.9% | 53.2 to 70.3 Mbit/s | 0.63 to 0.73 cores |
+
+The runs had five cores of a loaded machine, and seven of the eight were disturbed. The misses follow the emulator's lateness on both sides, so they are inconclusive. No packet was late or duplicated.
