@@ -130,10 +130,28 @@ sender's. No run had a late, duplicated or lost packet.
 
 Commands are slightly lower where video now runs, and was frozen before. The older column has other seeds. Real daemons carried 13.8 of 15 Mbit/s beside the wander of 4 ms, in one run on a busy host.
 
+## A rate that swings within a round trip
+
+On a recorded LTE uplink whose rate changes threefold every 50 ms and often stalls, uploads got 0.54 of the capacity and TCP 0.49. No estimate can follow that, so only frames that already wait in the link can use its fast moments.
+The window therefore measures how far the delivered rate deviates from its own, and extends its budget by that, up to 60 ms, while the path has no real-time traffic.
+
+That alone lost 3 to 10% on the generated links. The cause was another rule: a delay of 60 ms paused all load, for the sake of other nodes' commands, which a private path does not have. Mbit/s, one seed:
+
+| Design | The recorded link: upload | TCP | Generated LTE of 1.2 Mbit/s: upload | Generated Starlink: upload |
+| --- | --- | --- | --- | --- |
+| Before | 0.99 | 0.90 | 0.89 | 13.6 |
+| No such pause | 1.08 | 0.94 | 0.96 | 13.6 |
+| A budget of three rounds times the deviation, at most 40 ms, with the pause | 1.16 | 1.07 | 0.86 | 13.3 |
+| The same without the pause or the limit | 1.41 | 1.22 | 1.00 | 10.9 |
+| Four rounds times the deviation above 0.15, at most 60 ms (chosen) | 1.36 | 1.20 | 0.97 | 13.5 |
+
+Drains and delay steps make a deviation of their own, which the offset removes. The recorded link was used in this tuning, so it no longer confirms anything. On all ten recordings, with a fresh seed, uploads now get 0.94 of the
+bound on average and 0.78 at worst, and TCP 0.88 and 0.68. `wander-bursty-uplink`, which was written afterwards, went from 0.79 to 1.78 of 2.6 Mbit/s (3 seeds).
+
 ## Left
 
 - A spike of 30 ms under commands still costs video its group of pictures (86% of frames with one spike in 5 s). The commands are discarded until the deadline rule has confirmed the rise,
   and it pauses video for about 400 ms to do so. Skipping the pause alone lost 19% of the commands. A drain could clear the video in one round trip, but `ElasticWindow` takes its rate from
   what was delivered, which for video alone is the stream's own rate, so such a drain never ended.
-- On a recorded LTE link that is stalled for over 5% of the time, uploads get only about half of the capacity.
+- Beside video on two such links, an upload gets about 0.4 of the spare capacity.
 - The usable rate trades frames for bytes. On the generated links, a rise in 20 s instead of 10 s gave 0.92 of the ideal frames instead of 0.90, and 0.57 of the useful rate instead of 0.59.

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/averages.hpp"
 #include "congestion/tier.hpp"
 #include "congestion/tuning.hpp"
 
@@ -21,6 +22,11 @@ constexpr Duration kDrainInterval = 1s;
 // A drain idles the path for the ambient delay, so this bounds the share of the time that drains waste.
 constexpr int kMinIntervalPerAmbientDelay = 10;
 constexpr std::size_t kDrainedDelayCount = 9;
+// Drains and the ambient delay alone make the delivered rate deviate by this share.
+constexpr double kSteadyRateDeviation = 0.15;
+constexpr double kDeviationTimeConstant = 3;
+constexpr double kRoundsPerDeviation = 4;
+constexpr Duration kMaxBudget = 60ms;
 
 }  // namespace
 
@@ -57,7 +63,10 @@ TimePoint ElasticWindow::predict_departure(const Point& start, std::uint64_t cum
 }
 
 void ElasticWindow::add_sample(const Sample& sample, TimePoint now) {
-  budget_ = std::max(sample.budget, get_frame_time());
+  // A rate that changes within a round can be used only by frames that are already in the queue.
+  const Duration extended_budget = std::min(
+      kMaxBudget, scale_duration(sample.round, kRoundsPerDeviation * (rate_deviation_ - kSteadyRateDeviation)));
+  budget_ = std::max({sample.budget, get_frame_time(), sample.may_extend_budget ? extended_budget : 0us});
   ambient_delay_ = std::min(ambient_delay_, sample.excess_delay);
   if (phase_ == Phase::kMeasuring) measure_ambient_delay(sample);
   update_rate(sample, now);
@@ -110,6 +119,8 @@ void ElasticWindow::update_rate(const Sample& sample, TimePoint now) {
       static_cast<double>(sample.cumulative_bytes - first.departure.cumulative_bytes) / to_seconds(span);
   const Duration queue_delay = sample.excess_delay - ambient_delay_;
   const double seconds = to_seconds(now - sample_time_);
+  update_average(rate_deviation_, std::abs(delivered_rate - rate_) / std::max(delivered_rate, rate_),
+                 std::min(kMaxSampleWeight, seconds / kDeviationTimeConstant));
   if (delivered_rate > rate_) {
     rate_ = delivered_rate;
   } else if (queue_delay > budget_) {

@@ -20,6 +20,7 @@ class ElasticWindow {
     Duration excess_delay{};             // Above the path's base delay, without the frame's transfer time.
     Duration round{};                    // From a change of the rate to the samples that reflect it.
     Duration budget{};                   // The queue that the sender may keep.
+    bool may_extend_budget = false;      // No real-time traffic waits in that queue.
   };
 
   // Starts with `rate` and an empty queue, after `cumulative_bytes` of the path.
@@ -67,6 +68,7 @@ class ElasticWindow {
   std::deque<Duration> drained_delays_;
   std::uint64_t cumulative_bytes_;
   double rate_;
+  double rate_deviation_ = 0;     // Of the delivered rate from rate_, as a share of the higher one.
   double clear_round_count_ = 0;  // Since the queue was last long.
   Duration budget_{};
   Duration ambient_delay_{};
