@@ -149,7 +149,7 @@ The first version also refused the first keyframes of `timing-marginal-link`, wh
 | No fade repair on a policed path. Consecutive drops passed for a fade, and up to 309 parity shards for a keyframe of 62 kept the bucket empty. | `air-policer`, 30 seeds | 86.0 → 96.0% | +0.1 | Yes |
 | A looser test of saturation below a round trip of 20 ms, with guards against separate carriers | `wifi-fleet`, 12 seeds | +1.9 ± 3.3 points | +0.2 | No |
 | The same for peers in the link's subnet, which needs no guards, together with [private paths](private-paths.md) | `wifi-fleet`, 8 seeds | 74.9 → 82.0% | 4.7 → 5.2 | Yes |
-| On top of that, grants carry each medium's utilization, and a stream leaves the fuller medium | The same | 82.0 → 90.9% | 5.2 → 2.5 | No |
+| On top of that, grants carry each medium's utilization, and a stream leaves the fuller medium | The same | 82.0 → 90.9% | 5.2 → 2.5 | [Later](wifi-uploads.md#video) |
 | A policer needs an excess loss of 5 points. At 2% of radio loss a false one took the stream's parity. | `timing-marginal-link`, 60 seeds | 94.8 → 95.0%, and 93 → over 98% on the seed that showed it | | Yes |
 
-The utilization is the largest gain, but it halves the uploads, whose mean would then lie at the scenario's floor of 2.3 Mbit/s. It needs an allocator that counts airtime, so that bulk gets what video leaves.
+The utilization is the largest gain, but it halved the uploads, so it waited until they used less airtime.

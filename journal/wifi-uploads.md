@@ -30,6 +30,25 @@ The rules apply to a peer in the link's subnet with a round trip under 20 ms, on
 *A lower target would leave idle airtime.* Beside bursts of 2 ms, targets down to 0.5 ms and slower growth gave the pilot 54 to 89% of the frames, in no order. Those runs had a fault in
 [the assured rate](assured-rate.md), which let most of each burst pass uncharged, so they say little about the target.
 
+## Video
+
+`wifi-fleet` decoded three quarters of its frames. Its mesh of 65 Mbit/s delivered 15, because 2,200 of its 3,600 packets a second were small, and each took a turn. Drones with LTE also kept half of their video
+on it, beside drones that had nothing else. Three seeds, whose mean has an error of about 3 points:
+
+| Change | Frames | Longest freeze, s | Bulk, Mbit/s | Small packets a second |
+| --- | --- | --- | --- | --- |
+| Aggregates alone | 76% | 8.6 | 5.1 | 2,300 |
+| Grants carry each medium's utilization, and a stream leaves the fuller one | 82% | 6.3 | 3.2 | 2,170 |
+| And a peer with a path on such a mesh acknowledges video after 20 ms instead of 8, and spends a quarter as much on it (chosen) | 86% | 3.5 | 4.3 | about 1,850 |
+| The same only for paths with under 2% loss | 83% | 4.8 | 3.4 | 1,840 |
+| *Rejected,* on top of the previous row: allocate 80% of the capacity | 79% | 5.2 | 3.6 | |
+| *Rejected,* likewise: video in bursts of six, with a wider window | 84% | 5.6 | 2.2 | |
+
+On six fresh seeds, the frames rose from 73.9 to 88.6%, the longest freeze fell from 7.1 to 2.9 s, and bulk fell from 6.6 to 4.0 Mbit/s.
+
 ## Left
+
+Uploads hold the LTE cell of `wifi-fleet` for its first three seconds, until a lease starts. The allocator counts bytes, and reads 19 to 23 Mbit/s from a mesh that then carries about 11 of video. The remaining small packets are
+mostly commands, their acknowledgements and pings.
 
 The pilot's drone still misses about one of its 100 replies, behind its own keyframe. The lab does not model collisions, which grow with the number of waiting senders.

@@ -190,11 +190,13 @@ RC_GTEST_PROP(RecordsTest, DemandRoundTrips,
 }
 
 RC_GTEST_PROP(RecordsTest, GrantRoundTrips, (bool is_admitted, bool must_stop)) {
-  const GrantRecord record{draw_flow(), kPathIdCount - 1, is_admitted, must_stop, draw_rate()};
+  const GrantRecord record{draw_flow(), kPathIdCount - 1, is_admitted,
+                           must_stop,   draw_rate(),      *rc::gen::inRange(0, 64) / 32.0};
   Bytes storage;
   const GrantRecord parsed = transmit_record(record, storage);
   RC_ASSERT(parsed.flow == record.flow && parsed.path_id == record.path_id && parsed.is_admitted == is_admitted &&
             parsed.must_stop == must_stop && is_rounded_rate(parsed.fair_rate, record.fair_rate));
+  RC_ASSERT(parsed.utilization == record.utilization);
 }
 
 RC_GTEST_PROP(RecordsTest, UsageRoundTrips, ()) {

@@ -11,8 +11,15 @@ inline constexpr std::array<Duration, kTierCount> kMaxAckDelays = {20ms, 8ms, 40
 inline constexpr Duration kMinAckDeferral = 100ms;
 inline constexpr Duration kMaxAckDeferral = 250ms;
 
+// True if the acknowledgements of video may take turns on a medium that many nodes need.
+inline bool has_costly_acks(const ConnectionState& state) {
+  return std::ranges::any_of(
+      state.paths, [](const auto& path) { return path->get_budget().get_load().has_many_nodes() && path->is_local(); });
+}
+
 // Returns the longest that the peer delays the acknowledgement of a frame of `tier` on `path`.
 inline Duration get_max_ack_delay(const ConnectionState& state, const PeerPath& path, Tier tier) {
+  if (tier == Tier::kVideo && has_costly_acks(state)) return kMaxAckDelays[to_index(Tier::kUrgent)];
   return path.has_deferred_acks && tier == Tier::kUrgent && !state.has_recent_command() ? kMaxAckDeferral
                                                                                         : kMaxAckDelays[to_index(tier)];
 }
