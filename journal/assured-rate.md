@@ -90,10 +90,14 @@ A burst that the floor starts now replaces the debt.
 Nodes' summaries are elastic too, and starve on a narrowband mesh that voice overloads. Their requests and floors raised the missed commands of `overload-voice-on-thin-mesh` from 0.54 to 0.66% (12 seeds).
 A link whose budget limits many nodes now sends no requests, which restored 0.54%.
 
+Runs of 700 s at the default lifetime then lost no message on a route, against 20 to 170 before. But on two seeds they missed 11 to 15% of the commands. When the residual jitter expired after a minute, the estimator read 7 to 33 Mbit/s from
+arrivals that the jitter brought together, and a fifth of that filled the route. The estimator now keeps the jitter, which alone changed nothing. The floor also counts no more than the bandwidth before the starvation,
+or what the receiver has seen. That left 0.9% (2 seeds), beside 0.5% when the upload starved.
+
 ## State
 
 On 100 fresh draws of `spare-capacity`, the slowest upload gets at least 0.75 of its bound, a tenth of its share of the spare capacity. Three are below the bound. The floor alone left 8 of 200 below it, four of them under a fifth.
 In `relay-jitter-commands` it gets 234 kbit/s instead of 5, the frames rise from 46 to 92%, and 0.09% of the commands are missed instead of 0.42% (8 seeds).
 
 The floor is not unconditional. There is none behind a policer, or on a shared path whose receiver sends no reports because it uploads to further nodes. On a mesh it yields to a standing queue, and there a draw with
-seven senders and 28 ms of jitter still gives its slowest upload 55 kbit/s.
+seven senders and 28 ms of jitter still gives its slowest upload 55 kbit/s. Eight disjoint pairs on one mesh now miss 0.12% of their commands instead of 0.01%, with twice the bulk (3 seeds).

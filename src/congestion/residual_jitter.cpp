@@ -11,13 +11,12 @@ constexpr int kMinSampleCount = 20;
 // For the jitter of up to three hops, the highest delay is at most these multiples of the mean and of the mean step.
 constexpr int kMaxMeanRatio = 2;
 constexpr int kMaxStepRatio = 6;
-// The sender's own queue could hide a fall of the jitter.
 constexpr Duration kLifetime = 60s;
 
 }  // namespace
 
 void ResidualJitter::add_sample(Duration queue_delay, bool is_withdrawn, TimePoint now) {
-  if (now >= expiry_time_) value_ = 0us;
+  is_expired_ = now >= expiry_time_;
   if (is_withdrawn != period_.is_withdrawn || period_.start == kNever) {
     period_ = {.start = now, .is_withdrawn = is_withdrawn};
   }
@@ -33,6 +32,7 @@ void ResidualJitter::add_sample(Duration queue_delay, bool is_withdrawn, TimePoi
   value_ = std::min({period.max_delay, kMaxMeanRatio * period.delay_sum / period.sample_count,
                      kMaxStepRatio * period.step_sum / period.sample_count});
   expiry_time_ = now + kLifetime;
+  is_expired_ = false;
 }
 
 }  // namespace kestrel

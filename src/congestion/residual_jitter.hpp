@@ -14,7 +14,10 @@ class ResidualJitter {
   // `queue_delay` is net of the jitter that the path has measured.
   void add_sample(Duration queue_delay, bool is_withdrawn, TimePoint now);
 
-  [[nodiscard]] Duration get_value() const { return value_; }
+  // Returns the delay that is no queue. It expires, since the sender's own queue could hide a fall of the jitter.
+  [[nodiscard]] Duration get_value() const { return is_expired_ ? 0us : value_; }
+  // Returns the same without the expiry. Rates that are measured without it would be far too high.
+  [[nodiscard]] Duration get_timing_error() const { return value_; }
 
  private:
   struct Period {
@@ -30,6 +33,7 @@ class ResidualJitter {
   Duration previous_delay_{};
   Duration value_{};
   TimePoint expiry_time_ = kDistantPast;
+  bool is_expired_ = false;
 };
 
 }  // namespace kestrel

@@ -42,6 +42,7 @@ TEST_F(ResidualJitterTest, FallsWithTheDelays) {
 TEST_F(ResidualJitterTest, ExpiresBehindAQueue) {
   add_samples(2s, 0ms, 40ms, true);
   EXPECT_EQ(add_samples(61s, 40ms, 0ms, false), 0us);
+  EXPECT_GT(residual_.get_timing_error(), 30ms);
 }
 
 }  // namespace
