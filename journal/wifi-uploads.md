@@ -46,6 +46,9 @@ on it, beside drones that had nothing else. Three seeds, whose mean has an error
 
 On six fresh seeds, the frames rose from 73.9 to 88.6%, the longest freeze fell from 7.1 to 2.9 s, and bulk fell from 6.6 to 4.0 Mbit/s.
 
+An independent tester (a model) found that the aggregates alone did not cure a whole fleet of 58 nodes, whose mesh carried 3,400 small packets a second. Its two nodes without another link got 75% of their commands, against 84%
+before (5 seeds). The two changes for video took them from 79 to 93%, the small packets to 2,550 a second, and the late packets from 33 to 9 (4 seeds).
+
 ## Left
 
 Uploads hold the LTE cell of `wifi-fleet` for its first three seconds, until a lease starts. The allocator counts bytes, and reads 19 to 23 Mbit/s from a mesh that then carries about 11 of video. The remaining small packets are
