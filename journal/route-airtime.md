@@ -42,7 +42,7 @@ one-way delay can be wrong: a sixth of the round trip on a mesh, and half elsewh
 
 ## Fresh draws and real daemons
 
-"After" also has that day's changes to groups, to the verified delay, to uploads on Wi-Fi and to a hub's dead paths, so these rows do not isolate the routes' gain.
+"After" is a trial merge with the trees for groups and with unfinished changes to the verified delay, to uploads on Wi-Fi and to a hub's dead paths, so these rows do not isolate the routes' gain.
 
 | Ten fresh campaigns, means | 07dc61c | After |
 | --- | --- | --- |
