@@ -104,7 +104,13 @@ void GroupRouter::send_on_session(const GroupSession& session, const GroupPacket
                                   PacketTraits traits, bool is_final) {
   SessionPacket message{packet, std::nullopt, is_final, route.is_dense};
   // The receiver checks the age from the origin's ingress time, so the deadline of a later hop only bounds the effort.
-  const TimePoint ingress_time = route.is_forwarded ? node_.now : route.ingress_time;
+  TimePoint ingress_time = route.is_forwarded ? node_.now : route.ingress_time;
+  // Where that hop has time to spare, some of the age still counts, so that old voice does not wait to share a frame.
+  if (route.is_forwarded && packet.stream.traffic_class == TrafficClass::kVoice) {
+    const Duration deadline = node_.get_class(TrafficClass::kVoice).deadline;
+    const Duration max_age = std::clamp(deadline * 3 / 4 - 2 * session.report.cost, 0us, deadline / 4);
+    ingress_time -= std::clamp(node_.now - route.ingress_time - route.round_trip / 2, 0us, max_age);
+  }
   if (route.is_forwarded) {
     message.route = route;
     message.route->ingress_time -= ingress_time.time_since_epoch();
