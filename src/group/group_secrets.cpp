@@ -103,8 +103,11 @@ bool GroupSecrets::add_secret(const IpAddress& address, SecretVersion version, c
   const bool is_new = secret == group.secrets.end();
   if (is_new) secret = group.secrets.emplace(std::prev(group.secrets.end()), *seed, expand_seed(*seed, address));
   if (is_better) {
+    // Only the best secret is passed on, so the members could not get one that has hardly spread.
+    const bool is_send_secret_new =
+        group.send_secret == &group.secrets.back() && now - group.adoption_time < kSwitchDelay;
     group.secrets.splice(group.secrets.end(), group.secrets, secret);
-    if (group.is_unshared || !is_in_use(address, now)) group.send_secret = &*secret;
+    if (group.is_unshared || is_send_secret_new || !is_in_use(address, now)) group.send_secret = &*secret;
     group.best_version = version;
     group.adoption_time = now;
     group.is_announced = false;

@@ -78,6 +78,17 @@ TEST_F(GroupSecretsTest, AMemberOfOneGroupCannotSendToAnother) {
               VariantWith<OpenError>(OpenError::kForged));
 }
 
+TEST_F(GroupSecretsTest, ASecretThatHasHardlySpreadIsReplacedAtOnce) {
+  const GroupPacket packet = make_packet("239.1.1.1:9");
+  for (const std::uint8_t rank : {1, 2}) {
+    seal_packet(packet, kGroup);
+    now_ += 100ms;
+    sender_.add_secret(kGroup, {true, rank}, SecretSeed{rank}, now_);
+  }
+  receiver_.add_secret(kGroup, sender_.get_version(kGroup), sender_.get_seed(kGroup), now_);
+  EXPECT_TRUE(std::holds_alternative<GroupPacket>(open_packet(seal_packet(packet, kGroup))));
+}
+
 TEST_F(GroupSecretsTest, TheSecretOfANewOrUnlistedNodeYields) {
   for (int count = 0; count < 20; ++count) {
     GroupSecrets unlisted(draw_master());
