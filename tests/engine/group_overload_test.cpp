@@ -75,7 +75,9 @@ TEST_F(GroupOverloadTest, CopiesOfPositionsLeaveRoomForCommands) {
     run_traffic(6, FieldNetwork::kPositionPort, 900, 1);
     run_traffic(6, FieldNetwork::kPositionPort, 900, 1);
     EXPECT_GE(count_timely_commands(), 350) << rate_kbit;
-    EXPECT_GE(network_->hosts[0].arrivals.size(), 50) << rate_kbit;
+    for (const FieldNetwork::Host& host : network_->hosts) {
+      EXPECT_GE(host.arrivals.size(), 50) << rate_kbit << " kbit/s, node " << host.index;
+    }
   }
 }
 

@@ -498,6 +498,11 @@ void GroupPort::send_directed_frames(TimePoint& wakeup_time) {
       round_entries_ = directed_.take_entries(get_capacity() - kGroupFrameOverhead, get_time, now, wakeup_time);
       if (round_entries_.empty()) return;
       unserved_children_.assign(directed_children_.rbegin(), directed_children_.rend());
+      // On a full link the packets expire during the round, so each child must have its chance to be first.
+      if (!unserved_children_.empty() && link_.get_airtime_budget().is_limited(now)) {
+        const auto offset = static_cast<std::ptrdiff_t>(node_.jitter.draw_integer() % unserved_children_.size());
+        std::ranges::rotate(unserved_children_, unserved_children_.begin() + offset);
+      }
     }
     std::erase_if(round_entries_, [&](const RepeatQueue::Entry& entry) { return entry.expiry_time <= now; });
     if (round_entries_.empty() || unserved_children_.empty()) {

@@ -198,8 +198,13 @@ bool GroupRouter::forward_packet(const SharedPacket& stored, const Source& sourc
     const GroupSession* session = sessions_.find_session(peer);
     if (session == nullptr || peer == source.peer || !needs_packet(*session, *stored)) continue;
     has_receiver = true;
-    if (is_ordered && session->report.shared_link && std::ranges::binary_search(directed_children_, peer)) {
-      directed_ports.insert(state_.find_port(*session->report.shared_link));
+    GroupPort* port = session->report.shared_link ? state_.find_port(*session->report.shared_link) : nullptr;
+    // The sessions would take all of a limited rate before the directed frames. A few can share it evenly.
+    const bool is_limited = port != nullptr && directed_children_.size() <= 2 * kMaxDuplicatedCount &&
+                            packet.stream.traffic_class == TrafficClass::kPosition &&
+                            port->get_link().get_airtime_budget().is_limited(node_.now);
+    if (is_ordered && port != nullptr && !is_limited && std::ranges::binary_search(directed_children_, peer)) {
+      directed_ports.insert(port);
     } else {
       send_on_edge(*session, *stored, traits);
     }
