@@ -60,6 +60,15 @@ TEST_F(GroupForwardingTest, TheLossOfAnyForwarderCostsUnderASecondOfVoice) {
   }
 }
 
+// An open bug; see tests/cases/group-member-cut-by-one-removal.sh.
+TEST_F(GroupForwardingTest, DISABLED_AFarMemberThatAnotherNodeRemovesStillHearsItsPeer) {
+  start_nodes();
+  network_.remove_peer(1, kLastNode);
+  network_.run_for(10s);
+  network_.send_stream(0, kGroup, kVoicePort, 300);
+  network_.expect_arrivals(kLastNode, 150, 150ms);
+}
+
 TEST_F(GroupForwardingTest, NodesThatDoNotRelayForwardNothing) {
   for (const int node : {3, 4}) network_.hosts[node].settings.relays_traffic = false;
   start_nodes();

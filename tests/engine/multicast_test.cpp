@@ -183,6 +183,17 @@ TEST_F(MulticastTest, ReplacesTheKeyWhenAPeerIsRevoked) {
   EXPECT_NE(read_key_id(broadcasts_.at(0).bytes), old_key_id);
 }
 
+TEST_F(MulticastTest, APeerThatOneNodeRemovesStillTalksWithItsOtherPeers) {
+  network_.remove_peer(1, 3);
+  send_stream(kVoicePort, 100);
+  network_.expect_arrivals(3, 90, 150ms);
+  send_stream(kVoicePort, 100);
+  for (const int member : {1, 2, 3}) network_.expect_arrivals(member, 100, 150ms);
+  network_.send_stream(3, kGroup, kVoicePort, 100);
+  network_.expect_arrivals(2, 100, 150ms);
+  EXPECT_THAT(network_.hosts[1].arrivals, IsEmpty());
+}
+
 TEST_F(MulticastTest, ReplacesTheKeyWhenARestartRemovesAPeer) {
   FieldNetwork::Host& host = network_.hosts[1];
   host.engine.reset();
