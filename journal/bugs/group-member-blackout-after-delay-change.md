@@ -7,6 +7,8 @@ its start. The satellite could carry all of it within `max_deadline_ms`.
 
 **Cause.** Not traced.
 
-**Test.** There is no expected-to-fail case yet, and the test's default of 90 seeds does not include this one. A change to the engine can move the failure to another seed, so judge a fix on all 3,000.
+**With [the trees](../group-tree.md),** 2 of 800 seeds fail, which is more often. In both, the member has just lost its cellular link, and the talker's own is down or has a downlink of 500 ms.
 
-    KESTREL_SEED_COUNT=3000 build/release/bin/engine_test --gtest_filter='Seeds/GroupAsymmetryTest.*/2389'
+**Test.** The case `group-member-blackout-on-satellite` runs the failing seeds. A change to the engine can move the failure to other seeds, so judge a fix on thousands:
+
+    KESTREL_SEED_COUNT=3000 build/release/bin/engine_test --gtest_filter='Seeds/GroupAsymmetryTest.*'

@@ -79,3 +79,5 @@ that were traced, one sender took the queue for a longer delay or for another pr
 up to 180 ms longer after a rise of the delay.
 
 **Tests.** `GroupOverloadTest`, and the scenarios `multicast-beside-bulk`, `multicast-one-way-rise`, `multicast-many-members-rise` and `multicast-foreign-queue`. The case `network-multicast-sudden-overload` shows what is open.
+
+**With [the trees](../group-tree.md),** the sudden overload leaves 99.7% of the commands on 12 fresh seeds. One seed has 98.2% and a gap of 426 ms, so the bug stays open. After [the fairer positions](group-positions-starve.md), four seeds miss 99%.

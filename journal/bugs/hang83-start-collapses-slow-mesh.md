@@ -14,3 +14,5 @@ and its first probes and subscriptions are outside the budget. Slowing only the 
 The relay and `air-` scenarios showed no difference on 30 seeds, and `air-fairness` none on 10.
 
 **Tests.** `GroupOverloadTest.MembersThatStartTogetherLeaveRoomForCommands`. The case `network-members-start-on-slow-mesh` shows what is open.
+
+**With [the trees](../group-tree.md),** the case loses 2.1% of the commands on one of 12 fresh seeds, and passes on the others.

@@ -21,3 +21,5 @@ subtracts it, and returns to its earlier rate.
 **Cost.** Two pings every 500 ms while such jitter lasts. A rise costs about 0.3 s of speech. With one member, only the slower test for another program's queue applies.
 
 **Test.** `GroupOverloadTest.VoiceContinuesAfterTheJitterRises`. The case `network-unicast-voice-shed-after-jitter-rise` shows what is open.
+
+**With [the trees](../group-tree.md),** the open case delivers 85 to 91% of the voice on 3 fresh seeds, against 64 to 95% before.

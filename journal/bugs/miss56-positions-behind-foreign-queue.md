@@ -9,3 +9,6 @@
 **Still open.** Group packets stop for a few seconds before each verdict, and the queue's growth needs several. Three or six times the accepted delay as the tolerance gained little.
 
 **Test.** The case `network-multicast-positions-behind-deep-queue` shows what is open.
+
+**With [the trees](../group-tree.md),** which removed the pacer and its detector, the case is worse: 0.32 of the positions on 3 fresh seeds, against 0.58 just before. Without the talker it has 0.96, and the
+same flows by unicast have 0.72, so the probable cause is that the airtime budget takes the queue for that of the voice. Direct copies in place of the star's two hops gave 0.44, and were not kept.
