@@ -10,8 +10,8 @@ An independent tester (a model) tried the status as an operator would, and found
 | Mesh and LTE are cut in the idle fleet of `fleet-smoke` | All 52 paths of both links alive after 60 s, and P1 holding | All dead after 12.7 and 14.0 s, and alive 4.2 s after the restore |
 | Mesh and LTE are cut in `pair-smoke` | Video `flowing` again after 2.5 s, with no complete frame | `stopped` from 1.3 s on |
 | The same, voice | The page plotted 15 ms | 321 ms |
-| An idle peer with a metered satellite is killed, with [the probes that are not yet in the daemon](#a-stopped-peer) | "Restore a fast link" from 3.3 s, lost at 24.0 s | "Stopped answering" at 2.9 s, lost at 4.9 s |
-| One of 52 idle spokes is killed, likewise | "Restore a fast link" at 15.3 s, lost at 18.8 s | "Stopped answering" at 5.0 s, lost at 7.2 s |
+| An idle peer with a metered satellite is killed | "Restore a fast link" from 3.3 s, lost at 24.0 s | "Stopped answering" at 2.9 s, lost at 4.9 s |
+| One of 52 idle spokes is killed | "Restore a fast link" at 15.3 s, lost at 18.8 s | "Stopped answering" at 5.0 s, lost at 7.2 s |
 
 All four had one cause: the status reported a stand-in for the fact. It took a path's own probes for the link, bytes for frames, the quickest permitted path for
 the delay, and a 25 s old answer for a running peer.
@@ -33,14 +33,16 @@ declare the link silent for a fourth. A link with fewer than eight peers has eno
 
 ## A stopped peer
 
-Only the first of the three rules below is in the daemon. The others are the commit "Probe an idle peer's other paths when one fails", which the next commit removes, because the whole
-simulation suite has not run on it.
-
 The alert about links was true of the evidence: the only path that still counted as alive was slow. That path had not been probed since the peer stopped.
 
 - A failure after which the peer has not been heard makes it `unanswered`, and the status then does not blame the links.
 - `ContactChecker` probes the remaining paths once at that moment. A working mesh never triggers it, so a metered link has no more idle traffic.
 - A hub without a radio for each spoke has no path that fails quickly. It probes the unmetered paths when a spoke misses three of its usual keepalives.
+
+The third rule first applied between any two peers. `GroupOverloadTest.VoiceContinuesAfterTheJitterRises` then delivered 415 voice packets where 425 are expected.
+A trace showed ten added probes, all between idle listeners: the jitter looked like a queue, the overhead budget slowed their keepalives, and the rule took that for
+a pause and probed ahead of the budget. Skipping the probe while the airtime budget economizes was a wrong guess (413 packets), because that is another budget.
+The rule now needs a peer with under half as many peers on the link as the node has, whose keepalives rarely wait for a turn.
 
 Frames a second in the simulator, before and after: `scale-idle-hub` 101.4 and 101.3, the metered link of `link-metered-idle` 0.29 and 0.29, `serial-multipoint-idle` 2.33 and 2.33.
 Twenty idle mutual peers at 30% loss, five seeds: 356.4 and 357.6 on a link of 512 kbit/s, and 60.3 and 60.5 if it is metered.

@@ -4,11 +4,6 @@
 
 **Cause.** Its metered path was probed every 25 s, and counted as alive until then.
 
-**Partial fix.** After a failure since which the peer has not been heard, the status says "stopped answering" and blames no link.
-It can say that of a running peer too, until the next keepalive on the remaining path.
+**Fix.** A failure after which the peer is not heard gets the other paths probed, and blames no link meanwhile. [status-evidence.md](../status-evidence.md) has the design and the figures.
 
-**Open.** The peer still counts as lost only after that keepalive. Probing the remaining paths at the failure cut 24.0 s to 4.9 s for a pair with a metered satellite,
-and 18.8 s to 7.2 s for one of 52 spokes (real daemons, one run each).
-
-**Tests.** `IdleMeteredPairTest.LinksAreNeverBlamedForAStoppedPeer` and `NodeRoutesTest.LinksAreNotBlamedForAPeerThatMayHaveStopped`.
-The disabled tests of `IdleMeteredPairTest` and `IdleHubTest` show the rest.
+**Tests.** `IdleMeteredPairTest`, `IdleHubTest.StoppedPeersAreDisconnectedAndTheirLinksStayAlive`, `NodeRoutesTest.LinksAreNotBlamedForAPeerThatMayHaveStopped`.

@@ -57,8 +57,7 @@ TEST_F(IdleHubTest, SilentLinkIsDeadForEveryPeerUntilOneAnswers) {
   EXPECT_EQ(count_live_paths(0), kSpokeCount);
 }
 
-// WRONG115
-TEST_F(IdleHubTest, DISABLED_StoppedPeersAreDisconnectedAndTheirLinksStayAlive) {
+TEST_F(IdleHubTest, StoppedPeersAreDisconnectedAndTheirLinksStayAlive) {
   constexpr std::size_t kStoppedCount = 3;
   for (std::size_t node = 1; node <= kStoppedCount; ++node) network.hosts[node].engine.reset();
   for (int step = 0; step < 48; ++step) {
@@ -80,20 +79,33 @@ class IdleMeteredPairTest : public testing::Test {
   EngineNetwork network{2, {make_mesh(), make_satellite()}};
 };
 
-TEST_F(IdleMeteredPairTest, LinksAreNeverBlamedForAStoppedPeer) {
+TEST_F(IdleMeteredPairTest, StoppedPeerIsSoonDisconnectedAndItsLinksAreNeverBlamed) {
   network.get_host(1).stop_engine();
   for (int step = 0; step < 100; ++step) {
     network.run_for(50ms);
     const PeerStatus peer = network.get_host(0).get_peer_status(1);
     ASSERT_TRUE(!peer.is_connected || peer.is_unanswered || peer.command_warning.empty()) << peer.command_warning;
   }
+  EXPECT_FALSE(network.get_host(0).get_peer_status(1).is_connected);
 }
 
-// WRONG115
-TEST_F(IdleMeteredPairTest, DISABLED_StoppedPeerIsSoonDisconnected) {
-  network.get_host(1).stop_engine();
-  network.run_for(5s);
-  EXPECT_FALSE(network.get_host(0).get_peer_status(1).is_connected);
+TEST_F(IdleMeteredPairTest, FailedMeshCostsTheMeteredLinkOneCheck) {
+  std::size_t frame_count = 0;
+  network.filter_frame = [&](const WireFrame& frame) {
+    frame_count += frame.medium == kSatellite ? 1 : 0;
+    return true;
+  };
+  network.run_for(100s);
+  const std::size_t idle_frame_count = std::exchange(frame_count, 0);
+  network.media[0].is_up = {false, false};
+  network.run_for(4s);
+  const PeerStatus peer = network.get_host(0).get_peer_status(1);
+  EXPECT_TRUE(peer.is_connected);
+  EXPECT_FALSE(peer.is_unanswered);
+  EXPECT_THAT(peer.command_warning, testing::HasSubstr("no fast link is alive"));
+  network.run_for(96s);
+  // One probe and its answer for each end.
+  EXPECT_LE(frame_count, idle_frame_count + 4);
 }
 
 TEST(ReceivedDelayTest, EachClassHasTheDelayOfTheLinkThatCarriesIt) {

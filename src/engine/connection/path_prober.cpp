@@ -96,8 +96,8 @@ void PathProber::check_paths() {
     check_link_silence(*path, state_.node.backlog_age, now);
     log_state_change(*path);
     report_queue_delay(*path);
-    path->link.silence.add_answer(path->model.liveness.get_progress_time());
   }
+  contact_.update_evidence();
 }
 
 // The counters leave out the engine's own messages, which every new connection has.
@@ -296,7 +296,7 @@ TimePoint PathProber::get_ping_time(const PeerPath& path, const Needs& needs) co
     interval = 70ms;
   }
   interval = std::min(interval, get_evidence_interval(path));
-  return std::min(overdue_ping_time, get_time(interval));
+  return std::min({overdue_ping_time, get_time(interval), contact_.get_probe_time(path)});
 }
 
 // Returns when to ask again whether the airtime budget has room for a ping on `path`, or a past time if it has.
@@ -339,7 +339,7 @@ bool PathProber::acquire_turn(PeerPath& path, const Needs& needs) {
       is_answering && path.model.delay.needs_samples() && budget.get_peer_count() > kMaxPromptlyMeasuredPeerCount &&
       now - urgent_packet_time_ > kActivityLifetime && path.elastic_bytes.get_rate(now) <= kMinElasticRate;
   if (needs.is_active && !is_sample_deferrable && (is_answering || !budget.is_congested())) return true;
-  if (is_answering) {
+  if (is_answering && contact_.get_probe_time(path) > now) {
     // A peer that is not at its configured endpoint may be behind a NAT, whose mapping must not expire.
     if (path.link.get_settings().type == LinkType::kUdp && path.endpoint != path.configured_endpoint) {
       const TimePoint refresh_time =

@@ -1,6 +1,7 @@
 // Sends the frames that keep each path measured: pings, packet trains and MTU probes.
 #pragma once
 
+#include "engine/connection/contact_checker.hpp"
 #include "engine/connection/path_selector.hpp"
 #include "engine/node/activity_tracker.hpp"
 
@@ -65,6 +66,7 @@ class PathProber {
   ConnectionState& state_;
   FrameWriter& writer_;
   PathSelector& selector_;
+  ContactChecker contact_{state_};
   std::array<Schedule, kPathIdCount> schedules_;
   TimePoint resume_time_ = kDistantPast;
   TimePoint command_time_ = kDistantPast;  // Of the last one in either direction.
