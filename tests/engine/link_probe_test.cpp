@@ -35,6 +35,7 @@ TEST_F(LinkProbeTest, LeavesHalfOfAWiderLinkToVoice) { EXPECT_NEAR(measure_voice
 
 TEST_F(LinkProbeTest, ManyPathsTakeTurnsAndLeaveTheLinkIdle) {
   probe_.extend_until(now_ + 10s, now_);
+  const Duration initial_busy_time = probe_.get_busy_time();
   std::vector<TimePoint> frame_times(20, now_);
   std::vector<int> frame_counts(frame_times.size());
   for (; probe_.is_active(now_); now_ += 1ms) {
@@ -44,7 +45,7 @@ TEST_F(LinkProbeTest, ManyPathsTakeTurnsAndLeaveTheLinkIdle) {
       ++frame_counts[index];
     }
   }
-  EXPECT_LT(probe_.get_busy_time(), 5500ms);
+  EXPECT_LT(probe_.get_busy_time() - initial_busy_time, 5500ms);
   EXPECT_GE(std::ranges::min(frame_counts), 18);
 }
 
