@@ -76,6 +76,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [bulk-protocol.md](bulk-protocol.md) | How does a message arrive exactly once? |
 | [bulk-store.md](bulk-store.md) | How is it stored quickly and durably? |
 | [bulk-identity.md](bulk-identity.md) | Why does no retry or old disk make a second copy? |
+| [verified-delay.md](verified-delay.md) | How does a receiver know that a longer delay is no queue of Kestrel's? |
 | [unverified-answers.md](unverified-answers.md) | What does the store answer when it cannot know? |
 | [bulk-repair.md](bulk-repair.md) | What does a read error or a damaged store cost? |
 | [full-disk.md](full-disk.md) | What happens while the disk stays full? |

@@ -54,8 +54,8 @@ The steps are cumulative. Counts under about 5 are within the noise.
 ## Results
 
 The seeds of `ChangingLinkTest` were all used for the diagnosis, so fresh ones will do worse. Its checker also changed: it had judged a packet by the link's rate at its delivery,
-and now takes the lowest rate since 1 s before it was sent. That excused one seed in about 3,000. The last change, to the rule for private paths, followed every row below.
-With it, 2 of the first 300 seeds are late, one of which is new.
+and now takes the lowest rate since 1 s before it was sent. That excused one seed in about 3,000. The last changes, to the rules for bursts, private paths and steps, followed most rows below.
+With the first two, 2 of the first 300 seeds are late, one of which is new.
 
 | Check | Before | After |
 | --- | --- | --- |
@@ -90,6 +90,7 @@ A fast ramp of the delay now costs a probe's round trip, which the plateau had s
 | Frames can state their busy time for 10 s after a probe, for free evidence. | It followed another program's bursts best, at 86% of commands, but an LTE uplink's dips passed too: 5 of 24 seeds were late, against 1. |
 | A sender can probe unasked when its only path fails. | 17 of 200 `lone-link` draws failed with it and without it. An earlier request, after 120 ms of any rise, left 13. |
 | Any undelayed frame of another path since the rise began shows a private path. | It can precede the fall of the rate. It must be later than the path's newest delayed frame. |
+| Other peers' late load should void a step. | On private cellular paths it is late now and then. Group voice stopped for 1.2 s instead of 0.7 s in one seed of `multicast-delay-step`. |
 | A lease of the allocator shows when bursts are other nodes'. | The Wi-Fi post has none, and 1,000 commands a run were late again. |
 | A probe has drained the link after 100 ms without a delay. | That is a pause between two bursts of TCP: `timing-foreign-bursts` fell from 80% to 68%. |
 | A burst's peak counts only as far as it is verified. | Behind TCP among nine nodes, the queue outgrew it, and commands fell from 79% to 57%. A path that is verified as slow now follows the whole peak. |

@@ -11,6 +11,10 @@ seeds, and the mean longest gap fell from 546 to 365 ms. Three crowded Wi-Fi sce
 `allocator-faults`, whose seed 3 then missed its bound for video (0.84 against 0.85). That seed has little margin, because half of the video stays shed for 5 s after the post
 restarts. Fix that first.
 
+**A second attempt, not yet kept.** A silence counts as a queue only if no frame for another peer has been undelayed since it began: `Link::undelayed_send_time` plus the feedback delay must
+precede the failure. All 8 seeds then pass, with a mean longest gap of 369 ms. It changes the course of `mesh-node-queues` and `serial-failover`, whose first seeds then miss 99.9% of commands. The first
+fails 2 of 12 seeds with or without it. Its cause is that the pings of an overdue path carry none of the commands that could still be on time. Fix that first.
+
 **Wrong guess.** The satellite's delay was thought to be unconfirmed. A trace showed it confirmed throughout.
 
 **Test.** The case `deadline-commands-discarded-after-failover-beside-video`, which simulates `scenarios/timing-failover-beside-video.toml`.

@@ -195,3 +195,8 @@ The rows for `thin-mesh` and HANG83 precede that correction.
   commands, with and without these changes. Each frame of a probe would have to wait for the acknowledgement of the last.
 
 **Test.** `VerifiedDelayTest`, `AirtimeBudgetTest`, and the cases `overload-relayed-commands-late-on-thin-mesh` and `network-members-start-on-slow-mesh`.
+
+## Idle gaps
+
+[One rule](../verified-delay.md) has replaced the plateaus, the stalls and the signs of other traffic. `ChangingLinkTest` and `OwnQueueTest` are enabled, and the two tests that permitted a share of late seeds are gone.
+That entry lists what is still open.
