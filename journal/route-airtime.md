@@ -32,6 +32,19 @@ one-way delay can be wrong: a sixth of the round trip on a mesh, and half elsewh
 
 **Barely slow routes.** A route of six hops and 70 ms delivered commands at 81 to 84 ms, while one of five hops was fast. A route of three or more relays that is slow by under 15 ms now keeps the class's deadline, and pays with a shorter window.
 
+## A post's own queue
+
+After the restart of a post with 60 peers on one Wi-Fi channel, its queue stood at up to 3.9 s for eight seconds. The queue failed its mesh paths, and it then probed each of them with every command, 1,000 frames a second, although LTE delivered them.
+The relayed commands waited in that queue too. On a link of many nodes, a path that has been failed for 1 s, or has never answered, now gets only pings while another link delivers in time.
+
+| Three seeds, one restart each | Without | With |
+| --- | --- | --- |
+| Late commands, in all | 11 | 0 |
+| Relayed commands on time | 80% | 86% |
+| Their longest blackout, mean | 3.8 s | 2.1 s |
+
+Both columns include later changes to the verified delay and to uploads on Wi-Fi. The channel is still full for some seconds after the restart: the other nodes send 3,600 probes a second, which I did not trace.
+
 ## What failed
 
 | Trial | Result |

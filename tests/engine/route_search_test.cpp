@@ -245,6 +245,27 @@ TEST(RouteSearchTest, ACommandTakesFewFramesOfAHopThatManyNodesShare) {
   EXPECT_LT(frame_count, 600);
 }
 
+TEST(CrowdedLinkTest, ADeadPathGetsNoCommandsWhileAnotherLinkDelivers) {
+  FieldNetwork network(8);
+  network.get_delay = [](const Datagram&) { return delay_if(true); };
+  network.start_nodes();
+  std::size_t frame_count = 0;
+  network.get_delay = [&](const Datagram& datagram) {
+    const bool is_cut = datagram.link == 0 && is_in(datagram, {{0, 1}});
+    frame_count += is_cut && datagram.source == 0 ? 1 : 0;
+    return delay_if(!is_cut);
+  };
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 200);
+  frame_count = 0;
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 200);
+  network.expect_arrivals(1, 200, 80ms);
+  EXPECT_LT(frame_count, 20);
+  // The path returns just as the other link fails, so no ping has revived it.
+  network.get_delay = [](const Datagram& datagram) { return delay_if(datagram.link == 0); };
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 100);
+  network.expect_arrivals(1, 97, 80ms);
+}
+
 TEST(PortBlockTest, BypassesABlockOfOneDirection) {
   FieldNetwork network(2);
   network.hosts[0].settings.peers[0].paths.clear();

@@ -350,6 +350,15 @@ const RedundancyPlan::Entry* BundleSender::find_retained_entry(const PeerPath& p
 bool BundleSender::send_on_failed_path(PeerPath& path) {
   // A route usually ends on the slow link that is in use, and its pings show when it returns.
   if ((path.link.is_relayed() && get_paths().is_extended) || is_replaced_by_route(state_, path)) return false;
+  // A hub's commands to all its peers would keep the queue that has failed their paths, which pings can revive too.
+  const auto delivers_in_time = [&](const RedundancyPlan::Entry& entry) {
+    return entry.window > 0us && entry.option.stall_delay == 0us &&
+           &entry.option.path->link.get_first_hop_link() != &path.link.get_first_hop_link();
+  };
+  if (path.get_budget().get_load().has_many_nodes() && path.get_state(get_now()) == PathState::kDead &&
+      !get_paths().is_extended && std::ranges::any_of(plan_.entries, delivers_in_time)) {
+    return false;
+  }
   // A queue fails all routes on its link, and one of them is enough.
   const auto has_answered_later = [&](const auto& other) {
     return is_congested_route(*other) && other->can_send() &&
