@@ -61,6 +61,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How did a group packet reach every member over pairwise sessions? |
 | [group-tree.md](group-tree.md) | How does a group packet reach 1,000 members without a session with each? |
+| [campaign-scale.md](campaign-scale.md) | What do groups need on a slow mesh, among 250 peers and in a moving division? |
 | [status-evidence.md](status-evidence.md) | What may the status conclude about idle peers, incoming video and delay? |
 | [event-log.md](event-log.md) | Where do events come from, and how are they kept without waiting for the disk? |
 | [node-summaries.md](node-summaries.md) | How does a post learn the state of 1,000 nodes, and why one of them lost its video? |
