@@ -84,8 +84,9 @@ std::vector<RepeatQueue::Entry> RepeatQueue::take_entries(std::size_t capacity, 
     const bool is_new_stream = std::ranges::count(taken, entry->get_stream(), &Entry::get_stream) == 0;
     // A repeat that is not due waits for the next packet of its stream, whose header it can share.
     if (is_new_stream && entry->sent_count > 0 && entry->due_time > now &&
-        entry->get_stream().traffic_class == TrafficClass::kVoice)
+        entry->get_stream().traffic_class == TrafficClass::kVoice) {
       continue;
+    }
     size += get_entry_size(entry->stored->packet, is_new_stream);
     if (size > capacity && !taken.empty()) break;
     taken.push_back(*entry);

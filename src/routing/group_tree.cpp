@@ -137,8 +137,9 @@ GroupTree::MeshChoice GroupTree::defer_change(const TreeInputs& inputs, const Me
   const auto mesh = std::ranges::find(inputs.meshes, parent_mesh_);
   MeshNeighbor* current = mesh != inputs.meshes.end() ? find_parent(**mesh) : nullptr;
   const TimePoint change_time = std::exchange(change_time_, kNever);
-  if (current == nullptr || !current->is_usable() || choice.neighbor == nullptr || choice.neighbor == current)
+  if (current == nullptr || !current->is_usable() || choice.neighbor == nullptr || choice.neighbor == current) {
     return choice;
+  }
   const TreePosition& offer = choice.neighbor->beacon->positions[index_];
   const TreePosition& position = current->beacon->positions[index_];
   const auto gateway = gateways_.find(position.gateway);

@@ -62,8 +62,9 @@ void PolicyService::update_settings() {
     state.summary_retry = {};
     if (peer->is_on_demand()) {
       const double rank = connection_count * node_.jitter.draw_uniform();
-      if (rank > kPromptPeerCount)
+      if (rank > kPromptPeerCount) {
         state.summary_retry.due_time = node_.now + scale_duration(kIdlePeerInterval, rank - kPromptPeerCount);
+      }
     }
     state.next_fetch_time = kDistantPast;
     review_witness(*peer, state);
