@@ -502,7 +502,7 @@ The audit had three errors of its own. It expected a guest to join a scout whose
 | Test | Verdict of the second reader |
 | --- | --- |
 | The tests of group keys, nonces, formats and `MovesAMemberToUnicastAndBack` | As strict as those that they replace |
-| `GroupTrafficReachesMembersWithoutConnections`, the two tests of replays, and `VoiceCrossesFiveHopsOfNodesThatAreNoMembers` | Weaker when they were read, because each ignored the loss of a stream's first packets. Their later versions were not read. |
+| `GroupTrafficReachesMembersWithoutConnections`, the two tests of replays, and `VoiceCrossesFiveHopsOfNodesThatAreNoMembers` | Weaker, because each ignores the loss of a stream's first packets. The first now checks the first `default` packets, but not the first commands. |
 | `CapacityAllocatorTest.CountsElasticTrafficToOtherNodes` | As strict, by reading. No mutation was run. |
 
 ## Exceptions to the requirements
