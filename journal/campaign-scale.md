@@ -61,6 +61,8 @@ These rows are of a prototype with nearly the constants of `RelayedLoadLimit`. T
 
 **A forwarder skipped whole talk spurts.** It did not forward to a node that had said that it heard the talker. After that node had moved out of range, the claim stood until enough of the talker's rare beacons were missed.
 On one seed, not skipping on a mesh of several hops cut the longest blackout from 6.5 s to 0.46 s, and the oldest position from 14 s to 4.8 s.
+That fix is not in the code: with it, seed 1 of `overload-voice-on-thin-mesh` had 98.9% of the worst pair's commands and missed its bound, which was not traced. It is the commit "Forward a talker's packets on a mesh of
+several hops even to nodes that once heard it". The figures of `campaign-groups.toml` below may include it.
 
 **Late voice.** A stream whose packets queued counted as slow, so a copy that had crossed LTE four times got a longer deadline. A detour is now compared with the confirmed delays alone. Ignoring the packets' ages
 for every forwarded packet was simpler, but lengthened the blackout of `multicast-satellite-failover` from 0.3 s to 0.75 s. The run that showed the fault had stopped showing it before this change, so no test covers it.
