@@ -16,7 +16,6 @@ class DrainRateEstimator {
  public:
   // Call for each frame that is acknowledged.
   void add_arrival(std::size_t wire_size) { arrived_bytes_ += static_cast<double>(wire_size); }
-  [[nodiscard]] double get_arrived_bytes() const { return arrived_bytes_; }
 
   // Call for the newest frame of each acknowledgement. `is_delayed` says that it exceeded the reference delay.
   void add_sample(TimePoint peer_receive_time, bool is_delayed, TimePoint now) {

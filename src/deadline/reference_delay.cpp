@@ -11,8 +11,6 @@ namespace {
 constexpr int kMinIntervalSampleCount = 16;
 constexpr int kMaxJitterPerRange = 4;
 constexpr int kMaxJitterPerRise = 2;
-// The first intervals may all have met one queue, so more jitter than a cellular link's has to be in every interval.
-constexpr Duration kMaxEarlyJitter = 30ms;
 constexpr int kMinClearSampleCount = 3;
 constexpr Duration kMinRunDuration = 120ms;
 // Shows the slower drain of a queue that many nodes stop filling one after another.

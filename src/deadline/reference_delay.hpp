@@ -20,6 +20,8 @@ inline constexpr Duration kConfirmationTime = 320ms;
 inline constexpr std::size_t kMaxClearFrameSize = 300;
 // A sample that exceeds the reference by less is near it.
 inline constexpr Duration kMinExcess = 4ms;
+// The first intervals may all have met one queue, so more jitter than a cellular link's has to be in every interval.
+inline constexpr Duration kMaxEarlyJitter = 30ms;
 // Of a UDP link, in bytes per second. On a slower one, the sender's own queue can pass for the link's delay.
 inline constexpr double kMinLinkRate = 8000;
 
@@ -31,6 +33,11 @@ class ReferenceDelay {
  public:
   // `is_backlogged` says that earlier bytes of the sender may still have been queued ahead of the frame.
   void add_sample(Duration raw_delay, bool is_backlogged, TimePoint now, std::size_t frame_size = 0);
+  // Call before a sample that follows a lost frame, behind which it may have waited.
+  void mark_loss() { interval_.clear_delay.reset(); }
+  // While `is_limited`, at most kMaxEarlyJitter counts as verified, because other nodes' bursts can look like more.
+  void limit_verified_jitter(bool is_limited) { max_verified_jitter_ = is_limited ? kMaxEarlyJitter : Duration::max(); }
+  [[nodiscard]] bool exceeds_jitter_limit() const { return std::min(jitter_, verified_jitter_) > max_verified_jitter_; }
   // After this call, samples only lower the value. The caller measures the jitter and each rise of the base.
   void set_jitter(Duration jitter);
   // `raw_delay` was the lowest for kConfirmationTime, and certainly includes no queue of the sender's.
@@ -52,7 +59,9 @@ class ReferenceDelay {
   [[nodiscard]] TimePoint get_step_time() const { return step_time_; }
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
   // Returns the part of the jitter that a varying queue of the sender's could not explain.
-  [[nodiscard]] Duration get_verified_jitter() const { return std::min(jitter_, verified_jitter_); }
+  [[nodiscard]] Duration get_verified_jitter() const {
+    return std::min({jitter_, verified_jitter_, max_verified_jitter_});
+  }
   // True if the newest samples of a rise are clear and do not fall, so that the value will probably follow it.
   [[nodiscard]] bool has_clear_run() const;
   // Returns for how long the samples have been above the value, up to one that has `raw_delay` and arrives `now`.
@@ -107,6 +116,7 @@ class ReferenceDelay {
   DriftingMinimum base_{kTypicalClockDrift};
   Duration jitter_{};
   Duration verified_jitter_{};  // The highest so far. Dense frames that keep their order could not show it again.
+  Duration max_verified_jitter_ = Duration::max();
   bool is_measured_externally_ = false;
   Interval interval_;
   TimePoint rise_start_ = kNever;  // When the first sample since one near the value was sent, plus the clock offset.

@@ -1,12 +1,11 @@
-// The highest base delay of an inbound path that is shown to include no queue of the sender's.
+// The highest base delay of an inbound path that is shown to include no queue of Kestrel's.
 //
-// ReferenceDelay relies on the sender's marks, which rest on a guess of the link's rate. This evidence needs no guess:
-// - A queue grows frame by frame, and then varies with the load. So a step of the delay is none, and neither is a
-// plateau
-//   that is low, or on a path where no probe has recently drained a queue.
-// - A queue of the sender's shrinks during a delay probe, in which the sender holds back its data.
-// - Such a queue keeps the link busy, so frames keep arriving. Behind other traffic, they can stall.
-// See journal/bugs/own-queue-taken-for-delay.md.
+// ReferenceDelay relies on the sender's marks, which rest on a guess of the link's rate. This value rises only by the
+// delay after an idle gap, in which the link carried nothing of the sender's:
+// - Two successive gaps, which a delay probe makes, end with the same delay. A stall makes only one.
+// - A gap ends with a delay that other traffic's bursts have kept reaching.
+// - A step of the delay is such a gap by itself, and the delay then stays level.
+// See journal/verified-delay.md.
 #pragma once
 
 #include <algorithm>
@@ -14,11 +13,12 @@
 #include <cstdint>
 #include <optional>
 
+#include "deadline/idle_gap_tracker.hpp"
 #include "deadline/reference_delay.hpp"
 
 namespace kestrel {
 
-// Returns the time between two frames of a delay probe after which it has a result despite `jitter`.
+// Returns how long a delay probe needs for two idle gaps despite `jitter`.
 constexpr Duration get_min_probe_span(Duration jitter) { return 80ms + 3 * jitter; }
 
 class VerifiedDelay {
@@ -28,9 +28,8 @@ class VerifiedDelay {
     Duration raw_delay{};
     std::size_t size = 0;
     bool is_backlogged = false;
-    bool is_relayed = false;
-    bool is_contended = false;  // Several nodes share the link, and their budgets are limiting them.
-    std::optional<std::uint8_t> probe_id;
+    bool is_behind_other_nodes = false;    // Their frames may explain the delay, and no busy time counts them.
+    std::optional<std::uint32_t> busy_ms;  // See DelayProbeRecord.
   };
 
   // Call for each frame, before `reference` gets its sample.
@@ -44,6 +43,10 @@ class VerifiedDelay {
   [[nodiscard]] TimePoint get_rise_time() const { return rise_time_; }
   // Returns the raw delay plus jitter up to which `reference` is verified.
   [[nodiscard]] Duration get_value(const ReferenceDelay& reference, TimePoint now) const;
+  // True if the reference's jitter exceeds kMaxEarlyJitter, and has done so after idle gaps too.
+  [[nodiscard]] bool has_large_idle_jitter() const { return late_gap_count_ >= 2; }
+  // True if a verified rise will expire unless a probe measures it again, because a queue may hide its end.
+  [[nodiscard]] bool needs_renewal(TimePoint now) const;
   // Returns the raw delay that bursts have kept reaching for 1 s. The reference falls with each dip between them.
   [[nodiscard]] std::optional<Duration> get_recurring_peak(TimePoint now) const;
   // Returns the lowest raw delay of the last 0.5 to 1 s. The reference may count a slow rise of it as jitter.
@@ -61,12 +64,6 @@ class VerifiedDelay {
     Duration max = Duration::min();
   };
 
-  struct FrameCounts {
-    std::uint64_t first_packet_number = 0;
-    std::uint64_t frame_count = 0;
-    std::uint64_t clear_count = 0;
-  };
-
   // The frames since the last one near the reference. Of the backlogged ones, only the first counts for the maximum.
   struct Rise {
     // True if the delay jumped to `base` and has stayed there.
@@ -74,49 +71,41 @@ class VerifiedDelay {
 
     DelayRange range;
     Duration previous_base{};
+    bool has_idle_gap = false;  // Before its first frame.
     bool is_doubted = false;
   };
 
-  // The frame of the current probe from which a queue of the sender's would have drained the furthest by now.
-  struct Probe {
-    std::uint8_t id = 0;
-    TimePoint send_time;  // On the sender's clock.
+  struct TimedDelay {
     Duration raw_delay{};
-    Duration first_delay{};  // Of the probe's first frame, or of the last one that showed a rise.
+    TimePoint time = kDistantPast;
   };
 
-  [[nodiscard]] bool has_foreign_queue(TimePoint now) const;
   void track_floor(Duration raw_delay, TimePoint now);
   void track_peaks(Duration raw_delay, bool is_clear, TimePoint now);
   void track_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now);
-  void track_plateau(const Frame& frame, Duration jitter, TimePoint now);
-  void track_stalls(const Frame& frame, TimePoint now);
-  void track_probe(const Frame& frame, Duration jitter, TimePoint now);
-  void review_probe_result(TimePoint now);
-  // Call for each observation that other traffic would explain.
-  void add_foreign_sign(TimePoint now);
+  void track_idle_gaps(const Frame& frame, Duration jitter, TimePoint now);
+  void expire_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now);
+  [[nodiscard]] bool follows_idle_gap(const Frame& frame, TimePoint now) const;
   void raise_base(Duration raw_delay, TimePoint now);
 
   DriftingMinimum base_{kTypicalClockDrift};
+  DriftingMinimum lowest_delay_{kTypicalClockDrift};  // To which the base returns when a rise expires.
   TimePoint rise_time_ = kDistantPast;
+  TimePoint renewal_time_ = kDistantPast;  // Of the last frame that was near the verified delay.
+  TimePoint delayed_time_ = kDistantPast;  // Of the last frame that was far above the lowest delay.
   Frame previous_frame_;
-  TimePoint previous_time_ = kNever;
+  TimePoint previous_time_ = kDistantPast;
   std::array<Duration, 2> floors_{Duration::max(), Duration::max()};  // Of the current interval and the last.
   TimePoint floor_start_ = kDistantPast;
   // The current interval and the last three. Only clear frames count for the maximum.
   std::array<DelayRange, 4> intervals_;
   std::optional<Rise> rise_;
-  DelayRange plateau_;
-  FrameCounts plateau_counts_;
-  TimePoint drain_time_ = kDistantPast;  // When a probe last drained a queue.
-  std::optional<Probe> probe_;
   std::size_t peak_frame_size_ = 0;  // A lost frame is taken to be as large.
-  // The highest recent result of a probe. Under jitter the base falls again at once, and would need the next probe.
-  Duration probed_delay_{};
-  TimePoint probed_delay_end_ = kDistantPast;
-  TimePoint probe_review_time_ = kNever;  // When that result has outlasted a stall.
-  TimePoint foreign_sign_time_ = kDistantPast;
-  TimePoint foreign_queue_time_ = kDistantPast;  // Of the last evidence that other traffic delays the path.
+  IdleGapTracker idle_gaps_;
+  TimedDelay last_gap_;
+  int late_gap_count_ = 0;
+  // The highest recent result of idle gaps. The base falls with each dip of other traffic's queue, and this does not.
+  TimedDelay measured_peak_;
 };
 
 }  // namespace kestrel

@@ -205,8 +205,10 @@ void AirtimeBudget::add_queue_sample(const QueueSample& sample, TimePoint now) {
     hub_report_ = *sample.peer_link;
   }
   QueueDelayFilter& filter = filters_[sample.is_inbound ? 1 : 0];
+  // After a rise of the link's delay, a peer whose path is sparse reports a queue until it has verified the rise too.
   const bool is_corroborated =
-      (sample.peer_link && sample.peer_link->has_queue) || now - silence_time_ < kReductionInterval;
+      (sample.peer_link && sample.peer_link->has_queue && now - delay_rise_time_ > kQueueMemory) ||
+      now - silence_time_ < kReductionInterval;
   if (!filter.add_sample(sample.queue.delay, is_corroborated, now)) return;
   const Duration queue_delay = get_queue_delay(now);
   long_queue_start_ = queue_delay > kLongQueueDelay ? std::min(long_queue_start_, now) : kNever;

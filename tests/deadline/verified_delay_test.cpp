@@ -7,6 +7,9 @@
 namespace kestrel {
 namespace {
 
+constexpr std::size_t kFrameSize = 60;
+constexpr Duration kFrameBusyTime = 8ms;
+
 // The parameter is the path's jitter in milliseconds.
 class VerifiedDelayTest : public testing::TestWithParam<int> {
  protected:
@@ -15,10 +18,12 @@ class VerifiedDelayTest : public testing::TestWithParam<int> {
   void send_frame(bool is_probe) {
     const Duration raw_delay = delay_ + scale_duration(GetParam() * 1ms, random_.draw_uniform());
     now_ = std::max(now_, send_time_ + raw_delay);
-    verified_.add_frame({++packet_number_, now_ - send_time_, 60, false, false, false,
-                         is_probe ? std::optional(probe_id_) : std::nullopt},
+    busy_time_ += kFrameBusyTime + other_busy_time_;
+    packet_number_ += 1 + lost_count_;
+    verified_.add_frame({packet_number_, now_ - send_time_, kFrameSize, false, is_behind_other_nodes_,
+                         is_probe ? std::optional(static_cast<std::uint32_t>(busy_time_ / 1ms)) : std::nullopt},
                         reference_, now_);
-    reference_.add_sample(now_ - send_time_, false, now_, 60);
+    reference_.add_sample(now_ - send_time_, false, now_, kFrameSize);
     verified_.review_rise(reference_, now_);
   }
 
@@ -32,7 +37,17 @@ class VerifiedDelayTest : public testing::TestWithParam<int> {
     }
   }
 
+  void send_probe(Duration duration, double slope) { send_frames(duration, slope, true); }
+
+  void send_bursts(int count, bool is_probe) {
+    for (int burst_index = 0; burst_index < count; ++burst_index) {
+      delay_ = 226ms;
+      send_frames(216ms, -0.98, is_probe);
+    }
+  }
+
   [[nodiscard]] double get_verified_ms() const { return to_milliseconds(verified_.get_base(now_)); }
+  [[nodiscard]] double get_value_ms() const { return to_milliseconds(verified_.get_value(reference_, now_)); }
   [[nodiscard]] double get_reference_ms() const { return to_milliseconds(reference_.get_base(now_)); }
 
   ReferenceDelay reference_;
@@ -42,7 +57,11 @@ class VerifiedDelayTest : public testing::TestWithParam<int> {
   TimePoint send_time_{1h};
   TimePoint now_{1h};
   std::uint64_t packet_number_ = 0;
-  std::uint8_t probe_id_ = 0;
+  Duration busy_time_ = UINT32_MAX * 1ms - 2s;  // Wraps around during most probes.
+  // Between two frames that arrive.
+  Duration other_busy_time_{};
+  std::uint64_t lost_count_ = 0;
+  bool is_behind_other_nodes_ = false;
 };
 
 TEST_P(VerifiedDelayTest, FollowsAStepAsSoonAsTheReferenceDoes) {
@@ -54,6 +73,14 @@ TEST_P(VerifiedDelayTest, FollowsAStepAsSoonAsTheReferenceDoes) {
   EXPECT_NEAR(get_verified_ms(), get_reference_ms(), 1);
 }
 
+TEST_P(VerifiedDelayTest, DoesNotFollowAStepThatLostFramesExplain) {
+  delay_ = 100ms;
+  lost_count_ = 20;
+  send_frames(1s, 0);
+  EXPECT_GT(get_reference_ms(), 90);
+  EXPECT_LT(get_verified_ms(), 15);
+}
+
 TEST_P(VerifiedDelayTest, DoesNotFollowAGrowingQueue) {
   for (const double slope : {0.3, 1.0, 3.0}) send_frames(600ms, slope);
   EXPECT_GT(get_reference_ms(), 2000);
@@ -61,10 +88,7 @@ TEST_P(VerifiedDelayTest, DoesNotFollowAGrowingQueue) {
 }
 
 TEST_P(VerifiedDelayTest, ReportsThePeakOfBurstsUntilTheyEnd) {
-  for (int burst_index = 0; burst_index < 10; ++burst_index) {
-    delay_ = 210ms;
-    send_frames(200ms, -1);
-  }
+  send_bursts(10, false);
   EXPECT_GT(verified_.get_recurring_peak(now_).value_or(0us), 180ms);
   send_frames(700ms, 0);
   EXPECT_FALSE(verified_.get_recurring_peak(now_));
@@ -81,84 +105,112 @@ TEST_P(VerifiedDelayTest, DoubtsAGradualRiseBeforeTheReferenceFollowsIt) {
   EXPECT_TRUE(verified_.get_doubted_delay());
 }
 
-TEST_P(VerifiedDelayTest, FollowsAPlateauAfterAGradualRise) {
+// A full buffer is level too.
+TEST_P(VerifiedDelayTest, FollowsALevelDelayAfterAGradualRiseOnlyInAProbe) {
   send_frames(200ms, 1);
-  send_frames(1s, 0);
+  send_frames(2s, 0);
+  EXPECT_LT(get_value_ms(), 30);
+  send_probe(get_min_probe_span(GetParam() * 1ms) + 72ms, 0);
   EXPECT_GT(get_verified_ms(), 200);
 }
 
-TEST_P(VerifiedDelayTest, FollowsAHighPlateauAfterADrainedQueueOnlyInAProbe) {
+TEST_P(VerifiedDelayTest, DoesNotFollowAProbeBesideOtherFramesOfTheSender) {
   send_frames(200ms, 1);
-  send_frames(250ms, -0.8, true);
-  send_frames(200ms, 1);
+  other_busy_time_ = 36ms - kFrameBusyTime;
+  send_probe(2s, 0);
+  EXPECT_LT(get_value_ms(), 30);
+}
+
+TEST_P(VerifiedDelayTest, DoesNotFollowAStepOrAProbeBehindOtherNodes) {
+  is_behind_other_nodes_ = true;
+  delay_ = 200ms;
   send_frames(1s, 0);
-  EXPECT_LT(get_verified_ms(), 30);
-  ++probe_id_;
-  send_frames(200ms, 0, true);
-  EXPECT_GT(get_verified_ms(), 200);
+  send_probe(1s, 0);
+  EXPECT_LT(get_value_ms(), 30);
 }
 
-TEST_P(VerifiedDelayTest, SoonForgetsAProbeThatAStallHasPassed) {
-  send_frames(200ms, 1);
-  send_frames(36ms, 0, true);
-  delay_ += 180ms;
-  send_frames(360ms, -1, true);
-  send_frames(1500ms, 0);
-  EXPECT_LT(verified_.get_value(reference_, now_), 60ms);
+TEST_P(VerifiedDelayTest, DoesNotFollowAStallInAProbe) {
+  send_probe(200ms, 0);
+  delay_ += 600ms;
+  send_probe(36ms, 0);
+  // The sender's queue replaces the stall.
+  send_frames(2s, 0.3);
+  EXPECT_LT(get_value_ms(), 30);
 }
 
-TEST_P(VerifiedDelayTest, DoesNotFollowTheReferenceAfterStallsThatAreSecondsApart) {
-  for (int stall_index = 0; stall_index < 2; ++stall_index) {
-    send_frames(4s, 0);
+TEST_P(VerifiedDelayTest, DoesNotFollowTheReferenceAfterStalls) {
+  for (int stall_index = 0; stall_index < 3; ++stall_index) {
     delay_ += 400ms;
     send_frames(500ms, -0.8);
   }
   send_frames(1s, 0.3);
   EXPECT_GT(get_reference_ms(), 200);
-  EXPECT_LT(get_verified_ms(), 30);
+  EXPECT_LT(get_value_ms(), 30);
 }
 
 TEST_P(VerifiedDelayTest, DoesNotFollowAQueueThatShrinksDuringAProbe) {
   send_frames(1s, 1);
-  send_frames(1s, -0.5, true);
+  send_probe(1s, -0.78);
   EXPECT_LT(get_verified_ms(), 15);
 }
 
-TEST_P(VerifiedDelayTest, DoesNotCompareTheFramesOfTwoProbes) {
-  for (; probe_id_ < 3; ++probe_id_) {
-    send_frames(500ms, 1);
-    send_frames(300ms, -0.5, true);
-  }
-  EXPECT_LT(get_verified_ms(), 15);
+// The link is far below kMinLinkRate.
+TEST_P(VerifiedDelayTest, DoesNotFollowAQueueThatAProbeBuildsUp) {
+  send_probe(108ms, 2);
+  EXPECT_LT(get_value_ms(), 30);
 }
 
-TEST_P(VerifiedDelayTest, FollowsAQueueThatGrowsDuringAProbeAndItsNextCycle) {
-  send_frames(400ms, 0.5);
-  send_frames(400ms, 0.5, true);
-  EXPECT_GT(get_verified_ms(), 200);
-  send_frames(2s, -0.2);
-  send_frames(1s, 0.3);
-  EXPECT_NEAR(get_verified_ms(), get_reference_ms(), 1);
+TEST_P(VerifiedDelayTest, FollowsBurstsThatRecurInAProbeUntilTheyEnd) {
+  send_bursts(10, false);
+  EXPECT_LT(get_value_ms(), 30);
+  send_bursts(4, true);
+  EXPECT_GT(get_value_ms(), 150);
+  send_bursts(60, false);
+  EXPECT_GT(get_value_ms(), 150);
+  send_frames(1100ms, 0);
+  EXPECT_LT(get_value_ms(), 30);
 }
 
-TEST_P(VerifiedDelayTest, KeepsTheResultOfAProbeThroughADipForTenSeconds) {
-  send_frames(200ms, 0.5);
-  send_frames(200ms, 0, true);
+TEST_P(VerifiedDelayTest, LargeJitterIsIdleOnlyIfAProbeShowsIt) {
+  const auto send_jitter = [&](bool is_probe) {
+    for (int index = 0; index < 250; ++index) {
+      delay_ = 10ms + scale_duration(70ms, random_.draw_uniform());
+      send_frames(1ms, 0, is_probe);
+    }
+  };
+  send_jitter(false);
+  EXPECT_FALSE(verified_.has_large_idle_jitter());
+  send_jitter(true);
+  EXPECT_TRUE(verified_.has_large_idle_jitter());
+  delay_ = 10ms;
+  send_frames(2s, 0);
+  EXPECT_FALSE(verified_.has_large_idle_jitter());
+}
+
+TEST_P(VerifiedDelayTest, KeepsTheResultOfAProbeThroughADipButNotOnceTheLinkIsFast) {
+  send_frames(200ms, 1);
+  send_probe(300ms, 0);
   send_frames(200ms, -0.5);
-  EXPECT_GT(verified_.get_value(reference_, now_), 100ms);
-  send_frames(11s, 0);
-  EXPECT_LT(verified_.get_value(reference_, now_), 30ms);
+  send_frames(5s, 0);
+  EXPECT_GT(get_value_ms(), 200);
+  delay_ = 10ms;
+  send_frames(1200ms, 0);
+  EXPECT_LT(get_value_ms(), 30);
 }
 
-TEST_P(VerifiedDelayTest, FollowsTheReferenceAfterTwoStallsButNotAfterOne) {
-  for (const bool is_second : {false, true}) {
-    delay_ += 400ms;
-    send_frames(500ms, -0.8);
-    send_frames(1s, 0.3);
-    EXPECT_GT(get_reference_ms(), 200);
-    EXPECT_EQ(get_verified_ms() > 200, is_second);
-    send_frames(500ms, -0.6);
-  }
+TEST_P(VerifiedDelayTest, ARiseExpiresBehindAQueueUnlessAProbeRenewsIt) {
+  delay_ = 200ms;
+  send_frames(20s, 0);
+  EXPECT_FALSE(verified_.needs_renewal(now_));
+  send_frames(200ms, 1);
+  send_frames(1100ms, 0);
+  EXPECT_TRUE(verified_.needs_renewal(now_));
+  EXPECT_GT(get_verified_ms(), 190);
+  send_frames(2s, 0);
+  EXPECT_LT(get_verified_ms(), 30);
+  send_probe(300ms, 0);
+  EXPECT_FALSE(verified_.needs_renewal(now_));
+  EXPECT_GT(get_verified_ms(), 390);
 }
 
 INSTANTIATE_TEST_SUITE_P(Jitters, VerifiedDelayTest, testing::Values(0, 3, 10), testing::PrintToStringParamName());

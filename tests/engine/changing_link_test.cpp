@@ -20,8 +20,6 @@ class ChangingLinkRun {
     EXPECT_THAT(network_.checker.get_violations(), testing::IsEmpty()) << log_;
   }
 
-  [[nodiscard]] bool has_violation() const { return !network_.checker.get_violations().empty(); }
-
   void run_changes() {
     network_.judged_frame_size = kMaxClearFrameSize;
     const bool has_group = draw_chance(0.3);
@@ -127,23 +125,11 @@ class ChangingLinkRun {
   std::uint16_t port_ = 2000;
 };
 
-// Without VerifiedDelay, a quarter of the networks have a late packet.
-TEST(ChangingLinkShareTest, FewNetworksHaveALatePacket) {
-  int late_count = 0;
-  for (std::uint64_t seed = 0; seed < 100; ++seed) {
-    ChangingLinkRun run(seed);
-    run.run_changes();
-    late_count += run.has_violation() ? 1 : 0;
-  }
-  EXPECT_LE(late_count, 8);
-}
-
 class ChangingLinkTest : public testing::TestWithParam<std::uint64_t> {};
 
-// An open bug; see tests/cases/deadline-late-under-overload.sh.
-TEST_P(ChangingLinkTest, DISABLED_NoPacketIsLateAndNoClassStaysSilent) { ChangingLinkRun(GetParam()).run_checks(); }
+TEST_P(ChangingLinkTest, NoPacketIsLateAndNoClassStaysSilent) { ChangingLinkRun(GetParam()).run_checks(); }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ChangingLinkTest, make_seed_range(60), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, ChangingLinkTest, make_seed_range(100), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel

@@ -34,7 +34,7 @@ UdpTemplate TestFlow::make_template() const {
 }
 
 EngineNetwork::EngineNetwork(std::size_t host_count, std::vector<TestMedium> initial_media, std::uint64_t seed)
-    : media(std::move(initial_media)), random(seed), outages_(media.size()) {
+    : media(std::move(initial_media)), random(seed), outages_(media.size()), rate_logs_(media.size()) {
   std::vector<Key> public_keys;
   for (std::size_t index = 0; index < host_count; ++index) {
     EngineSettings& settings = hosts_.emplace_back(*this, index, random.draw_integer()).settings;
@@ -105,6 +105,9 @@ void EngineNetwork::record_outages(Duration end) {
   for (const TestHost& host : hosts_) start_time = std::max(start_time, host.get_start_time());
   for (std::size_t index = 0; index < media.size(); ++index) {
     const TestMedium& medium = media[index];
+    std::vector<std::pair<Duration, double>>& rates = rate_logs_[index];
+    if (rates.empty() || rates.back().second != medium.rate_kbit) rates.emplace_back(end, medium.rate_kbit);
+    rates.back().first = end;
     const auto uses_medium = [&](const TestHost& host) {
       return std::ranges::count(host.settings.links, medium.name, &LinkSettings::name) > 0;
     };
@@ -214,6 +217,14 @@ bool EngineNetwork::is_silenced_by_overflow(const ArrivalLog& log, Duration dead
          (log.has_overflowed && stretches_deadline({log.arrival_time, time_}));
 }
 
+double EngineNetwork::get_min_rate_kbit(std::size_t medium, Duration start_time) const {
+  double min_rate_kbit = media[medium].rate_kbit;
+  for (const auto& [end_time, rate_kbit] : rate_logs_[medium]) {
+    if (end_time > start_time) min_rate_kbit = std::min(min_rate_kbit, rate_kbit);
+  }
+  return min_rate_kbit;
+}
+
 std::optional<Duration> EngineNetwork::find_working_delay(std::size_t medium, std::size_t source, std::size_t host,
                                                           Duration deadline, Duration send_time) const {
   const TestMedium& settings = media[medium];
@@ -227,7 +238,8 @@ std::optional<Duration> EngineNetwork::find_working_delay(std::size_t medium, st
     return std::nullopt;
   }
   return scale_duration(settings.delay, is_reverse ? settings.asymmetry : 1) + settings.jitter +
-         from_seconds(static_cast<double>(judged_frame_size) / 125 / settings.rate_kbit);
+         from_seconds(static_cast<double>(judged_frame_size) / 125 /
+                      get_min_rate_kbit(medium, send_time - kDiscoveryTime));
 }
 
 bool EngineNetwork::has_fast_medium(std::size_t source, std::size_t host, TrafficClass traffic_class,

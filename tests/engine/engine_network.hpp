@@ -119,6 +119,7 @@ class EngineNetwork {
   void transmit_frame(WireFrame frame);
   void record_outages(Duration end);
   [[nodiscard]] bool is_silenced_by_overflow(const ArrivalLog& log, Duration deadline, Duration send_time) const;
+  [[nodiscard]] double get_min_rate_kbit(std::size_t medium, Duration start_time) const;
   // The delay plus jitter, or nothing unless the medium worked in this direction from 1 s before `send_time` until the
   // deadline.
   [[nodiscard]] std::optional<Duration> find_working_delay(std::size_t medium, std::size_t source, std::size_t host,
@@ -131,7 +132,8 @@ class EngineNetwork {
   std::multimap<Duration, std::function<void()>> actions_;
   std::map<std::pair<std::size_t, std::size_t>, Duration> busy_times_;  // By medium and sender.
   std::vector<std::array<std::vector<Interval>, 2>> outages_;  // By medium, and by direction as in TestMedium::is_up.
-  std::map<std::array<std::size_t, 3>, ArrivalLog> arrival_logs_;  // By medium, source and destination.
+  std::vector<std::vector<std::pair<Duration, double>>> rate_logs_;  // By medium: the end and the value of each rate.
+  std::map<std::array<std::size_t, 3>, ArrivalLog> arrival_logs_;    // By medium, source and destination.
   std::uint64_t payload_count_ = 0;
   std::deque<TestHost> hosts_;
 };

@@ -34,8 +34,7 @@ TEST_P(OwnQueueTest, FallOfTheRateMakesNoPacketLate) {
   expect_delivery(network, 0);
 }
 
-// An open bug with `broadcast`; see tests/cases/deadline-late-under-overload.sh.
-TEST_P(OwnQueueTest, DISABLED_FallOfTheRateUnderMulticastVoiceMakesNoPacketLate) {
+TEST_P(OwnQueueTest, FallOfTheRateUnderMulticastVoiceMakesNoPacketLate) {
   SeededRandom random(GetParam());
   TestMedium medium = make_mesh(0.2 * random.draw_uniform());
   medium.delay = 12ms;
@@ -82,15 +81,7 @@ bool has_late_relayed_voice(std::uint64_t seed) {
   return !network.checker.get_violations().empty();
 }
 
-// The probe of a relayed route must also hold back the sender's other frames on the first hop.
-TEST(RelayedQueueTest, FallOfTheRateRarelyMakesGroupVoiceLate) {
-  int late_count = 0;
-  for (std::uint64_t seed = 0; seed < 120; ++seed) late_count += has_late_relayed_voice(seed) ? 1 : 0;
-  EXPECT_LE(late_count, 15);
-}
-
-// An open bug; see tests/cases/deadline-late-under-overload.sh.
-TEST_P(OwnQueueTest, DISABLED_FallOfTheRateUnderRelayedGroupVoiceMakesNoPacketLate) {
+TEST_P(OwnQueueTest, FallOfTheRateUnderRelayedGroupVoiceMakesNoPacketLate) {
   EXPECT_FALSE(has_late_relayed_voice(GetParam()));
 }
 

@@ -9,7 +9,7 @@ constexpr Duration kDiscardReportInterval = 30ms;
 // Between two reports the bound loosens by 0.4 ms.
 constexpr Duration kWallClockReportInterval = 1s;
 constexpr std::size_t kMaxLivePathsRecordSize = 4;
-constexpr std::size_t kDelayProbeRecordSize = 2;
+constexpr std::size_t kDelayProbeRecordSize = 5;
 constexpr Duration kMaxQueueSilence = 1500ms;
 
 // A path that fails while its link is full of Kestrel's load is probably only behind that load.
@@ -25,12 +25,25 @@ void DeadlineReporter::extend_frame(PeerPath& path) {
       !writer_.implies_backlog(path) && writer_.get_free_space(path) > 0) {
     writer_.append_control(path, BacklogRecord{});
   }
-  if (path.delay_probe.get_end_time() > state_.get_now() && writer_.get_free_space(path) >= kDelayProbeRecordSize) {
-    writer_.append_control(path, DelayProbeRecord{path.delay_probe.get_id()});
-  }
   append_live_paths(path);
   append_discards(path);
   append_wall_clock(path);
+}
+
+void DeadlineReporter::append_busy_time(PeerPath& path) {
+  const TimePoint now = state_.get_now();
+  const std::size_t free_space = writer_.get_free_space(path);
+  if (path.get_hold_end() <= now || free_space < kDelayProbeRecordSize) return;
+  const std::size_t wire_size = path.model.mtu.get_mtu() - free_space + kDelayProbeRecordSize;
+  LinkProbe& probe = path.link.probe;
+  // No idle gap ends with a frame that may wait behind other nodes' frames.
+  const bool is_behind_others = path.is_behind_other_peers(state_.peer, now);
+  if (is_behind_others) probe.add_busy_time(std::min<Duration>(now - path.frame_time, 1min) + kConfirmationTime);
+  const std::uint32_t busy_ms =
+      path.delay_probe.advance_busy_time(probe.get_busy_time() + probe.get_transmission_time(wire_size),
+                                         get_max_transmission_time(path.model.log.get_cumulative_bytes() + wire_size),
+                                         is_behind_others || probe.is_active(now) || path.may_share_queue());
+  writer_.append_control(path, DelayProbeRecord{busy_ms});
 }
 
 void DeadlineReporter::append_wall_clock(PeerPath& path) {

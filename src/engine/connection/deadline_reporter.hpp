@@ -12,6 +12,8 @@ class DeadlineReporter {
 
   // Adds the reports that are due to the open frame of `path`.
   void extend_frame(PeerPath& path);
+  // Call last, because the busy time includes the frame's own size.
+  void append_busy_time(PeerPath& path);
 
   // `timestamp` is that of the record's frame.
   void handle_record(const LivePathsRecord& record, TimePoint timestamp);

@@ -2,36 +2,23 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "deadline/verified_delay.hpp"
+#include "engine/link/link_probe.hpp"
 
 namespace kestrel {
-
-// A path that a probe holds sends one ping or acknowledgement in this time.
-inline constexpr Duration kProbeFrameInterval = 36ms;
 
 class DelayProbe {
  public:
   // Call for each acknowledgement of a new frame, which was sent at `send_time`.
-  void handle_ack(bool is_requested, TimePoint send_time, Duration jitter, double loss, TimePoint now) {
-    const bool has_ended = end_time_ <= now;
-    if (!is_requested) {
-      end_time_ = std::min(end_time_, now);
-      state_ = State::kIdle;
-    } else if (state_ == State::kIdle) {
-      state_ = State::kTesting;
-      end_time_ = now + get_min_probe_span(jitter) +
-                  (loss < kMinLoss ? kSpareFrameCount : 2 * kSpareFrameCount) * kProbeFrameInterval;
-    } else if (state_ == State::kDraining || send_time >= end_time_ - kProbeFrameInterval) {
-      // The peer has seen the probe and still doubts the delay, so there is probably a queue to drain.
-      state_ = State::kDraining;
-      end_time_ = now + kConfirmationTime;
-    }
-    if (has_ended && end_time_ > now) ++id_;
-  }
+  void handle_ack(bool is_requested, TimePoint send_time, Duration jitter, double loss, TimePoint now);
 
   [[nodiscard]] TimePoint get_end_time() const { return end_time_; }
-  [[nodiscard]] std::uint8_t get_id() const { return id_; }
+
+  // Call for each frame that states its busy time. `link_time` is that of all frames of the link, and `path_time` that
+  // of the path's own.
+  std::uint32_t advance_busy_time(Duration link_time, Duration path_time, bool may_share_queue);
 
  private:
   enum class State : std::uint8_t { kIdle, kTesting, kDraining };
@@ -41,7 +28,9 @@ class DelayProbe {
   static constexpr double kMinLoss = 0.05;
 
   State state_ = State::kIdle;
-  std::uint8_t id_ = 0;
+  Duration busy_time_{};
+  Duration link_time_{};
+  Duration path_time_{};
   TimePoint end_time_ = kDistantPast;
 };
 

@@ -469,7 +469,7 @@ void PathProber::send_padding_probes(const Needs& needs) {
   const TimePoint now = state_.get_now();
   for (const auto& path : state_.paths) {
     if (!path->can_send()) continue;
-    if (const TimePoint hold_end = path->get_hold_end(now); hold_end > now) {
+    if (const TimePoint hold_end = path->get_hold_end(); hold_end > now) {
       state_.schedule_wakeup(std::min(hold_end, now + kProbeFrameInterval));
       continue;
     }

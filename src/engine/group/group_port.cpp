@@ -364,10 +364,10 @@ TimePoint GroupPort::get_link_time(const RepeatQueue::Entry& entry) const {
       (label.traffic_class == TrafficClass::kVoice ? entry.route.is_forwarded || load_.is_proven(node_.now)
                                                    : has_many_origins_);
   if (is_exempt && !link_.get_airtime_budget().has_long_queue(node_.now)) {
-    return std::max(link_.probe.get_ready_time(),
+    return std::max(link_.probe.get_voice_ready_time(),
                     link_.is_paced() ? node_.now + link_.get_scheduler().get_backlog() : kDistantPast);
   }
-  return std::max({link_.get_ready_time(label.traffic_class), link_.probe.get_ready_time(),
+  return std::max({link_.get_ready_time(label.traffic_class), link_.probe.get_voice_ready_time(),
                    link_.get_airtime_budget().get_ready_time(label, node_.now)});
 }
 

@@ -74,6 +74,8 @@ void Link::charge_elastic_frame(std::size_t wire_size) {
 
 void Link::count_frame(std::size_t wire_size) {
   ++statistics.sent_frame_count;
+  const LinkLoad& load = scheduler_.get_budget().get_load();
+  probe.set_min_rate(load.has_many_nodes() ? load.get_min_link_rate() : kMinLinkRate);
   probe.add_sent_frame(wire_size, node_.now);
 }
 

@@ -1,56 +1,51 @@
-// The time in which a delay probe holds back a link's broadcasts and delayed paths, and what may still be sent in it.
+// What a node sends on a link during a delay probe, and how long the link can have been busy with its frames.
 //
-// If the delay is a queue of this node's, the link's rate is at least what has been arriving. That queue still shrinks
-// at well under half of this, which leaves room for speech on a link that carries much else.
+// Both rest on the lowest rate that the link is taken to have. A measured rate is no bound, because a fall of the rate
+// is what starts a queue.
 #pragma once
 
-#include <algorithm>
-
-#include "base/averages.hpp"
 #include "deadline/reference_delay.hpp"
 
 namespace kestrel {
 
+// A path that a probe holds sends at most one ping or acknowledgement in this time.
+inline constexpr Duration kProbeFrameInterval = 36ms;
+
 class LinkProbe {
  public:
-  void add_arrived_bytes(double byte_count, TimePoint now) { arrived_bytes_.add_value(byte_count, now); }
+  // In bytes per second.
+  void set_min_rate(double rate) { min_rate_ = rate; }
+  void add_sent_frame(std::size_t wire_size, TimePoint now);
+  // Call for what other nodes have sent, if this node's frames may wait behind it.
+  void add_busy_time(Duration busy_time) { busy_time_ += busy_time; }
+  // Call for the newest frame of each acknowledgement.
+  void add_sample(TimePoint send_time, bool is_delayed, TimePoint now);
+  void extend_until(TimePoint end_time, TimePoint now);
 
-  void add_sent_frame(std::size_t wire_size, TimePoint now) {
-    if (!is_active(now) || spare_rate_ < kMinSpareRate) return;
-    ready_time_ = std::max(ready_time_, now - kMaxBurst) + from_seconds(static_cast<double>(wire_size) / spare_rate_);
+  // Returns the longest time that the link needs for a frame.
+  [[nodiscard]] Duration get_transmission_time(std::size_t wire_size) const {
+    return from_seconds(static_cast<double>(wire_size) / min_rate_);
   }
-
-  void extend_until(TimePoint end_time, TimePoint now) {
-    if (!is_active(now)) {
-      start_time_ = now;
-      spare_rate_ = arrived_bytes_.get_rate(now) / 2 - kMinLinkRate;
-      ready_time_ = spare_rate_ >= kMinSpareRate ? kDistantPast : kNever;
-    }
-    end_time_ = end_time;
-  }
+  // Returns the sum of that time for all frames so far.
+  [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
 
   [[nodiscard]] bool is_active(TimePoint now) const { return now < end_time_; }
-  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  // True shortly after a probe has drained the queue. The delay was Kestrel's, and another probe would only cost
+  // packets.
+  [[nodiscard]] bool is_suspended(TimePoint now) const { return now < suspension_end_; }
   [[nodiscard]] TimePoint get_end_time() const { return end_time_; }
-  // Returns when a broadcast may leave.
-  [[nodiscard]] TimePoint get_ready_time() const { return std::min(ready_time_, end_time_); }
-  // The same for unicast voice, whose frames are samples of the probe.
-  [[nodiscard]] TimePoint get_voice_ready_time() const {
-    return spare_rate_ >= kMinVoiceSpareRate ? get_ready_time() : end_time_;
-  }
+  // Returns when a broadcast or voice may leave.
+  [[nodiscard]] TimePoint get_voice_ready_time() const;
+  // Returns when the frame of a path may leave that is due at `due_time`.
+  [[nodiscard]] TimePoint get_ready_time(TimePoint due_time) const;
 
  private:
-  // Less carries no stream of speech.
-  static constexpr double kMinSpareRate = kMinLinkRate / 2;
-  // The link then delivers 50 kB/s, at which a full frame of held voice takes no longer than a probe's margin of 30 ms.
-  static constexpr double kMinVoiceSpareRate = 50'000.0 / 2 - kMinLinkRate;
-  static constexpr Duration kMaxBurst = 20ms;
-
-  DecayingSum arrived_bytes_{150ms};
-  double spare_rate_ = 0;  // In bytes per second, pings included.
-  TimePoint start_time_ = kDistantPast;
+  double min_rate_ = kMinLinkRate;
+  Duration busy_time_{};
   TimePoint end_time_ = kDistantPast;
   TimePoint ready_time_ = kDistantPast;
+  TimePoint undelayed_start_ = kDistantPast;  // No frame that the probe has sent since then was delayed.
+  TimePoint suspension_end_ = kDistantPast;
 };
 
 }  // namespace kestrel

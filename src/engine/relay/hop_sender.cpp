@@ -113,7 +113,7 @@ void HopSender::serve_queue(TrafficClass link_class, Queue& queue) {
   for (; !queue.entries.empty(); queue.entries.pop_front()) {
     const Entry& entry = queue.entries.front();
     if (PeerPath* path = entry.expiry_time >= state_.get_now() ? find_path(entry) : nullptr) {
-      if (const TimePoint hold_end = path->get_hold_end(state_.get_now()); hold_end > state_.get_now()) {
+      if (const TimePoint hold_end = path->get_hold_end(); hold_end > state_.get_now()) {
         return state_.schedule_wakeup(hold_end);
       }
       if (path->link.get_ready_time(link_class) > state_.get_now()) {

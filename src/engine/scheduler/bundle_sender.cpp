@@ -197,10 +197,13 @@ bool BundleSender::send_on_path(const RedundancyPlan::Entry& entry) {
     const TimePoint due_time = std::max({progress.send_time, release_time, get_now() - lead_time});
     // The copies of commands are small, and cost little in a frame that leaves anyway.
     if (!path.link.get_traits().repeats_with_parity && get_now() - progress.bundle_time >= kMinBundleSpacing &&
+        path.get_hold_end() <= get_now() &&
         (get_class() == TrafficClass::kCommand || get_copy_time(path) <= get_now())) {
       send_bundle(entry, get_scan_start(), progress.next_new);
     }
     send_packet(entry, progress.next_new++);
+    // The frames of a delay probe must be small.
+    if (path.get_hold_end() > get_now()) context_.writer.flush_frame(path);
     if (lead_time > 0us) progress.send_time = due_time;
     if (get_class() == TrafficClass::kCommand && path.link.get_traits().is_reserved_for_commands) {
       path.link.reserve_turn();
@@ -219,7 +222,7 @@ bool BundleSender::send_on_path(const RedundancyPlan::Entry& entry) {
       expected_offer_time_ < repeat_time + *entry.repeat_interval / 2) {
     repeat_time = expected_offer_time_ + kMinBundleSpacing;
   }
-  repeat_time = std::max(repeat_time, get_copy_time(path));
+  repeat_time = std::max({repeat_time, get_copy_time(path), path.get_hold_end()});
   if (lead_time > 0us && repeat_time + entry.option.base_delay > get_deadline(packets_.back())) return false;
   const TimePoint next_pass_time = lead_time > 0us ? state_.node.next_pass_time : get_now();
   if (repeat_time > next_pass_time) {
@@ -392,7 +395,7 @@ void BundleSender::probe_failed_path(PeerPath& path) {
   if (!is_waiting(packets_.get_end() - 1)) return;
   const auto get_probe_time = [&] {
     // A backlog would keep the receiver from confirming a longer delay, which looks like a failure at first.
-    return std::max({path.model.get_queue_end_time(), path.get_hold_end(get_now()),
+    return std::max({path.model.get_queue_end_time(), path.get_hold_end(),
                      is_command && is_sent_once ? kDistantPast : get_copy_time(path),
                      is_costly_route(path) ? progress.send_time + kFailedPathInterval : kDistantPast,
                      progress.send_time +
