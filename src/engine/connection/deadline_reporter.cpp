@@ -12,10 +12,13 @@ constexpr std::size_t kMaxLivePathsRecordSize = 4;
 constexpr std::size_t kDelayProbeRecordSize = 5;
 constexpr Duration kMaxQueueSilence = 1500ms;
 
-// A path that fails while its link is full of Kestrel's load is probably only behind that load.
+// A path that fails while its link is full of Kestrel's load is probably only behind that load, unless a frame
+// for another peer has met no queue since the silence began.
 bool is_silenced_by_queue(const PeerPath& path, PeerId peer, TimePoint now) {
+  const TimePoint failure_time = path.model.liveness.get_last_failure_time();
   return path.can_send() && path.link.shared_queue.is_filled_by_others(peer, now) &&
-         now - path.model.liveness.get_last_failure_time() < kMaxQueueSilence;
+         now - failure_time < kMaxQueueSilence &&
+         path.link.undelayed_send_time + path.model.get_feedback_delay() < failure_time;
 }
 
 }  // namespace
