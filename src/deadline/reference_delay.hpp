@@ -33,8 +33,8 @@ class ReferenceDelay {
  public:
   // `is_backlogged` says that earlier bytes of the sender may still have been queued ahead of the frame.
   void add_sample(Duration raw_delay, bool is_backlogged, TimePoint now, std::size_t frame_size = 0);
-  // Call before a sample that follows a lost frame, behind which it may have waited.
-  void mark_loss() { interval_.clear_delay.reset(); }
+  // Call before a sample that may have waited behind unknown frames of the sender, so that it verifies no jitter.
+  void ignore_next_rise() { interval_.clear_delay.reset(); }
   // While `is_limited`, at most kMaxEarlyJitter counts as verified, because other nodes' bursts can look like more.
   void limit_verified_jitter(bool is_limited) { max_verified_jitter_ = is_limited ? kMaxEarlyJitter : Duration::max(); }
   [[nodiscard]] bool exceeds_jitter_limit() const { return std::min(jitter_, verified_jitter_) > max_verified_jitter_; }

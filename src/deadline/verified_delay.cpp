@@ -42,6 +42,7 @@ void VerifiedDelay::add_frame(const Frame& frame, const ReferenceDelay& referenc
   peak_frame_size_ = std::max(frame.size, peak_frame_size_ - peak_frame_size_ / kPeakSizeFrameCount);
   track_floor(frame.raw_delay, now);
   track_rise(frame, reference, now);
+  if (frame.busy_ms) track_probe(frame.raw_delay, reference.get_verified_jitter(), now);
   track_idle_gaps(frame, reference.get_jitter(), now);
   expire_rise(frame, reference, now);
   previous_frame_ = frame;
@@ -125,13 +126,21 @@ void VerifiedDelay::track_rise(const Frame& frame, const ReferenceDelay& referen
   if (!rise_ || delay - rise_->previous_base > kMinJumpRatio * (previous_frame_.raw_delay - rise_->previous_base)) {
     // On a link that has needed a probe, the sender's frames for other peers can fill the buffer in one step.
     const bool was_calm = previous_frame_.raw_delay <= get_value(reference, now) + 2 * kMinStep &&
-                          now - last_gap_.time > kMeasuredPeakLifetime;
+                          now - probe_peak_.time > kMeasuredPeakLifetime;
     rise_ = {{now, delay, delay}, reference.get_base(now), was_calm && follows_idle_gap(frame, now)};
   }
   rise_->has_idle_gap &= !frame.is_behind_other_nodes;
   rise_->range.min = std::min(rise_->range.min, delay);
   if (!frame.is_backlogged) rise_->range.max = std::max(rise_->range.max, delay);
 }
+
+void VerifiedDelay::track_probe(Duration raw_delay, Duration jitter, TimePoint now) {
+  const bool is_same_probe = now - probe_peak_.time < kMaxPeakAge;
+  probe_peak_ = {std::max(raw_delay, is_same_probe ? probe_peak_.raw_delay : previous_frame_.raw_delay), now};
+  if (probe_peak_.raw_delay - raw_delay > jitter + kMinBurstDelay) drain_time_ = now;
+}
+
+bool VerifiedDelay::was_overloaded(TimePoint now) const { return now - drain_time_ < kMeasuredPeakLifetime; }
 
 void VerifiedDelay::track_idle_gaps(const Frame& frame, Duration jitter, TimePoint now) {
   if (jitter <= kMaxEarlyJitter) late_gap_count_ = 0;

@@ -45,6 +45,8 @@ class VerifiedDelay {
   [[nodiscard]] Duration get_value(const ReferenceDelay& reference, TimePoint now) const;
   // True if the reference's jitter exceeds kMaxEarlyJitter, and has done so after idle gaps too.
   [[nodiscard]] bool has_large_idle_jitter() const { return late_gap_count_ >= 2; }
+  // True if a probe has recently drained a queue. The sender's frames for other peers may then look like jitter.
+  [[nodiscard]] bool was_overloaded(TimePoint now) const;
   // True if a verified rise will expire unless a probe measures it again, because a queue may hide its end.
   [[nodiscard]] bool needs_renewal(TimePoint now) const;
   // Returns the raw delay that bursts have kept reaching for 1 s. The reference falls with each dip between them.
@@ -83,6 +85,7 @@ class VerifiedDelay {
   void track_floor(Duration raw_delay, TimePoint now);
   void track_peaks(Duration raw_delay, bool is_clear, TimePoint now);
   void track_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now);
+  void track_probe(Duration raw_delay, Duration jitter, TimePoint now);
   void track_idle_gaps(const Frame& frame, Duration jitter, TimePoint now);
   void expire_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now);
   [[nodiscard]] bool follows_idle_gap(const Frame& frame, TimePoint now) const;
@@ -102,6 +105,8 @@ class VerifiedDelay {
   std::optional<Rise> rise_;
   std::size_t peak_frame_size_ = 0;  // A lost frame is taken to be as large.
   IdleGapTracker idle_gaps_;
+  TimedDelay probe_peak_;  // The highest delay of the last probe, and the time of its last frame.
+  TimePoint drain_time_ = kDistantPast;
   TimedDelay last_gap_;
   int late_gap_count_ = 0;
   // The highest recent result of idle gaps. The base falls with each dip of other traffic's queue, and this does not.

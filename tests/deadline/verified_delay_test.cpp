@@ -187,6 +187,18 @@ TEST_P(VerifiedDelayTest, LargeJitterIsIdleOnlyIfAProbeShowsIt) {
   EXPECT_FALSE(verified_.has_large_idle_jitter());
 }
 
+TEST_P(VerifiedDelayTest, DoesNotFollowAStepSoonAfterAProbeHasDrainedAQueue) {
+  send_frames(200ms, 1);
+  send_probe(252ms, -0.78);
+  send_frames(1s, 0);
+  EXPECT_TRUE(verified_.was_overloaded(now_));
+  delay_ = 200ms;
+  send_frames(10s, 0);
+  EXPECT_GT(get_reference_ms(), 190);
+  EXPECT_LT(get_value_ms(), 40);
+  EXPECT_FALSE(verified_.was_overloaded(now_));
+}
+
 TEST_P(VerifiedDelayTest, KeepsTheResultOfAProbeThroughADipButNotOnceTheLinkIsFast) {
   send_frames(200ms, 1);
   send_probe(300ms, 0);
