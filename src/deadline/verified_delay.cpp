@@ -82,8 +82,10 @@ std::optional<Duration> VerifiedDelay::get_recurring_peak(TimePoint now) const {
   const Duration peak = std::ranges::min(finished, {}, &DelayRange::max).max;
   // A queue that only grows or stands has no such dips.
   const auto has_dip = [&](const DelayRange& range) { return range.min < peak && peak - range.min >= kMinBurstDelay; };
-  return now - intervals_[0].start < kMaxPeakAge && std::ranges::all_of(finished, has_dip) ? std::optional(peak)
-                                                                                           : std::nullopt;
+  // Measured bursts can grow longer than an interval.
+  const bool has_dips = now - measured_peak_.time < kMeasuredPeakLifetime ? std::ranges::any_of(finished, has_dip)
+                                                                          : std::ranges::all_of(finished, has_dip);
+  return now - intervals_[0].start < kMaxPeakAge && has_dips ? std::optional(peak) : std::nullopt;
 }
 
 void VerifiedDelay::track_peaks(Duration raw_delay, bool is_clear, TimePoint now) {
