@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/averages.hpp"
 #include "base/identifiers.hpp"
@@ -31,10 +30,6 @@ class LinkLoad {
   void mark_group_packet(TimePoint now) { group_time_ = now; }
   // Another node on the link has said that it sends or receives commands there.
   void mark_neighbor_commands(TimePoint now) { neighbor_command_time_ = now; }
-  // Another node on the link has said that its classes with their own controller have `rate`.
-  void add_neighbor_rate(double rate, TimePoint now) {
-    if (rate >= get_neighbor_rate(now)) std::tie(neighbor_rate_, neighbor_rate_time_) = std::pair(rate, now);
-  }
   // Call for each received frame with voice. `interval` is the time since its sender's last one.
   void add_voice_frame(Duration interval, TimePoint now) {
     voice_time_ = now;  // The frame may also carry a lower class.
@@ -85,8 +80,8 @@ class LinkLoad {
   // True if the classes with their own controller have more to give up than `rate`, so that a queue is theirs to
   // remove.
   [[nodiscard]] bool has_yielding_load(double rate, TimePoint now) const {
-    return now < wide_end_ || std::max(get_controlled_rate(now), get_neighbor_rate(now)) >
-                                  std::max(rate, has_many_nodes() ? get_min_link_rate() : kMinSubstantialRate);
+    return now < wide_end_ ||
+           get_controlled_rate(now) > std::max(rate, has_many_nodes() ? get_min_link_rate() : kMinSubstantialRate);
   }
   // Returns the longest time that the link can need to transmit `byte_count` bytes.
   [[nodiscard]] Duration get_max_transfer_time(std::size_t byte_count, TimePoint now) const {
@@ -104,10 +99,6 @@ class LinkLoad {
   static constexpr double kMinSubstantialRate = kStreamRate / 4;
   static constexpr Duration kMaxVoiceInterval = 200ms;
 
-  [[nodiscard]] double get_neighbor_rate(TimePoint now) const {
-    return now - neighbor_rate_time_ < kCapacityLifetime ? neighbor_rate_ : 0;
-  }
-
   DecayingSum bytes_{1s};
   DecayingSum cost_{150ms};
   DecayingSum controlled_bytes_{1s};
@@ -118,8 +109,6 @@ class LinkLoad {
   TimePoint lower_class_time_ = kDistantPast;  // Of the last frame of a class below positions.
   TimePoint command_time_ = kDistantPast;
   TimePoint neighbor_command_time_ = kDistantPast;
-  double neighbor_rate_ = 0;  // The highest recent one.
-  TimePoint neighbor_rate_time_ = kDistantPast;
   TimePoint group_time_ = kDistantPast;
   TimePoint several_senders_time_ = kDistantPast;
   TimePoint wide_end_ = kDistantPast;

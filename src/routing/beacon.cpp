@@ -62,7 +62,6 @@ Uplink read_uplink(ByteReader& reader) {
 void write_beacon(ByteWriter& writer, const Beacon& beacon) {
   writer.write_varint(4 * std::uint64_t{beacon.child_count} + (beacon.has_session_children ? 2 : 0) +
                       (beacon.relays_traffic ? 1 : 0));
-  writer.write_varint(beacon.elastic_rate);
   for (const TreePosition& position : beacon.positions) {
     write_uplink(writer, position.uplink);
     writer.write_integer(position.gateway, sizeof(InstanceId));
@@ -90,8 +89,7 @@ Beacon read_beacon(ByteReader& reader) {
   const std::uint64_t header = reader.read_varint(UINT32_MAX);
   Beacon beacon{.relays_traffic = (header & 1) != 0,
                 .child_count = static_cast<std::uint32_t>(header / 4),
-                .has_session_children = (header & 2) != 0,
-                .elastic_rate = static_cast<std::uint32_t>(reader.read_varint(UINT32_MAX))};
+                .has_session_children = (header & 2) != 0};
   for (TreePosition& position : beacon.positions) {
     position.uplink = read_uplink(reader);
     position.gateway = read_word();

@@ -19,7 +19,6 @@ inline constexpr std::size_t kMaxGatewayCount = 10;
 inline constexpr std::uint8_t kMaxMeshDepth = 32;
 inline constexpr std::size_t kMaxEchoCount = 100;
 inline constexpr std::size_t kMaxNoticeCount = 2;
-inline constexpr double kElasticRateUnit = 8000;  // In bytes per second.
 
 // Identifies one run of a daemon among its neighbors. Never 0.
 using InstanceId = std::uint32_t;
@@ -110,8 +109,6 @@ struct Beacon {
   std::vector<Echo> echoes;
   std::vector<SecretNotice> notices;
   bool has_session_children = false;
-  // Of the classes with a congestion controller that the node sends and receives on this link, in kElasticRateUnit.
-  std::uint32_t elastic_rate = 0;
 };
 
 void write_beacon(ByteWriter& writer, const Beacon& beacon);

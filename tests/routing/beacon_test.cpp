@@ -8,7 +8,6 @@ namespace {
 Beacon make_beacon(std::uint8_t group_count) {
   Beacon beacon{
       .relays_traffic = true, .child_count = 3, .echoes = {{7, true, false, 99}}, .notices = {{5, {true, 6}}}};
-  beacon.elastic_rate = 300;
   beacon.positions[0] = {{RootRank::kPost, 80ms, {NodeTag{1}, NodeTag{2}}}, 11, 12, 2, 13};
   for (std::uint8_t index = 0; index < group_count; ++index) {
     beacon.positions[0].groups.add_group(hash_group({{239, 1, 1, index}}));
@@ -37,7 +36,6 @@ TEST(BeaconTest, RoundTripsWithSparseAndDenseFilters) {
     const Beacon decoded = read_beacon(reader);
     EXPECT_TRUE(reader.is_valid());
     EXPECT_EQ(decoded.positions, beacon.positions);
-    EXPECT_EQ(decoded.elastic_rate, beacon.elastic_rate);
     EXPECT_EQ(encode_beacon(decoded), bytes);
   }
 }

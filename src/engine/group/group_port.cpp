@@ -205,7 +205,6 @@ void GroupPort::handle_tree_update() {
 }
 
 void GroupPort::handle_beacon(const MeshNeighbor& neighbor) {
-  link_.get_airtime_budget().get_load().add_neighbor_rate(kElasticRateUnit * neighbor.beacon->elastic_rate, node_.now);
   // The parent has missed this node's choice.
   if (neighbor.is_parent && neighbor.beacon->child_count == 0) request_beacons(kEchoDelayPerNeighbor);
   if (neighbors_.has_pending_echo()) request_echoes();
@@ -275,8 +274,9 @@ void GroupPort::queue_broadcast(const SharedPacket& packet, const RouteState& ro
   const int lone_count = plan_copy_count(std::max(neighbors_.get_loss(), kMinDirectedLoss)) - 1;
   // The listeners also hear most of the other forwarders in range.
   const int sender_count = std::max(1, neighbors_.get_forwarder_count() - 1);
-  const int forwarded_count = std::max(sender_count < kMinSingleCopySenderCount ? kForwardedCopyCount : 1,
-                                       (lone_count + sender_count - 1) / sender_count);
+  const bool sends_once = sender_count >= kMinSingleCopySenderCount || (sender_count > 1 && was_congested());
+  const int forwarded_count =
+      sends_once ? 1 : std::max(kForwardedCopyCount, (lone_count + sender_count - 1) / sender_count);
   RepeatQueue::Entry entry{.stored = packet,
                            .route = route,
                            .is_source = is_source,
@@ -453,8 +453,7 @@ void GroupPort::add_beacon(GroupFrame& frame) {
       {state_.trees[0].get_position(), state_.trees[1].get_position()},
       neighbors_.take_echoes(echo_count, has_all_echoes ? kMaxEchoCount : kShortEchoCount, now),
       state_.secrets.take_notices(kMaxNoticeCount),
-      std::ranges::any_of(sessions_.get_table(), [](const auto& entry) { return entry.second->edge.is_child(); }),
-      static_cast<std::uint32_t>(link_.get_airtime_budget().get_load().get_controlled_rate(now) / kElasticRateUnit)};
+      std::ranges::any_of(sessions_.get_table(), [](const auto& entry) { return entry.second->edge.is_child(); })};
   beacon_time_ = now;
   if (now >= requested_beacon_time_) {
     request_pacer_.add_bytes(

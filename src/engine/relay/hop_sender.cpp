@@ -52,6 +52,11 @@ void HopSender::offer_message(const PeerPath& path, Bytes message, FrameUrgency 
       budget.get_ready_time({FrameKind::kRelayed, urgency.traffic_class}, now) > now + kMaxBudgetDebt) {
     return state_.node.count_relay_drop(RelayDrop::kLinkQueue);
   }
+  const bool yields_to_groups = urgency.traffic_class >= TrafficClass::kVideo && state_.node.connects_on_demand() &&
+                                budget.get_load().has_group_load(now);
+  if (yields_to_groups && !path.link.relayed_load_limit.admit_frame(message.size(), budget.get_queue_delay(now), now)) {
+    return state_.node.count_relay_drop(RelayDrop::kLinkQueue);
+  }
   if (exceeds_radio_share(path)) return state_.node.count_relay_drop(RelayDrop::kRadioShare);
 
   // On a radio, this node's own commands come before everything that it relays.
