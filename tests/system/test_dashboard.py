@@ -41,8 +41,14 @@ class OutagePageTest(BrowserTest):
         self.browser.wait_for_text("#alerts .alert", "drone-1: no answer on lte, mesh; commands use radio")
         self.browser.open_page(self.url + "#peer=drone-1")
         self.browser.wait_for_text("#peer .alert", "no answer on lte, mesh")
-        dead_rows = [row for row in self.browser.list_texts("#peer tbody tr") if "dead" in row]
-        self.assertGreaterEqual(len(dead_rows), 2)
+        dead_rows = []
+
+        def read_dead_rows():
+            dead_rows[:] = [row for row in self.browser.list_texts("#peer tbody tr") if "dead" in row]
+            return len(dead_rows) >= 2
+
+        # A path that has just failed reads "receive-only" while its last received frame is recent.
+        wait_until(read_dead_rows, "fewer than two paths read dead")
         for row in dead_rows:
             self.assertRegex(row, r"\ds? m?s ago")
             self.assertNotIn("%", row)
