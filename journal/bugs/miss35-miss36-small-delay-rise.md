@@ -16,7 +16,7 @@ and four commands or voice packets were recently discarded. Counting positions t
 
 **Test.** `SmallRiseTest`, and the case `overload-upload-displaces-commands-after-delay-rise`.
 
-**A second attempt**, [not merged](own-queue-taken-for-delay.md#not-merged), needs only the ordinary pause. The receiver requests it if late load has
+**A second attempt**, [not merged](own-queue-taken-for-delay.md), needs only the ordinary pause. The receiver requests it if late load has
 kept the delay above the reference for 1.5 s, and four commands or voice packets were recently discarded. The test and the case pass with it.
 
 **Cause of MISS35.** The guess was that it had the same cause, but its loss did not change when the reference followed. In the
