@@ -295,7 +295,7 @@ In the simulator, where no host stalls, these are the means of six report seeds:
 | `real-fleet-no-lte` | 47.0 | 46 | 99.99 |
 | `real-two-carriers` | 92.5 | 88 | **98.6** |
 
-**P2 does not hold in every [drawn incident](../docs/lab.md#incidents).** These draws ran on 89d5d29, which differs from 32b98fd only on radios with turns.
+**P2 does not hold in every [drawn incident](../lab/README.md#incidents).** These draws ran on 89d5d29, which differs from 32b98fd only on radios with turns.
 
 | Family | Draws | With late packets | Other misses |
 | --- | --- | --- | --- |

@@ -116,3 +116,17 @@ purpose, rewriting pages after a failed sync, has no test: the memory volume doe
 
 The memory volume drops or keeps each unsynced write whole. It does not tear a write, and it treats the creation and
 deletion of a file as durable at once.
+
+## The benchmark with the chosen store
+
+`cmake --build --preset release --target bulk_benchmark` builds a program that joins bulk services in one process,
+without the engine or HTTP. Each range is from three runs on four cores of a busy AMD EPYC virtual machine with
+ext4. CPU is the store thread's share of one core.
+
+| Load | Arguments | Result | Bytes written for each payload byte |
+| --- | --- | --- | --- |
+| 20 Mbit/s in 64 KiB messages | `--keys --rate-mbit 20 --messages 200` | Sender 2.6-4.0%, receiver 4.5-6.6% | 3.5 |
+| 83 messages a second of 3,000 bytes | `--keys --rate-mbit 2 --bytes 3000 --messages 300` | Sender 4.7-6.2%, receiver 5.8-6.9% | 37 |
+| 100 Mbit/s from 40 peers, 16 KiB | `--keys --senders 40 --bytes 16384 --messages 4000 --rate-mbit 100` | Receiver 23-25% | 6.7 |
+| Unlimited, 4 MB | `--bytes 4000000 --messages 150` | 2,237-2,447 Mbit/s | 2.1 |
+| A backlog of 1,000,000 messages (one run) | `--backlog --streams 50 --bytes 100 --messages 1000000` | Drained after 224 s, in 28 MiB of memory and 169 MB of disk | |

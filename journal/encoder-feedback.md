@@ -96,3 +96,9 @@ where to ask. A requested keyframe no longer shortens the interval that the allo
 | `pair-lte-swing` | 51.7% | 49.3% |
 
 A request helps where the loss was an accident. Where the link has become too slow for the stream, the extra keyframe fails as well, and displaces frames.
+
+## The example encoder on real daemons
+
+When the mesh is cut and a 2 Mbit/s satellite is left, the picture freezes for 3 to 5 s. Then 96-99% of frames are
+decodable at 2 or 10% loss, and 80-88% at 30% loss, where a fixed 4 Mbit/s stream has none
+(`tests/system/recipe_video_benchmark.py`, three seeds, real daemons on four shared x86-64 cores).

@@ -107,3 +107,14 @@ One run each of other inputs:
 The inbox thread hashes, writes and syncs in sequence, which takes about 2.6 s. A thread for the hash would bring it to the
 data plane's floor, but the four cores are then the limit: all threads total 8 CPU seconds. Compressible data is limited by
 zstd's level 3, which is the right choice on every real link.
+
+## Large and small files on four lossy links
+
+[Benchmarks](../docs/benchmarks.md) compares `kestrel send` with rsync. `sudo python3 tests/system/file_benchmark.py ARGUMENTS` sends random data on the four links of
+`scenarios/pair-smoke.toml`, which deliver 50.4 Mbit/s at 30% loss. Each row is one run on four shared cores of an AMD EPYC virtual machine, with ext4.
+
+| arguments | time | goodput | peak memory of sender, receiver |
+| --- | --- | --- | --- |
+| `5e8` | 92 s | 43.7 Mbit/s | 28 MiB, 27 MiB |
+| `5e8 --faults` (five kills, a wipe and a 30 s outage) | 139 s | 28.8 Mbit/s | 40 MiB, 39 MiB |
+| `1000 --count 10000` | 4.6 s | 17.2 Mbit/s | 26 MiB, 27 MiB |

@@ -175,3 +175,26 @@ Per-flow state is not free. In ns for each packet, the best of five runs on one 
 | By flow | 33 | 56 | 57 | 207 | 145 | 12 | 946 |
 
 Remembering the last flow took one RTP flow from 41 to 33 ns. A push and a pop of `FlowQueue` take 35 ns.
+
+## Transfer times with the chosen design
+
+An autopilot on a 57,600 baud port sends telemetry at Mission Planner's default rates and receives 25 Hz sticks, on
+lossless links unless noted. The radio is a model of a SiK radio that carries 24 kbit/s each way in turns of 37 ms. Each cell has the
+seconds with Kestrel, and then on the bare link, which for all links is the mesh. The radio's cells are medians of at least three
+runs, and the others are single runs.
+
+| Links | Signing | 500 parameters | 20 mission items | 27 kB log |
+| --- | --- | --- | --- | --- |
+| Mesh, LTE, radio and satellite | No | 11.1 / 11.1 | 0.25 / 0.25 | 8.1 / 8.1 |
+| | Yes | 15.2 / 15.2 | 0.27 / 0.25 | 10.5 / 10.7 |
+| Satellite | No | 11.8 / 11.8 | 12.7 / 12.7 | 8.5 / 8.6 |
+| | Yes | 16.1 / 16.1 | 12.7 / 12.7 | 11.1 / 11.1 |
+| Radio | No | 11.3 / 11.4 | 1.8 / 1.6 | 19 / 26 |
+| | Yes | 15.8 / 15.6 | 2.4 / 1.7 | 23 / 33 |
+| Radio with 10% loss | No | 19.6 / 16.3 | 6.6 / 5.5 | 31 / 64 |
+| | Yes | 22.9 / 24.3 | 5.2 / 4.6 | 40 / 81 |
+
+On the radio, a frame adds 19 bytes to about 110 bytes of telemetry, and 14 to a command. A satellite beside the radio
+leaves the mission's time about the same, and takes what the radio cannot carry of the log.
+
+`sudo tests/system/mavlink_session.py` measures this table. It needs the npm package that `scripts/test` installs.

@@ -79,3 +79,16 @@ domain name, which stops DNS rebinding. It still shows names and endpoints, so t
 
 `bulk.outbox_directory` lets whoever can write to a directory send as this node, which the control socket's mode would
 otherwise prevent.
+
+## Throughput and memory of the chosen server
+
+Measured with the server and the store in one process, without the engine, on three AMD EPYC cores shared with a Python
+client. Each client connection had one request in flight. Ranges cover three runs.
+
+| Load | Result |
+| --- | --- |
+| Posts of 200 bytes on 1, 16 and 256 connections | 1,100-1,200, 12,900-13,600 and 27,500-30,200 a second |
+| 40 simultaneous posts of 4 MiB (one run, whole daemon, four cores) | 108 a second, and a peak of 38 MiB resident |
+| 1,000 clients that never read a status of 1,000 peers (the same) | A peak of 57 MiB resident |
+| 2,000 waiting long polls (one run) | 12 MiB resident, and no measurable CPU time |
+| `GET /v1/status` at 52 and 1,000 peers | 3 ms for 119 kB, and 40-44 ms for 2.1 MB |

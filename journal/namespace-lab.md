@@ -110,3 +110,16 @@ second. The benchmark's nodes therefore send UDP straight onto the medium.
 Sampling `wchan` in another run showed the post's worker in `__flush_work` 0.4% of the time: a read from a pseudo-terminal waits for a kernel
 thread of normal priority, and compilers were using the same CPUs. That this caused the long stall is likely, but was not shown.
 With the extra thread, three runs of the benchmark on five I/O threads had 0.9 to 1.1 ms at p99.9, and `fleet-smoke` had 1.1.
+
+## Capacity with I/O threads
+
+The link models and checkers run on one real-time thread, and `--io-threads` further ones make the system calls. On ten CPUs of a
+shared virtual machine (AMD EPYC):
+
+| Load | Packets a second | I/O threads | `lab.cpu_cores` | `lab.p999_lag_ms` |
+| --- | --- | --- | --- | --- |
+| `fleet-smoke` | 43,000 | 3 | 1.6 | 1.1 |
+| `tests/system/emulator_benchmark.py KESTREL_LAB 250000 --io-threads 5` | 254,000 | 5 | 2.1 to 2.4 | 0.9 to 1.1 (three runs) |
+
+In 30 s streams of `tests/system/media.py` at 4 Mbit/s and 30% loss, all 900 frames of each video format and all 1,501 Opus packets were identical
+to a local decode.

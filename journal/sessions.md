@@ -93,3 +93,7 @@ state, and returns the repaired frame too if the status message completes.
 The first test expected no false frame at any insertion offset. That is impossible without waiting: a status message
 inserted two bytes before a COBS code byte or the delimiter makes a prefix that is byte for byte a valid frame. The
 false frame fails its tag, and the real one follows.
+
+## The cost of a rejected initiation
+
+A rejected initiation takes 47 to 70 µs (AMD EPYC virtual machine, OpenSSL 3.0.22, a loop around `SessionTable::handle_message`), so unknown sources can take 6 to 8% of one core.

@@ -5,6 +5,8 @@ install(FILES kestrel.example.toml prometheus-alerts.yml DESTINATION share/kestr
 install(FILES kestrel.sysusers DESTINATION lib/sysusers.d RENAME kestrel.conf)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/kestrel)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/kestrel)
+install(FILES ${PROJECT_SOURCE_DIR}/lab/README.md ${PROJECT_SOURCE_DIR}/lab/scenario-format.md
+        DESTINATION share/doc/kestrel/lab)
 install(PROGRAMS ${PROJECT_SOURCE_DIR}/examples/adaptive_video.py DESTINATION share/doc/kestrel/examples)
 install(CODE "set(build_bin_directory [[${CMAKE_RUNTIME_OUTPUT_DIRECTORY}]])")
 install(CODE "set(emulator [[${CMAKE_CROSSCOMPILING_EMULATOR}]])")

@@ -33,7 +33,7 @@ Result<Floors> parse_floors(const std::string& text) {
 }
 
 std::string format_floors(const Floors& floors) {
-  std::string text = "# The worst accepted value of each metric that misses its scenario's bound. See docs/lab.md.\n";
+  std::string text = "# The worst accepted value of each metric that misses its scenario's bound. See lab/README.md.\n";
   for (const auto& [key, value] : floors) text += fmt::format("{} {} {:.6g}\n", key.first, key.second, value);
   return text;
 }

@@ -1,4 +1,4 @@
-// A validated scenario file. docs/scenario-format.md describes each key.
+// A validated scenario file. lab/scenario-format.md describes each key.
 #pragma once
 
 #include <map>

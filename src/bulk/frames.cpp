@@ -1,3 +1,6 @@
+// A frame is a length, a type byte, which is its index in BulkFrame, and the fields in the order of visit_fields. An
+// identifier is 8 big-endian bytes, a hash is 4, and other integers are LEB128. The fields after has_tail are omitted
+// when they are all 0.
 #include "bulk/frames.hpp"
 
 #include "base/strings.hpp"

@@ -1,4 +1,4 @@
-// The frames of the bulk protocol. docs/bulk.md describes the encoding and the exchange.
+// The frames of the bulk protocol. frames.cpp has the byte layout.
 #pragma once
 
 #include <algorithm>

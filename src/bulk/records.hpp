@@ -1,4 +1,4 @@
-// What the store holds. docs/store-format.md describes the encoding.
+// What the store holds. records.cpp has the encoding of an epoch, and schema.cpp the tables.
 #pragma once
 
 #include "base/arithmetic.hpp"

@@ -1,3 +1,28 @@
+// records.hpp explains the fields that the columns hold. Unsigned 64-bit values are stored as the signed integer with
+// the same bits, and times are in microseconds.
+//
+// A CRC is gzip's CRC-32, and covers an integer as 8 big-endian bytes. Its initial value is the exclusive or of the two
+// halves of the seed. A CRC-64 is that of xz, with 0 replaced by 1.
+// - header: one row and its copy. The checksum is the CRC of the other integers, seeded with the CRC of boot_id.
+// - epochs, finished_epochs, epoch_copies: mailbox is 0 for the outbox and 1 for the inbox, and state is the result of
+//   encode_epoch. The checksum is the CRC of "peer/mailbox/stream" followed by state, seeded with key.
+// - messages: state is a RowState, and follows_gap is the result of encode_mark_flags, as is has_gap in pending_marks.
+//   flags has 1 for may_have_arrived, 2 for is_damaged and 4 for is_lifetime_unverified. The checksum is the CRC of the
+//   ten columns before it, seeded with 0, and continues over the five after it unless all are 0.
+// - chunks: pieces of up to 32,000 bytes. key is the payload key * 2^22 + the offset, and the checksum is the CRC of
+//   the bytes, seeded with key. A chunk below 24 KiB is in data. A larger one is the first `size` bytes of slot number
+//   `slot` in the payload file, and slot_checksum is the CRC of those two numbers, seeded with key. An empty payload
+//   has no chunk. The rows of payload key 0, from key 1 on, are zeros that hold pages for acknowledgements on a full
+//   disk.
+// - slot_map: row `key` has a bit for each of the 2,048 slots from 2,048 * key on, lowest bit first, which is set if
+//   the slot is in use. The checksum is the CRC of bits, seeded with key.
+// - peer_names, name_copies: all other tables use storage_name, which never changes. The checksum is the CRC of
+//   "storage_name/name" followed by the public key, seeded with key.
+// - peer_clocks: a row with a wrong checksum is ignored. Three kinds of row give the four integers another meaning.
+//   "PEER/wall" has the boot_hash and uptime of the peer's row and the two WallOffsets. "/carrier" has the CRC-64 of
+//   the carrier's storage name and three zeros. "/run" has the three fields of RunRecord and a zero.
+// - idempotency_keys: store_time holds the uptime. Its rows, and those of acknowledged_keys and acknowledged_ids, are
+//   deleted in order of key.
 #include "bulk/schema.hpp"
 
 #include <fmt/core.h>

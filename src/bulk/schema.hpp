@@ -1,4 +1,4 @@
-// Opens a store's database, and creates or migrates its tables. docs/store-format.md describes them.
+// Opens a store's database, and creates or migrates its tables. schema.cpp describes them.
 #pragma once
 
 #include "bulk/database.hpp"

@@ -1,3 +1,32 @@
+// The byte layout of file transfer. An integer is LEB128, a text is its length and its bytes, a file id has 16 bytes,
+// and a hash 32.
+//
+// A message is a type byte (0 request, 1 reply), three big-endian bytes of size, and a payload. Every request gets one
+// reply, in order, which is empty if the request was dropped. A payload is a body, a compression byte (0 none, 1 zstd)
+// and a version byte (2).
+//
+// A request's body is the request id and its records:
+// - 0, query: id, version id, size, hole size, directory, was_possibly_sent.
+// - 1, data: id, size, hole size, name, modification time in ns, flags (1 moved, 2 possible repeat, 4 offered again),
+//   offset, length, bytes, and at the file's end the hash and the expected inbox id. It applies if the receiver has
+//   every earlier byte and that inbox id.
+// - 2, directory: name. It creates an empty directory.
+// - 3, discard: id. It deletes an unfinished file.
+// - 4, release: id, version id. The outbox has durably removed the file, so an equal file is a new one.
+// - 5, run query: run id.
+// - 6, read query: version id, name.
+//
+// A version id comes from the file's name, size and times, and a command uses it as the id. The outbox's id has the
+// birth time in place of the change time.
+//
+// A reply follows the sync of the effects. Its body is the request id, the window, the inbox id, and a result for each
+// record:
+// - 0, partial: offset.
+// - 1 and 2, complete and duplicate: hash, and the name's change. That is the new last component, after a hexadecimal
+//   mask of the renamed directories and a slash if there are any.
+// - 3 and 6, hash mismatch and use the version id: an empty text.
+// - 4 and 5, deferred and refused: the reason.
+// - 7, released: run id, release count.
 #include "files/protocol.hpp"
 
 #include <zstd.h>

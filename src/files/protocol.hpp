@@ -1,4 +1,4 @@
-// The requests and replies of file transfer. docs/files.md describes the encoding.
+// The requests and replies of file transfer. protocol.cpp has the byte layout.
 #pragma once
 
 #include <optional>

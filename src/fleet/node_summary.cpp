@@ -1,3 +1,15 @@
+// The byte layout of a summary: a sequence of items, each with a type, a size and fields. A receiver skips unknown
+// items and further fields. Numbers are varints, texts follow their size, ages are in units of 100 ms, and an empty
+// peer is the receiver.
+// - 0, omitted items: their count.
+// - 1, link: name, state, whether it has a path to the receiver, age, last outage, and either 0, or 1 with the used and
+//   the allowed bytes.
+// - 2, commands: peer, link, whether they fail, age.
+// - 3, stream: peer, destination, state, cause, offered and usable kbit/s, shed percent, age, last outage, whether it
+//   is focused, and whether it is on its fallback.
+// - 4, incoming stream: peer, destination, state, either 0, or 1 with the frame rate, and age.
+//
+// An outage is its number, and unless that is 0: whether it was total, a cause, its duration and the age of its end.
 #include "fleet/node_summary.hpp"
 
 #include <set>

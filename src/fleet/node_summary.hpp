@@ -1,4 +1,4 @@
-// What a node reports about itself to its posts, and to the receivers of its video. docs/protocol.md has the format.
+// What a node reports about itself to its posts, and to the receivers of its video. node_summary.cpp has the format.
 #pragma once
 
 #include "fleet/link_health.hpp"

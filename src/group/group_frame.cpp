@@ -1,3 +1,18 @@
+// The byte layout of a group frame. A size in bytes is in parentheses.
+//
+// The header is 0xf4, the link key's id (4), the sender's tag (4), the sender nonce (8) and a counter (4). The last two
+// are the nonce of AES-256-GCM, which covers the rest:
+// - Flags (1): 1 directed, 2 beacon, 4 extensions, 8 the sender has commands on this link.
+// - A varint send time in fine ticks, the link sequence (1), and a varint frame interval in ms.
+// - With their flags, a sized list of extensions, and the beacon. The beacon follows the newest link key's varint epoch
+//   and id (4).
+// - Any number of entries. Each is a varint of size * 4 + flags (1 a stream header follows, 2 is_source), the packet
+//   number, the route and the bytes. group_packet.cpp has the layout of these parts.
+//
+// A piece is 0xf5, and then a byte each for the frame's number, the index and the count.
+//
+// The frame key and its id are HMAC-SHA256 of "kestrel link key" and "kestrel link key id" under the link key. An id is
+// the first 4 bytes.
 #include "group/group_frame.hpp"
 
 #include "wire/frame_header.hpp"

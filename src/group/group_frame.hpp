@@ -1,4 +1,4 @@
-// A frame under the link key, with a beacon or packets or both. docs/protocol.md has the byte layout.
+// A frame under the link key, with a beacon or packets or both. group_frame.cpp has the byte layout.
 #pragma once
 
 #include "group/group_packet.hpp"

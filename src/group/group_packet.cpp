@@ -1,3 +1,17 @@
+// The byte layouts of a group packet's parts. A size in bytes is in parentheses.
+// - Stream header: flags (1 position, 2 template, 4 alerts, 8 solicitation, 16 * (priority + 3), 128 sealed); the
+//   origin's tag (4); the stream id (8); if sealed, the secret's id (4); a UDP template or the group's hash (2).
+// - Packet number: a varint sequence number, and for a position its level (1).
+// - Route: a varint of age * 16 + flags (1 forwarded, 2 remote, 4 thinned, 8 dense). If forwarded, varints for the
+//   round trip and for the reference delay above it follow, and origin_ticks (2). The other times are in units of 256
+//   microseconds, rounded up.
+// - Session packet: a type (0 own, 1 own and dense, 2 own and final, 3 forwarded), a stream header, a packet number,
+//   for type 3 a route, and the bytes.
+// - The bytes of a solicitation: a class (1), and for video optionally the tag of the hub.
+//
+// Sealed bytes are under AES-256-CCM with an 8-byte tag. The nonce is the stream id and the sequence number (4), and
+// the associated data is the stream header. The key is HMAC-SHA256 of "kestrel group ADDRESS" under the zero-padded
+// seed, and its id is the first 4 bytes of HMAC-SHA256 of "kestrel group secret id" under that key.
 #include "group/group_packet.hpp"
 
 #include "traffic/rule.hpp"

@@ -1,4 +1,4 @@
-// A voice or position packet to a group, as it travels from hop to hop. docs/protocol.md has the byte layouts.
+// A voice or position packet to a group, as it travels from hop to hop. group_packet.cpp has the byte layout.
 #pragma once
 
 #include <memory>

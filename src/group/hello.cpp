@@ -1,3 +1,15 @@
+// The byte layout of a hello. A list follows its count, and a number without a size in bytes is a varint.
+//
+// A hello starts with the acknowledged version and its own. Unless the latter is 0, these follow:
+// - Flags: 1 key, 2 groups, 4 accepts directed frames, 8 the receiver is excluded, 16 and 32 attached in each tree, 64
+//   * own_copies, 256 has viewers, 512 * rank.
+// - The instance (4), and for each tree an uplink and, if attached, a filter. routing/beacon.cpp has their layouts.
+// - The tags of direct_origins, and of video_origins.
+// - With its flag, the link key: an epoch, 32 bytes and the excluded tags.
+// - With its flag, the sorted groups. Each is a byte (128 IPv6, 64 creator, 32 established, 16 seed, and the number of
+//   leading bytes shared with the previous address), the rest of the address, the creator (4) if it changes, and the
+//   seed (16).
+// - Extensions.
 #include "group/hello.hpp"
 
 #include "wire/extensions.hpp"

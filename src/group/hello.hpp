@@ -1,4 +1,4 @@
-// The state that a node shares with each connected peer for its groups. docs/protocol.md has the byte layout.
+// The state that a node shares with each connected peer for its groups. hello.cpp has the byte layout.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// An authority's statement of a node's name, key, addresses and role. docs/protocol.md has the format.
+// An authority's statement of a node's name, key, addresses and role. certificate.cpp has the byte layout.
 #pragma once
 
 #include <chrono>

@@ -1,3 +1,9 @@
+// The byte layout of a policy. Numbers are varints, and a name or a list follows its length.
+// - The signer's key id, as in a certificate, and the version.
+// - The revoked key ids (8 bytes each), and the rules. A rule is a target pattern and a list of source patterns.
+// - Extensions, and an Ed25519 signature (64 bytes) of "kestrel policy 1", a zero byte and all earlier bytes.
+//
+// The digest is the first 8 bytes of the SHA-256 of that context and the policy's bytes.
 #include "identity/membership_policy.hpp"
 
 #include "crypto/kdf.hpp"

@@ -1,4 +1,4 @@
-// An authority's signed list of revoked keys and command rules. docs/protocol.md has the format.
+// An authority's signed list of revoked keys and command rules. membership_policy.cpp has the byte layout.
 #pragma once
 
 #include <set>

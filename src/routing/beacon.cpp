@@ -1,3 +1,12 @@
+// The byte layouts of a beacon and its parts. A size in bytes is in parentheses.
+// - Beacon: a varint of child count * 4 + flags (1 relays, 2 has session children), a position for each tree, a varint
+//   count of echoes with the echoes, and the same for notices.
+// - Position: an uplink, the gateway's instance (4), a varint sequence number, the depth (1), the parent's instance (4)
+//   unless the depth is 0, and a filter.
+// - Uplink: root rank * 16 + the number of tags (1), a varint cost in ms, and the tags of the root and of each gateway.
+// - Filter: a count (1) and the indexes of the set bits, or 0xff and a bitmap of 256 bits.
+// - Echo: the neighbor's instance (4), flags (1 heard, 2 has a clock bound), and raw_delay_ticks (4).
+// - Notice: the group's hash (2), whether its secret is established (1), and the secret's creator (4).
 #include "routing/beacon.hpp"
 
 #include <bit>

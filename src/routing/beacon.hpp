@@ -1,4 +1,4 @@
-// What a node tells its neighbors about its place in the two group trees. docs/protocol.md has the byte layouts.
+// What a node tells its neighbors about its place in the two group trees. beacon.cpp has the byte layout.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -213,7 +213,7 @@ class Host(Node):
         return messages
 
     def back_up_store(self):
-        """Follows docs/store-format.md: copies both files while the daemon is stopped."""
+        """Follows docs/bulk.md: copies both files while the daemon is stopped."""
         self.stop_daemon()
         (self.directory / "backup").mkdir(exist_ok=True)
         for name in STORE_FILE_NAMES:

@@ -1,3 +1,19 @@
+// The byte layouts of discovery. A size in bytes is in parentheses, and a sized value follows its size as a varint.
+//
+// A frame is 0xf8, the kind (1), the authority tag (4), the sender's tag (4), its role (1), the fields of its kind, and
+// extensions. It may also travel as the frame of a relay message.
+// - 0, announcement: no fields.
+// - 1, query: a selector, which is a type and a value: 0 any node, 1 a tag (4), 2 a sized address, 3 a sized name.
+// - 2, answer: the receiver's tag (4).
+// - 3 and 4, request and counter-request: the receiver's tag (4), a cookie (8) and the offset. A node sends kind 4 for
+//   kind 2 or 3 from an unknown tag, and for an initiation from an unknown key.
+// - 5, piece: the receiver's tag (4), its cookie (8), the offset, the certificate's size, and a sized piece of it.
+//
+// A directory message travels in the position class. It is a type (1), its fields and extensions.
+// - 0, look-up: a selector and the hop count (1).
+// - 1, listing: max_peer_count, the salt (1) and the sized filter.
+// - 2, record: the tag (4); 1 for an introduction, or 0; a count of locations and the locations; the sized certificate;
+//   1 and a selector, or 0. A location is a path id (1), a sized address and a port (2).
 #include "engine/discovery/discovery_message.hpp"
 
 #include "base/strings.hpp"

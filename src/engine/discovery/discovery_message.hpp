@@ -1,4 +1,4 @@
-// The messages by which nodes with certificates find each other. docs/protocol.md has the byte layout.
+// The messages by which nodes with certificates find each other. discovery_message.cpp has the byte layout.
 #pragma once
 
 #include <variant>

@@ -1,3 +1,11 @@
+// The byte layout of each message, by its type:
+// - 0 and 1, summary, where 1 requests a reply: the revision, the acknowledged revision, and for each trusted authority
+//   its key id and the version and digest of each policy.
+// - 2, request: digest, offset, size.
+// - 3 and 4, chunk, where 4 is the last: digest, offset, bytes.
+//
+// Messages travel in the position class, or in the command class after a failure while only radios are alive. A reply
+// has the class of its request.
 #include "engine/membership/policy_message.hpp"
 
 namespace kestrel {

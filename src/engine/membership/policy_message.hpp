@@ -1,4 +1,4 @@
-// The messages by which peers compare and fetch policies. docs/protocol.md has the format.
+// The messages by which peers compare and fetch policies. policy_message.cpp has the byte layout.
 #pragma once
 
 #include <map>

@@ -1,3 +1,6 @@
+// A message travels in the position class, and has a type byte and two varints. Type 0 has a revision and the summary's
+// age in ms, and then the summary, of up to 1,200 bytes. Type 1 has an acknowledged revision and the number of nodes
+// that report to its sender.
 #include "engine/node/summary_service.hpp"
 
 namespace kestrel {

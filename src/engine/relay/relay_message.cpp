@@ -1,3 +1,23 @@
+// The byte layout of a relay message, with sizes in bytes:
+// - (1) The kind, and flags: 0x04 metered, 0x08 renews the route, 0x80 train ping. In a frame, 0x10 means that the
+//   hops' delays follow. In a frame or an offer, 0x20 means that the return route leaves its subnet. In a query, 0x10
+//   is urgent, 0x20 allows serial hops and 0x40 allows metered hops.
+// - (1) 8 * the onward hop count, or in a query the highest relay count, + the return hop count, + 64 if a hop's
+//   allowance is spent, + 128 if extensions follow the hops.
+// - (2) Of the return route: the largest message size / 8, and the slowest serial hop's kbit/s / 2, or 0. In a query,
+//   its id.
+// - (5 each) The onward hops, and then the return hops: a node tag and a path id. Each receiver puts the sender at the
+//   front of the return hops. A route in which a node appears twice is refused.
+// - With the flag, a sized list of extensions.
+//
+// The rest depends on the kind:
+// - Frame: the remaining time / 8 ms (1), or 255 for none. With the flag, two varints in units of 0.5 ms follow: 2 *
+//   the excess over the hops' verified delays + 1 if it is negative, and the sum of those delays. The sum's highest
+//   error (1), or 255 for unknown, follows them. The end-to-end frame is last.
+// - Either query: the target's tag. A query may continue with a count of avoided relays, their tags, and a Bloom filter
+//   of up to 128 bytes with the sender's neighbors. A tag sets three bits: bits 16, 32 and 48 of tag * (2 * id + 1) *
+//   0x9e3779b97f4a7c15 each start a 16-bit index, modulo the filter's size in bits.
+// - Offer: the route's cost in ms (2). The target's own offer has no return hops.
 #include "engine/relay/relay_message.hpp"
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The content of a RelayRecord. docs/protocol.md has the byte layout.
+// The content of a RelayRecord. relay_message.cpp has the byte layout.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -1,3 +1,6 @@
+// The byte layout of a focus message, which travels in the position class: a byte that requests a reply, the highest
+// version received from the addressee, the sender's version, the duration and the age in ms, and the names of the
+// focused node (empty to end the focus) and of the issuer. A version is a counter and a nonce of 4 bytes.
 #include "engine/video/video_focus.hpp"
 
 #include "base/strings.hpp"

@@ -1,4 +1,4 @@
-// Measures the bulk service on the file system of $TMPDIR. docs/bulk.md lists the commands and their results.
+// Measures the bulk service on the file system of $TMPDIR. journal/bulk-store.md lists commands and results.
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
