@@ -216,6 +216,8 @@ void AirtimeBudget::add_queue_sample(const QueueSample& sample, TimePoint now) {
   const bool has_group_backlog = load_.has_group_load(now) && (load_.has_known_commands(now) || now < ramp_end_);
   attribution_.add_sample({queue_delay, load_.get_cost_rate(now), get_own_rate(now), is_hub_loaded, has_group_backlog},
                           now);
+  // Each turn that voice and its acknowledgements save goes to video, whatever the rate of the medium.
+  if (sample.has_costly_turns) crowded_end_ = now + kQueueMemory;
   if (has_yielding_load(now) || (attribution_.is_tolerated() && !is_hub_loaded)) {
     limit_end_ = std::min(limit_end_, now);
     economy_end_ = kDistantPast;

@@ -25,6 +25,7 @@ struct QueueSample {
   QueueReport queue;
   std::optional<LinkReport> peer_link;  // If the frame has an acknowledgement.
   bool is_from_hub = false;             // The peer has more peers on the link than this node.
+  bool has_costly_turns = false;        // Many nodes take turns on the medium, as on Wi-Fi.
 };
 
 class AirtimeBudget {

@@ -86,10 +86,11 @@ void DelayEnvelope::review_suspicion(const Sample& sample, TimePoint now) {
   probe_time_ = is_suspect || needs_limit(sample, now) ? std::max(now, retry_time_) : kNever;
 }
 
-void DelayEnvelope::start_probe(TimePoint now) {
+void DelayEnvelope::start_probe(TimePoint now, Duration min_interval) {
   if (probes_.empty()) span_spread_ = 0us;
   probes_.push_back({now});
-  probe_time_ = probes_.size() < kProbeCount ? now + kProbeInterval + 2 * pause_duration_ : kNever;
+  probe_time_ =
+      probes_.size() < kProbeCount ? now + std::max(kProbeInterval, min_interval) + 2 * pause_duration_ : kNever;
 }
 
 TimePoint DelayEnvelope::get_load_ready_time(TimePoint now) const {

@@ -39,7 +39,8 @@ class DelayEnvelope {
   bool add_sample(const Sample& sample, TimePoint now);
   // Returns when to send kPingsPerProbe pings together, or kNever.
   [[nodiscard]] TimePoint get_probe_time() const { return probe_time_; }
-  void start_probe(TimePoint now);
+  // The next probe follows no sooner than `min_interval`.
+  void start_probe(TimePoint now, Duration min_interval = {});
   // `spread` is what the peer's TrainSpanMeter has measured.
   void handle_span_spread(Duration spread) { span_spread_ = spread; }
   // Returns when video and elastic traffic may send. Frames keep their order, so pings behind them would show no

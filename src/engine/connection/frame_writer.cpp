@@ -12,7 +12,6 @@ constexpr std::size_t kSerialFrameOverhead =
     kShortHeaderSize + get_tag_size(CipherKind::kSerial) + get_serial_frame_size(0);
 // Holds a packet of speech and the repeats of two others.
 constexpr double kMinUrgentFrameSize = 240;
-constexpr Duration kAckTimerSlack = 5ms;
 constexpr Duration kLongHeaderInterval = 50ms;
 constexpr std::uint64_t kInitialFrameCount = 256;
 

@@ -7,14 +7,19 @@ namespace kestrel {
 
 // The longest that the peer delays an acknowledgement of each tier, and of any frame on a serial link.
 inline constexpr std::array<Duration, kTierCount> kMaxAckDelays = {20ms, 8ms, 40ms};
+inline constexpr Duration kAckTimerSlack = 5ms;
 // A peer that defers its acknowledgements of urgent frames sends them at an interval between these two.
 inline constexpr Duration kMinAckDeferral = 100ms;
 inline constexpr Duration kMaxAckDeferral = 250ms;
 
-// True if the acknowledgements of video may take turns on a medium that many nodes need.
+// True if each frame on `path` takes a turn on a medium that many nodes need, and so costs far more than its bytes.
+inline bool has_costly_turns(const PeerPath& path) {
+  return path.get_budget().get_load().has_many_nodes() && path.is_local();
+}
+
+// True if the acknowledgements of video may take such turns.
 inline bool has_costly_acks(const ConnectionState& state) {
-  return std::ranges::any_of(
-      state.paths, [](const auto& path) { return path->get_budget().get_load().has_many_nodes() && path->is_local(); });
+  return std::ranges::any_of(state.paths, [](const auto& path) { return has_costly_turns(*path); });
 }
 
 // Returns the longest that the peer delays the acknowledgement of a frame of `tier` on `path`.

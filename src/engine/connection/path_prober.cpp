@@ -16,6 +16,8 @@ constexpr Duration kIdleInterval = 1200ms;
 constexpr int kPassiveIntervalFactor = 4;
 // All idle spokes of a hub together ping it this often.
 constexpr Duration kHubPingInterval = 25ms;
+// All nodes of a medium with turns together send a train of pings this often. A queue starts all their measurements.
+constexpr Duration kMediumTrainInterval = 5ms;
 // Within the shortest common NAT timeouts, and about 1 MB a day.
 constexpr Duration kMeteredIdleInterval = 25s;
 // The hops of a relayed route keep their own NAT mappings. Only a probe shows the reset of a hop's spent allowance.
@@ -54,6 +56,14 @@ constexpr std::uint64_t kMaxGreetingBytes = 512;
 std::uint64_t count_bulk_bytes(const ConnectionState& state) {
   const ClassCounters& counters = state.counters[to_index(TrafficClass::kBulk)];
   return counters.offered_bytes + counters.delivered_bytes;
+}
+
+// On a medium with many nodes, only the paths to a hub are few enough. Those carry the uploads.
+bool is_measured_promptly(const PeerPath& path) {
+  const OverheadBudget& budget = path.link.get_overhead_budget();
+  return budget.get_peer_count() <= kMaxPromptlyMeasuredPeerCount &&
+         (budget.get_node_count() - 1 <= kMaxPromptlyMeasuredPeerCount ||
+          path.remote_peer_count > kMaxPromptlyMeasuredPeerCount);
 }
 
 // A route that fails for a queue adds pings, copies and a search to that queue.
@@ -332,11 +342,13 @@ bool PathProber::acquire_turn(PeerPath& path, const Needs& needs) {
                              !path.link.get_traits().is_reserved_for_commands && !path.link.is_relayed() &&
                              now - state_.start_time < kMeasurementPeriod;
   if (is_unmeasured && schedule.ping_balance > 0) return true;
-  if (is_unmeasured && budget.get_peer_count() <= kMaxPromptlyMeasuredPeerCount && !budget.is_congested()) return true;
+  if (is_unmeasured && is_measured_promptly(path) && !budget.is_congested()) return true;
   const bool is_answering = path.is_alive() && liveness.get_overdue_time() > now;
-  // Hundreds of position streams may start together, and their first samples can wait.
+  // Hundreds of position streams may start together, and their first samples and their keepalives can wait.
   const bool is_sample_deferrable =
-      is_answering && path.model.delay.needs_samples() && budget.get_peer_count() > kMaxPromptlyMeasuredPeerCount &&
+      is_answering &&
+      (path.model.delay.needs_samples() ? !is_measured_promptly(path)
+                                        : path.get_budget().get_load().has_many_nodes()) &&
       now - urgent_packet_time_ > kActivityLifetime && path.elastic_bytes.get_rate(now) <= kMinElasticRate;
   if (needs.is_active && !is_sample_deferrable && (is_answering || !budget.is_congested())) return true;
   if (is_answering && contact_.get_probe_time(path) > now) {
@@ -480,7 +492,8 @@ void PathProber::send_padding_probes(const Needs& needs) {
     }
     DelayEnvelope& envelope = path->model.envelope;
     if (path->is_alive() && envelope.get_probe_time() <= now) {
-      envelope.start_probe(now);
+      const auto node_count = static_cast<int>(path->get_budget().get_load().get_node_count());
+      envelope.start_probe(now, has_costly_turns(*path) ? node_count * kMediumTrainInterval : 0us);
       // A route's jitter leaves commands no time for the queue that elastic traffic would add once it is measured.
       path->link.is_sending_train = now - command_time_ > kActivityLifetime;
       // A relay would put the other pings into the same frame, for which commands would wait.

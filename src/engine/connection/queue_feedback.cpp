@@ -43,7 +43,10 @@ void measure_frame_queue(InboundPath& inbound, std::span<const Record> records, 
   const PeerPath& path = *inbound.reverse;
   inbound.queue = measure_queue(inbound, raw_delay, wire_size, now);
   AirtimeBudget& budget = path.link.get_airtime_budget();
-  QueueSample sample{.is_inbound = true, .queue = inbound.queue, .is_from_hub = is_hub(path)};
+  QueueSample sample{.is_inbound = true,
+                     .queue = inbound.queue,
+                     .is_from_hub = is_hub(path),
+                     .has_costly_turns = has_costly_turns(path)};
   TrafficClass lowest_class = TrafficClass::kCommand;
   for (const Record& record : records) {
     if (const auto* ack = std::get_if<AckRecord>(&record)) sample.peer_link = ack->link;

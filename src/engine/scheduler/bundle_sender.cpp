@@ -216,7 +216,8 @@ bool BundleSender::send_on_path(const RedundancyPlan::Entry& entry) {
   std::uint64_t first = get_scan_start();
   while (first < packets_.get_end() && !needs_repeat(packets_[first], entry)) ++first;
   if (first == packets_.get_end()) return false;
-  TimePoint repeat_time = progress.send_time + *entry.repeat_interval;
+  TimePoint repeat_time =
+      std::max(progress.send_time + *entry.repeat_interval, packets_[first].ingress_time + entry.repeat_delay);
   // The bundle of the next packet repeats the others for free, so a repeat that is due just before it waits.
   if (!path.link.get_traits().repeats_with_parity && expected_offer_time_ >= repeat_time &&
       expected_offer_time_ < repeat_time + *entry.repeat_interval / 2) {

@@ -102,11 +102,12 @@ Entry make_entry(const ConnectionState& state, const ClassPaths& paths, TrafficC
   // The path's delay includes the longest wait for a turn, and most frames wait less than half as long.
   const Duration window =
       slack < 0us ? slack : std::max(slack, std::min(kMaxRadioSpread, slack + path.link.get_turn_wait() / 2));
-  Entry entry{.option = option,
-              .price = path.link.get_traits().is_reserved_for_commands ? 0us : PathSelector::get_price(path),
-              .window = window,
-              .min_interval = get_min_repeat_interval(path, payload_size, slack),
-              .is_fast_radio = is_fast_radio(paths, traffic_class, option)};
+  Entry entry{
+      .option = option,
+      .price = path.link.get_traits().is_reserved_for_commands ? 0us : PathSelector::get_small_frame_price(path),
+      .window = window,
+      .min_interval = get_min_repeat_interval(path, payload_size, slack),
+      .is_fast_radio = is_fast_radio(paths, traffic_class, option)};
   if (entry.price < kMinCostlyPrice) entry.price = 0us;
   const bool is_thin = path.model.get_capacity() > 0 && path.model.get_capacity() < kMinFreeCapacity;
   if (!path.link.get_traits().has_fixed_rate && (is_costly_route(path) || is_thin)) {
@@ -114,13 +115,18 @@ Entry make_entry(const ConnectionState& state, const ClassPaths& paths, TrafficC
   }
   // A route is replaced too often for the prior of its estimate to vanish.
   const LossEstimator& estimator = path.model.loss;
-  const bool ignores_prior =
-      is_costly_route(path) && estimator.get_loss() - estimator.get_observed_loss() < kMaxRemainingPrior;
+  const bool ignores_prior = (is_costly_route(path) || has_costly_turns(path)) &&
+                             estimator.get_loss() - estimator.get_observed_loss() < kMaxRemainingPrior;
   const double loss = std::clamp(ignores_prior ? estimator.get_observed_loss() : estimator.get_loss(),
                                  entry.price > 0us ? kMinCostlyLoss : kMinFreeLoss, 0.9);
   // Transmissions that share a fade, or a parity symbol, are worth less than independent copies.
   entry.score = -std::log(loss) * (path.model.loss.has_fades() ? 0.6 : 1) *
                 (path.link.get_traits().repeats_with_parity ? 0.8 : 1);
+  // A medium that retries by itself loses almost nothing, so a repeat waits until the acknowledgement is overdue.
+  if (has_costly_turns(path) && estimator.get_observed_loss() < kMinCostlyLoss) {
+    entry.repeat_delay =
+        path.model.get_feedback_delay() + get_max_ack_delay(state, path, get_tier(traffic_class)) + kAckTimerSlack;
+  }
   return entry;
 }
 
@@ -158,8 +164,14 @@ bool is_short_of_capacity(const PeerPath& path, TimePoint now) {
          (is_congested_route(path) || link.allocator.command_delay.is_queue_shared(now));
 }
 
-// On such a route, copies against a loss that has not occurred would displace other packets' first transmissions.
-// Behind a standing queue, so would those against a small loss, and behind a long one, those against any.
+// Copies against a failure that has not occurred would then delay the commands of peers that have no other link.
+bool is_short_of_turns(const PeerPath& path) {
+  return has_costly_turns(path) && path.link.get_overhead_budget().is_congested();
+}
+
+// On a route that is short of capacity, copies against a loss that has not occurred would displace other packets' first
+// transmissions. Behind a standing queue, so would those against a small loss, and behind a long one, those against
+// any.
 bool needs_no_copies(const Entry& entry, TimePoint now) {
   const PeerPath& path = *entry.option.path;
   if (entry.send_count == 0 || !is_short_of_capacity(path, now)) return false;
@@ -240,8 +252,10 @@ RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& p
   const MissTarget failover_target =
       is_command ? MissTarget{kCommandFailoverTarget.free, tuning.paid_failover_miss} : kOtherFailoverTarget;
   for (const Entry& failed : plan.entries) {
-    add_transmissions(plan, failover_target,
-                      [&](const Entry& entry) { return &entry != &failed && !is_stalled(entry); });
+    add_transmissions(plan, failover_target, [&](const Entry& entry) {
+      return &entry != &failed && !is_stalled(entry) &&
+             (!is_command || is_stalled(failed) || !is_short_of_turns(*entry.option.path));
+    });
     // Not every long route gets a copy, and those that do may share a relay.
     if (!is_costly_route(*failed.option.path)) continue;
     for (const Hop& relay : list_relays(*failed.option.path)) {

@@ -15,6 +15,8 @@ struct RedundancyPlan {
     int send_count = 0;       // Transmissions of a packet that stays unacknowledged. 0 if the others suffice.
     // A packet's first transmission waits this long, for its acknowledgement or for later packets to share its frame.
     Duration hold_time{};
+    // No frame is sent only to repeat a packet that is younger than this.
+    Duration repeat_delay{};
     // Between frames that are sent only to repeat. Unset if the path only carries bundles with new packets.
     std::optional<Duration> repeat_interval;
     // A radio that is fast for the class. It takes only the packets that can still meet the short deadline: it is too
