@@ -13,7 +13,7 @@ a healthy mesh, because [only the sender's setting counted](bugs/operator-metere
 | Bits of each acknowledgement, as [before](fleet-state.md#an-allowance-binds-both-ends) | Its flags have filled their byte since, so each acknowledgement of a metered path would grow. |
 | An extension with two masks of path ids, in each frame until one is acknowledged (chosen) | It costs 5 bytes for about a round trip after a change, and nothing between nodes without metered links. |
 
-So far a link counts as metered in this report only while its allowance is spent. The peer then treats the path as if its own link were metered, a case that the scenarios already cover. Two decisions ignore the peer's setting: the probes of a failed path, which
+The peer then treats the path as if its own link were metered, a case that the scenarios already cover. Two decisions ignore the peer's setting: the probes of a failed path, which
 do not reach the peer and so cost it nothing, and the search for routes. A route carries both facts of its hops, so its origin stops and no relay has to drop.
 
 A spent path is removed after the deadline is computed. Otherwise the sender would extend video's deadline for a slow link that the receiver, which still sees the fast one, would not.

@@ -1,11 +1,13 @@
 # A peer fills a node's metered link
 
-**Open.** Found by an independent tester (a model). A vehicle had LTE and a metered satellite, both to the post's one address. Its 8 MiB upload put 21 kB
+Found by an independent tester (a model). A vehicle had LTE and a metered satellite, both to the post's one address. Its 8 MiB upload put 21 kB
 on the satellite, and the same file from the post 1.3 MB.
 
-**Cause.** Every decision reads the local link's setting, and no record tells the peer. The post has one link for both paths, so no setting there marks one.
+**Cause.** Every decision read the local link's setting, and no record told the peer. The post has one link for both paths, so no setting there marks one.
 
-**Attempt, not merged.** The record of live paths carried a second mask, of the sender's metered paths, and the receiver marked the reverse path of each.
+**Fix.** An extension tells the peer which of its paths end on a metered link. [allowances.md](../allowances.md) has the design.
+
+**An earlier attempt, not merged.** The record of live paths carried a second mask, of the sender's metered paths, and the receiver marked the reverse path of each.
 Elastic traffic, the price for voice, positions and video, spare parity, trains and acknowledgements treated that as a local metered link. So did a route's
 metered flag, or a route through the same link would outrank the direct path. Commands' copies, the probes of an active or failed path and the search for routes
 ignored it. Idle pings slowed to 25 s only beside an unmetered path that was at least as quick.
@@ -14,4 +16,4 @@ The file then put 5.6 kB on the satellite, and 11 cases of fixed bugs on metered
 With it, one was seed 18 of the regular tests: five commands arrived late, just after their sender was paused. That was not traced. The change overlapped others
 to the same files, and there was no time to merge and review it.
 
-**Test.** The case `operator-metered-link-ignored-inbound`, which is expected to fail.
+**Test.** The case `operator-metered-link-ignored-inbound`, and `PeerMeteredTest`.

@@ -70,5 +70,41 @@ TEST(MeteringTest, TrafficMovesFromASpentLinkToAnotherMeteredOne) {
   EXPECT_EQ(network.list_paths(0, 1).at(0).avoidance_reasons[to_index(TrafficClass::kVideo)], kSpentAllowanceReason);
 }
 
+// link0 is the quicker link, and only node 1 calls it metered.
+class PeerMeteredTest : public testing::Test {
+ protected:
+  PeerMeteredTest() {
+    network.loss = 0.2;
+    network.get_delay = [this](const Datagram& datagram) {
+      if (datagram.link == 0) metered_bytes += datagram.bytes.size();
+      return delay_if(true, datagram.link == 0 ? 10ms : 25ms);
+    };
+    network.hosts[1].settings.links[0].is_metered = true;
+    network.start_nodes();
+    metered_bytes = 0;
+  }
+
+  FieldNetwork network{2};
+  std::size_t metered_bytes = 0;
+};
+
+TEST_F(PeerMeteredTest, ElasticTrafficAvoidsTheLinkAlsoAfterTheSenderRestarts) {
+  for (int run = 0; run < 2; ++run) {
+    metered_bytes = 0;
+    EXPECT_GE(send_packets(network, 1, FieldNetwork::kDefaultPort), kPacketCount - 5);
+    EXPECT_LT(metered_bytes, kPacketCount * kPacketSize / 20);
+    network.start_node(0);
+    network.run_for(5s);
+  }
+}
+
+TEST_F(PeerMeteredTest, IdlePathIsProbedRarely) {
+  network.loss = 0;
+  network.run_for(10s);
+  metered_bytes = 0;
+  network.run_for(100s);
+  EXPECT_LT(metered_bytes, 1500);
+}
+
 }  // namespace
 }  // namespace kestrel

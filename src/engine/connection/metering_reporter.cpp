@@ -11,7 +11,7 @@ void MeteringReporter::extend_frame(PeerPath& path) {
     // The messages of a route carry its own properties.
     if (inbound == nullptr || inbound->reverse == nullptr || inbound->reverse->link.is_relayed()) continue;
     const LinkSettings& link = inbound->reverse->link.get_settings();
-    masks.metered |= (link.is_spent ? 1U : 0U) << id;
+    masks.metered |= (link.is_metered ? 1U : 0U) << id;
     masks.spent |= (link.is_spent ? 1U : 0U) << id;
   }
   if (std::exchange(masks_, masks) != masks) {
