@@ -404,9 +404,11 @@ std::optional<std::vector<OutgoingFile>> KeptFiles::start_offer(const std::strin
   segment.append_offset.reset();
   std::vector<OutgoingFile> files;
   const bool is_complete = visit_files(segment, {}, [&](const Entry& entry) {
+    const FileDescriptor descriptor = open_entry(entry.directory, entry.get_name(), O_PATH);
     OutgoingFile& file =
         files.emplace_back(OutgoingFile{.path = path + "/" + entry.get_name(),
                                         .name = entry.file.name,
+                                        .birth_time_ns = read_birth_time_ns(descriptor),
                                         .is_moved = true,
                                         .is_possible_repeat = true,
                                         .earlier_transfer = {{entry.file.version_id, entry.file.hash}}});

@@ -24,6 +24,19 @@ constexpr std::uint64_t kFormatVersion = kMigrations.size();
 // A sender that asks for an older run queries its files one by one.
 constexpr std::uint64_t kMaxRunCount = 65536;
 
+// A superseded entry is stored with the bytes of its name inverted, so that its file's id no longer finds it. The
+// function is its own inverse.
+FileId invert_name_bytes(FileId id) {
+  for (std::uint8_t& byte : std::span(id).first(kNameIdBytes)) byte ^= 0xff;
+  return id;
+}
+
+// Returns the highest id that starts with the first `prefix_size` bytes of `id`.
+FileId make_last_id(FileId id, std::size_t prefix_size) {
+  std::ranges::fill(std::span(id).subspan(prefix_size), 0xff);
+  return id;
+}
+
 }  // namespace
 
 FileLedger::FileLedger(const std::string& path, const std::function<PartialSizes()>& list_partial_files,
@@ -83,6 +96,21 @@ std::optional<LedgerEntry> FileLedger::find_entry(std::string_view peer, const F
   return entry;
 }
 
+std::optional<FileLedger::UnreleasedEntry> FileLedger::find_unreleased_entry(std::string_view peer,
+                                                                             const FileId& source_id,
+                                                                             const FileHash& hash) {
+  for (const bool is_superseded : {true, false}) {
+    FileId id = is_superseded ? invert_name_bytes(source_id) : source_id;
+    const FileId last_id = make_last_id(id, kSourceIdBytes);
+    Query query = database_.start_query("SELECT id FROM files WHERE peer = ? AND id BETWEEN ? AND ? AND hash = ?", peer,
+                                        ByteView(last_id).first(kSourceIdBytes), ByteView(last_id), ByteView(hash));
+    if (!query.fetch_row() || query.get_blob(0).size() != id.size()) continue;
+    std::ranges::copy(query.get_blob(0), id.begin());
+    return UnreleasedEntry{id, is_superseded ? invert_name_bytes(id) : id};
+  }
+  return std::nullopt;
+}
+
 std::uint64_t FileLedger::find_partial_size(std::string_view peer, const FileId& id) {
   Query query = database_.start_query("SELECT size FROM partial_files WHERE peer = ? AND id = ?", peer, ByteView(id));
   return query.fetch_row() ? query.get_integer(0) : 0;
@@ -100,11 +128,13 @@ void FileLedger::record_progress(std::string_view peer, std::span<const LedgerEn
   for (const LedgerEntry& entry : entries) {
     save_partial_size(peer, entry.id, 0);
     if (entry.is_moved) {
-      FileId last_id = entry.id;
-      std::fill(last_id.begin() + kNameIdBytes, last_id.end(), 0xff);
-      database_.execute_statement("DELETE FROM files WHERE peer = ? AND id BETWEEN ? AND ? AND substr(id, 1, ?) != ?",
-                                  peer, ByteView(entry.id).first(kNameIdBytes), ByteView(last_id), kSourceIdBytes,
-                                  ByteView(entry.id).first(kSourceIdBytes));
+      const FileId last_id = make_last_id(entry.id, kNameIdBytes);
+      const FileId superseded_id = invert_name_bytes(entry.id);
+      database_.execute_statement(
+          "UPDATE OR REPLACE files SET id = CAST(? || substr(id, ?) AS BLOB) "
+          "WHERE peer = ? AND id BETWEEN ? AND ? AND substr(id, 1, ?) != ?",
+          ByteView(superseded_id).first(kNameIdBytes), kNameIdBytes + 1, peer, ByteView(entry.id).first(kNameIdBytes),
+          ByteView(last_id), kSourceIdBytes, ByteView(entry.id).first(kSourceIdBytes));
     }
     database_.execute_statement("REPLACE INTO files VALUES (?, ?, ?, ?, ?, ?)", peer, ByteView(entry.id), ++sequence,
                                 ByteView(entry.hash), std::string_view(entry.name), std::uint64_t{!entry.is_moved});
@@ -136,7 +166,9 @@ std::uint64_t FileLedger::find_release_count(const FileId& run_id) {
 
 void FileLedger::reset_file(std::string_view peer, const FileId& id, std::uint64_t partial_size) {
   database_.execute_statement("BEGIN");
-  database_.execute_statement("DELETE FROM files WHERE peer = ? AND id = ?", peer, ByteView(id));
+  const FileId superseded_id = invert_name_bytes(id);
+  database_.execute_statement("DELETE FROM files WHERE peer = ? AND id IN (?, ?)", peer, ByteView(id),
+                              ByteView(superseded_id));
   save_partial_size(peer, id, partial_size);
   database_.execute_statement("COMMIT");
 }

@@ -36,6 +36,14 @@ class FileLedger {
   std::map<std::string, std::string> bind_peers(const std::vector<BulkPeer>& peers);
 
   std::optional<LedgerEntry> find_entry(std::string_view peer, const FileId& id);
+  // The entry of a moved file that has not been released.
+  struct UnreleasedEntry {
+    FileId id{};       // For release_entries. It differs from file_id if the entry is superseded.
+    FileId file_id{};  // Under which the file was sent.
+  };
+  // Compares only the first kSourceIdBytes of `source_id`. Unlike find_entry, it also finds a superseded entry.
+  std::optional<UnreleasedEntry> find_unreleased_entry(std::string_view peer, const FileId& source_id,
+                                                       const FileHash& hash);
   // Returns 0 for an unknown file.
   std::uint64_t find_partial_size(std::string_view peer, const FileId& id);
   // Replaces the partial sizes of `entries` by them, and deletes the peer's oldest entries beyond the limit.

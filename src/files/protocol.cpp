@@ -47,6 +47,9 @@ constexpr std::size_t kMaxBodyBytes = kMaxPayloadBytes - kTrailerBytes;
 // A NameChange has 16 digits, a slash and a component.
 constexpr std::size_t kMaxTextBytes = 17 + kMaxNameComponentBytes;
 
+// The bits of a query's flags.
+constexpr std::uint64_t kPossiblySentFlag = 1;
+constexpr std::uint64_t kSourceIdFlag = 2;
 // The bits of a data record's flags.
 constexpr std::uint64_t kMovedFlag = 1;
 constexpr std::uint64_t kPossibleRepeatFlag = 2;
@@ -68,7 +71,14 @@ FileRecord read_record(ByteReader& reader, std::uint8_t version) {
   if (has_name(record.type) && (is_current || record.type != RecordType::kQuery)) {
     record.name = read_text(reader, kMaxFileNameBytes);
   }
-  if (is_current && record.type == RecordType::kQuery) record.was_possibly_sent = reader.read_varint(1) != 0;
+  if (is_current && record.type == RecordType::kQuery) {
+    const std::uint64_t flags = reader.read_varint(kPossiblySentFlag | kSourceIdFlag);
+    record.was_possibly_sent = (flags & kPossiblySentFlag) != 0;
+    if ((flags & kSourceIdFlag) != 0) {
+      read_array(reader, record.source_id.emplace());
+      read_array(reader, record.hash);
+    }
+  }
   if (record.type != RecordType::kData) return record;
   record.modification_time_ns = static_cast<std::int64_t>(reader.read_varint());
   const std::uint64_t flags = is_current ? reader.read_varint(kMovedFlag | kPossibleRepeatFlag | kOfferedAgainFlag) : 0;
@@ -131,7 +141,13 @@ void append_record(Bytes& body, const FileRecord& record) {
     append_varint(body, record.hole_size);
   }
   if (has_name(record.type)) append_text(body, record.name);
-  if (record.type == RecordType::kQuery) append_varint(body, record.was_possibly_sent ? 1 : 0);
+  if (record.type == RecordType::kQuery) {
+    append_varint(body, (record.was_possibly_sent ? kPossiblySentFlag : 0) | (record.source_id ? kSourceIdFlag : 0));
+    if (record.source_id) {
+      append_bytes(body, *record.source_id);
+      append_bytes(body, record.hash);
+    }
+  }
   if (record.type != RecordType::kData) return;
   append_varint(body, static_cast<std::uint64_t>(record.modification_time_ns));
   append_varint(body, (record.is_moved ? kMovedFlag : 0) | (record.is_possible_repeat ? kPossibleRepeatFlag : 0) |

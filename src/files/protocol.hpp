@@ -73,10 +73,12 @@ struct FileRecord {
   bool is_moved = false;  // The sender deletes the file once it has arrived.
   std::uint64_t offset = 0;
   ByteView data;
-  FileHash hash{};                  // Only if is_last().
+  FileHash hash{};                  // Only if is_last(), or with a source_id.
   bool is_possible_repeat = false;  // This or another inbox may have had it before.
   bool is_offered_again = false;    // A possible repeat that was confirmed, so an equal file in the inbox is this one.
   InboxId inbox_id = kNoInbox;      // Only if is_last(). If it is set, any other inbox takes the record for a query.
+  // kQuery of a file that is offered again: the id that it had in the outbox, for an inbox that missed its release.
+  std::optional<FileId> source_id;
 
   [[nodiscard]] bool is_last() const { return offset + data.size() == size; }
 };

@@ -198,6 +198,7 @@ class FileReceiver::Batch {
     }
 
     const auto partial = find_entry(partial_directory_, format_hexadecimal(record.id));
+    if (record.source_id && !partial) apply_missed_release(record);
     if (const std::optional<LedgerEntry> entry = inbox_.ledger.find_entry(storage_name_, record.id)) {
       if (!partial) return {.status = RecordStatus::kDuplicate, .hash = entry->hash, .text = entry->name};
       // The rename was interrupted. The sender's last record causes another verification.
@@ -245,6 +246,15 @@ class FileReceiver::Batch {
     }
     released_ids_.emplace_back(record.id, record.version_id);
     return true;
+  }
+
+  // The release of a file that this inbox has published can have gone to another post.
+  void apply_missed_release(const FileRecord& query) {
+    if (inbox_.ledger.find_entry(storage_name_, query.id)) return;
+    const auto entry = inbox_.ledger.find_unreleased_entry(storage_name_, *query.source_id, query.hash);
+    if (!entry || find_entry(partial_directory_, format_hexadecimal(entry->file_id))) return;
+    released_ids_.emplace_back(entry->id, query.id);
+    apply_releases();
   }
 
   // A reader acknowledges a file by moving or deleting it.

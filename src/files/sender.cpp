@@ -26,20 +26,24 @@ FileId derive_file_id(ByteView identity) {
   return id;
 }
 
-// The version id must stay as in version 0.1. A moved file's id has the birth time in place of the change time, which
-// the deletion of each other hard link sets.
+FileId derive_timed_id(const OutgoingFile& file, std::uint64_t salt, std::int64_t time_ns) {
+  return derive_file_id(to_bytes(
+      fmt::format("{} {} {} {} {}", salt, file.version.size, file.version.modification_time_ns, time_ns, file.name)));
+}
+
+// A moved file's id has the birth time in place of the change time, which the deletion of each other hard link sets.
+FileId derive_source_id(const OutgoingFile& file, std::uint64_t salt) {
+  FileId id{};
+  std::copy_n(derive_timed_id(file, salt, file.birth_time_ns).begin(), kSourceIdBytes, id.begin());
+  std::copy_n(derive_file_id(to_bytes(file.name)).begin(), kNameIdBytes, id.begin());
+  return id;
+}
+
+// The version id must stay as in version 0.1.
 FileIds make_file_ids(const OutgoingFile& file, std::uint64_t salt) {
   if (file.earlier_transfer) return {file.earlier_transfer->version_id, file.earlier_transfer->version_id};
-  const auto derive_id = [&](std::int64_t time_ns) {
-    return derive_file_id(to_bytes(
-        fmt::format("{} {} {} {} {}", salt, file.version.size, file.version.modification_time_ns, time_ns, file.name)));
-  };
-  const FileId version_id = derive_id(file.version.change_time_ns);
-  if (!file.is_moved) return {version_id, version_id};
-  FileId id{};
-  std::copy_n(derive_id(file.birth_time_ns).begin(), kSourceIdBytes, id.begin());
-  std::copy_n(derive_file_id(to_bytes(file.name)).begin(), kNameIdBytes, id.begin());
-  return {id, version_id};
+  const FileId version_id = derive_timed_id(file, salt, file.version.change_time_ns);
+  return {file.is_moved ? derive_source_id(file, salt) : version_id, version_id};
 }
 
 bool is_transient(BulkErrorCode code) {
@@ -332,8 +336,13 @@ Bytes FileSender::build_request(SentRequest& request) {
     const Transfer& transfer = transfers_.at(key);
     const OutgoingFile& file = transfer.reader.get_file();
     const std::string path = split_last_component(file.name).first;
-    append_record(body, {RecordType::kQuery, transfer.ids.id, transfer.ids.version_id, path, file.version.size,
-                         file.hole_size, file.was_possibly_sent});
+    FileRecord query{RecordType::kQuery, transfer.ids.id, transfer.ids.version_id, path, file.version.size,
+                     file.hole_size, file.was_possibly_sent};
+    if (file.earlier_transfer) {
+      query.source_id = derive_source_id(file, options_.id_salt);
+      query.hash = file.earlier_transfer->hash;
+    }
+    append_record(body, query);
     request.records.push_back({RecordType::kQuery, key, transfer.generation});
   }
   for (const std::uint64_t turn : {request.id, request.id + 1}) {

@@ -59,6 +59,27 @@ TEST_F(ReceiverTest, ReportsItsOffsetAfterAGapAndARestart) {
   EXPECT_EQ(apply_record(make_data_record(1, "a", "hello", 2)).status, RecordStatus::kComplete);
 }
 
+TEST_F(ReceiverTest, UnreleasedEntryAnswersAnOfferOnlyIfItsContentsWerePublished) {
+  FileRecord first = make_data_record(1, "a", "first");
+  FileRecord second = make_data_record(1, "a", "second");
+  first.is_moved = second.is_moved = true;
+  second.id[kNameIdBytes] = 1;
+  apply_record(first);
+  // As after a crash before the rename.
+  fs::rename(files_ / "a", partials_ / format_hexadecimal(first.id));
+  const FileRecord offer{.id = {7}, .version_id = {7}, .size = 5, .hash = first.hash, .source_id = first.id};
+  EXPECT_EQ(apply_record(offer).status, RecordStatus::kPartial);
+  apply_record(second);
+  EXPECT_EQ(apply_record(offer).status, RecordStatus::kPartial);
+  apply_record({.type = RecordType::kDiscard, .id = first.id});
+  EXPECT_EQ(apply_record(offer).status, RecordStatus::kPartial);
+
+  FileRecord second_offer{.id = {8}, .version_id = {8}, .size = 6, .hash = first.hash, .source_id = second.id};
+  EXPECT_EQ(apply_record(second_offer).status, RecordStatus::kPartial);
+  second_offer.hash = second.hash;
+  EXPECT_EQ(apply_record(second_offer).status, RecordStatus::kDuplicate);
+}
+
 TEST_F(ReceiverTest, IgnoresBytesThatWereNeverSynced) {
   apply_record(make_data_record(1, "a", {"he\0\0\0", 5}, 0, 2));
   std::ofstream(fs::directory_iterator(partials_)->path(), std::ios::app) << "torn bytes";

@@ -12,6 +12,7 @@ namespace kestrel {
 namespace {
 
 using testing::ElementsAre;
+using testing::IsEmpty;
 
 class RoleChannelTest : public testing::Test {
  protected:
@@ -128,6 +129,15 @@ class RoleOutboxTest : public testing::TestWithParam<std::uint64_t>, public Outb
     restart_receiver();
   }
 
+  // The post's reader takes the file, and the sender gets no confirmation.
+  void publish_unconfirmed_file(const std::string& name, const std::string& content) {
+    write_test_file(source / name, content);
+    ASSERT_TRUE(run_until([&] { return fs::exists(received / name); }));
+    transport->replies.clear();
+    ASSERT_TRUE(fs::exists(source / name));
+    consume_files();
+  }
+
   [[nodiscard]] bool is_marked(const std::string& name) const {
     return getxattr((received / name).c_str(), kPossibleRepeatAttribute, nullptr, 0) > 0;
   }
@@ -154,13 +164,50 @@ TEST_F(RoleOutboxTest, FileIsKeptUntilItHasLeftTheInbox) {
   EXPECT_TRUE(run_until([&] { return !fs::exists(keep_directory); }));
 }
 
-TEST_P(RoleOutboxTest, EveryFileReachesAReaderAndOnlyMarkedCopiesRepeat) {
+TEST_F(RoleOutboxTest, PostThatMissedTheReleaseDoesNotGetTheFileAgain) {
+  publish_unconfirmed_file("log", "first");
+  switch_post();
+  ASSERT_TRUE(run_until([&] { return fs::is_empty(source); }));
+  switch_post();
+  EXPECT_TRUE(run_until([&] { return !fs::exists(keep_directory); }));
+  EXPECT_THAT(consume_files(), IsEmpty());
+}
+
+TEST_F(RoleOutboxTest, UnreleasedFileIsRecognizedAfterItsChangeTimeHasChanged) {
+  publish_unconfirmed_file("log", "first");
+  wait_for_new_change_time(source / "log");
+  fs::create_hard_link(source / "log", directory.get_path() / "link");
+  fs::remove(directory.get_path() / "link");
+  restart_sender();
+  switch_post();
+  ASSERT_TRUE(run_until([&] { return fs::is_empty(source); }));
+  switch_post();
+  EXPECT_TRUE(run_until([&] { return !fs::exists(keep_directory); }));
+  EXPECT_THAT(consume_files(), IsEmpty());
+}
+
+TEST_F(RoleOutboxTest, UnreleasedFileIsRecognizedAfterANewerOneWithItsName) {
+  publish_unconfirmed_file("log", "first");
+  switch_post();
+  ASSERT_TRUE(run_until([&] { return fs::is_empty(source); }));
+  switch_post();
+  repeat_transport->post_error = BulkErrorCode::kUnavailable;
+  send_file("log", "second");
+  EXPECT_EQ(consume_files(), (FileContents{{"log", "second"}}));
+  repeat_transport->post_error.reset();
+  EXPECT_TRUE(run_until([&] { return !fs::exists(keep_directory); }));
+  EXPECT_THAT(consume_files(), IsEmpty());
+}
+
+TEST_P(RoleOutboxTest, EveryFileReachesAReaderAndRepeatsOnlyMarkedAtAnotherPost) {
   SeededRandom random(GetParam());
   std::set<std::string> unread_contents;
   std::set<std::string> unmarked_contents;
+  std::map<fs::path, std::set<std::string>> contents_by_inbox;
   const auto read_files = [&] {
     for (const auto& [name, content] : read_tree(received)) {
       EXPECT_TRUE(is_marked(name) || unmarked_contents.insert(content).second) << name;
+      EXPECT_TRUE(contents_by_inbox[inbox].insert(content).second) << name;
       unread_contents.erase(content);
     }
     consume_files();
