@@ -55,7 +55,6 @@ The two streams' keyframes are at independent times, which is the worst case. 30
 With real daemons and a link that falls from 20 to 1 Mbit/s and returns, ffmpeg 5.1 and GStreamer 1.22 each showed the main stream, the small one and the main one again, bit for bit. In
 the group during which the rate fell, ffmpeg showed about 30 concealed frames.
 
-## Open
+## Restarts
 
-The offsets belong to the connection. Once they hide an encoder's restart, a restart of either daemon shows that jump to the viewer after all, and ffmpeg then discards packets as it would have at the
-encoder's restart. Keeping them needs state outside the connection, and a file for the sender's own restart.
+Offsets that hide an encoder's restart [outlive the connection and the daemon](bugs/fallback-numbers-jump-at-restart.md).

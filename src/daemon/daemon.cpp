@@ -19,6 +19,7 @@
 #include "daemon/peer_key_file.hpp"
 #include "daemon/policy_manager.hpp"
 #include "daemon/slowdown_marker.hpp"
+#include "daemon/splice_file.hpp"
 #include "daemon/tun_routes.hpp"
 #include "files/service.hpp"
 #include "platform/file_lock.hpp"
@@ -81,6 +82,7 @@ class Daemon {
   SlowdownMarker slowdown_marker_{config_.node.state_directory};
   CertifiedPeers certified_peers_{config_.node.state_directory};
   EndpointFile endpoint_file_{config_.node.state_directory};
+  SpliceFile splice_file_{config_.node.state_directory};
   PeerKeyFile peer_key_file_{config_.node.state_directory};
   PolicyManager policies_{loop_,
                           config_,
@@ -137,6 +139,8 @@ Daemon::Daemon(std::filesystem::path config_path, Config config, std::unique_ptr
                  loop_.post_task([this, is_slowed] { slowdown_marker_.record_change(is_slowed); });
                },
            .has_inherited_autopilot_slowdown = [this] { return slowdown_marker_.is_inherited(); },
+           .record_splice_anchor = std::bind_front(&SpliceFile::record_anchor, &splice_file_),
+           .find_splice_anchor = std::bind_front(&SpliceFile::find_anchor, &splice_file_),
            .handle_policy = std::bind_front(&PolicyManager::submit_peer_policy, &policies_),
            .handle_policy_confirmation = [this] { policies_.submit_confirmation(); },
            .handle_video_focus =
@@ -160,6 +164,7 @@ Daemon::~Daemon() {
   focus_.stop();
   certified_peers_.stop();
   peer_key_file_.stop();
+  splice_file_.stop();
   endpoint_file_.stop();  // A later change of the state directory would void the store's record of a clean stop.
   if (bulk_) bulk_->stop();
 }
@@ -180,6 +185,7 @@ Result<> Daemon::start() {
   if (Result<> result = start_bulk_service(); !result) return result;
   config_ = policies_.apply_to_config(std::move(config_));
   published_config_ = std::make_shared<const Config>(make_engine_config());
+  splice_file_.start();
   data_plane_.start(*published_config_, *bulk_, file_channel_);
   certified_peers_.start(config_.engine.trust_store, [this](const RegistryChange& change) {
     if (!change.additions.empty()) data_plane_.apply_registry_change(change);

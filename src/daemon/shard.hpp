@@ -34,6 +34,8 @@ struct DataPlaneCallbacks {
   // See EngineOutput.
   std::function<void(bool)> record_autopilot_slowdown = [](bool) {};
   std::function<bool()> has_inherited_autopilot_slowdown = [] { return false; };
+  std::function<void(const Endpoint&, const std::optional<SpliceAnchor>&)> record_splice_anchor;
+  std::function<std::optional<SpliceAnchor>(const Endpoint&)> find_splice_anchor;
   std::function<void(Bytes policy, std::string peer_name)> handle_policy;
   std::function<void()> handle_policy_confirmation;
   std::function<void(const VideoFocus&)> handle_video_focus = [](const VideoFocus&) {};
@@ -95,6 +97,12 @@ class Shard final : private EngineOutput {
   void record_autopilot_slowdown(bool is_slowed) override { shared_.callbacks.record_autopilot_slowdown(is_slowed); }
   [[nodiscard]] bool has_inherited_autopilot_slowdown() const override {
     return shared_.callbacks.has_inherited_autopilot_slowdown();
+  }
+  void record_splice_anchor(const Endpoint& viewer, const std::optional<SpliceAnchor>& anchor) override {
+    shared_.callbacks.record_splice_anchor(viewer, anchor);
+  }
+  [[nodiscard]] std::optional<SpliceAnchor> find_splice_anchor(const Endpoint& viewer) const override {
+    return shared_.callbacks.find_splice_anchor(viewer);
   }
   void handle_policy(ByteView policy, std::string_view peer_name) override {
     shared_.callbacks.handle_policy(copy_bytes(policy), std::string(peer_name));

@@ -15,6 +15,7 @@
 #include "engine/settings.hpp"
 #include "engine/status.hpp"
 #include "link/frame_output.hpp"
+#include "traffic/rtp_splicer.hpp"
 
 namespace kestrel {
 
@@ -90,6 +91,11 @@ class EngineOutput : public FrameOutput {
   virtual void record_autopilot_slowdown(bool /*is_slowed*/) {}
   // Returns true if the previous run ended between those two calls.
   [[nodiscard]] virtual bool has_inherited_autopilot_slowdown() const { return false; }
+  // The driver keeps the anchor of the video with a fallback that goes to `viewer`, also for its next run.
+  virtual void record_splice_anchor(const Endpoint& /*viewer*/, const std::optional<SpliceAnchor>& /*anchor*/) {}
+  [[nodiscard]] virtual std::optional<SpliceAnchor> find_splice_anchor(const Endpoint& /*viewer*/) const {
+    return std::nullopt;
+  }
 
   // The driver passes `task` to Engine::handle_shard_task of another shard, in order, and after that shard has got
   // the settings that this one has.

@@ -336,8 +336,8 @@ Bytes FileSender::build_request(SentRequest& request) {
     const Transfer& transfer = transfers_.at(key);
     const OutgoingFile& file = transfer.reader.get_file();
     const std::string path = split_last_component(file.name).first;
-    FileRecord query{RecordType::kQuery, transfer.ids.id, transfer.ids.version_id, path, file.version.size,
-                     file.hole_size, file.was_possibly_sent};
+    FileRecord query{RecordType::kQuery, transfer.ids.id, transfer.ids.version_id, path,
+                     file.version.size,  file.hole_size,  file.was_possibly_sent};
     if (file.earlier_transfer) {
       query.source_id = derive_source_id(file, options_.id_salt);
       query.hash = file.earlier_transfer->hash;

@@ -13,8 +13,8 @@ constexpr std::size_t kRtpHeaderSize = 12;
 constexpr std::int32_t kVideoClockHz = 90'000;
 // A player that converts timestamps to milliseconds must still see each frame after the one before.
 constexpr std::int32_t kMinTimestampStep = kVideoClockHz / 1000;
-// A new connection resets the offsets. Receivers take that jump for loss only if it is below half of the sequence
-// space, so the output skips numbers once it lags the main stream by this many.
+// A new connection starts from the anchor. Receivers take that jump for loss only if it is below half of the sequence
+// space, so the output skips numbers once it lags the anchor's by this many.
 constexpr int kMaxSequenceLag = 16'384;
 // Below MAX_DROPOUT of RFC 3550, from which a receiver discards the packet after a gap.
 constexpr int kSequenceSkip = 2900;
@@ -45,14 +45,31 @@ void replace_udp_ports(MutableByteView packet, std::size_t payload_offset, std::
   replace_udp_bytes(packet, payload_offset, payload_offset - kUdpHeaderSize, ports);
 }
 
+void RtpSplicer::restore_anchor(const SpliceAnchor& anchor, const RtpPacket& rtp, TimePoint time) {
+  if (rtp.ssrc != anchor.main_ssrc) return;
+  anchor_ = anchor;
+  has_switched_ = true;
+  source_ssrc_ = rtp.ssrc;
+  source_payload_type_ = rtp.payload_type;
+  sequence_offset_ = anchor.sequence_offset;
+  timestamp_offset_ = anchor.timestamp_offset;
+  output_.ssrc = anchor.output_ssrc;
+  output_.payload_type = anchor.output_payload_type;
+  output_.sequence = rtp.sequence + sequence_offset_ - 1;
+  output_.timestamp = rtp.timestamp + timestamp_offset_;
+  output_time_ = time;
+  observe_main_packet(rtp, time, false);
+}
+
 void RtpSplicer::observe_main_packet(const RtpPacket& rtp, TimePoint time, bool is_sent) {
-  if (!has_switched_ && (is_sent || rtp.ssrc != main_ssrc_)) {
-    output_ = rtp;
-    output_.payload = {};
+  const bool is_new_encoder = !is_main_ssrc(rtp.ssrc);
+  main_ = rtp;
+  main_->payload = {};
+  main_time_ = time;
+  if (!has_switched_ && (is_sent || is_new_encoder)) {
+    output_ = *main_;
     output_time_ = time;
   }
-  main_ssrc_ = rtp.ssrc;
-  main_sequence_ = rtp.sequence;
 }
 
 std::uint32_t RtpSplicer::predict_timestamp(TimePoint time) const {
@@ -66,15 +83,30 @@ bool RtpSplicer::is_continued_by(VideoSource source, const RtpPacket& rtp, TimeP
          is_same_clock(rtp.timestamp + timestamp_offset_, predict_timestamp(time));
 }
 
+void RtpSplicer::update_anchor() {
+  const SpliceAnchor previous = anchor_.value_or(SpliceAnchor{output_.ssrc, output_.ssrc, output_.payload_type});
+  SpliceAnchor anchor = previous;
+  anchor.main_ssrc = main_->ssrc;
+  if (const std::uint32_t timestamp = predict_timestamp(main_time_);
+      !is_same_clock(main_->timestamp + anchor.timestamp_offset, timestamp)) {
+    anchor.timestamp_offset = timestamp - main_->timestamp;
+  }
+  // The margin keeps the anchor for a while if the main stream has stopped.
+  if (anchor != previous || get_sequence_lag() < 0) {
+    anchor.sequence_offset = output_.sequence + kSequenceSkip - main_->sequence;
+  }
+  if (anchor != previous) anchor_ = anchor;
+}
+
+int RtpSplicer::get_sequence_lag() const {
+  return static_cast<std::int16_t>(main_->sequence + (anchor_ ? anchor_->sequence_offset : 0) - output_.sequence);
+}
+
 void RtpSplicer::start_group(VideoSource source, const RtpPacket& rtp, TimePoint time) {
+  update_anchor();
   if (!is_continued_by(source, rtp, time)) {
-    std::uint32_t timestamp = predict_timestamp(time);
-    if (source == VideoSource::kMain) {
-      if (!is_same_clock(rtp.timestamp + main_timestamp_offset_, timestamp)) {
-        main_timestamp_offset_ = timestamp - rtp.timestamp;
-      }
-      timestamp = rtp.timestamp + main_timestamp_offset_;
-    }
+    std::uint32_t timestamp = source == VideoSource::kMain ? rtp.timestamp + (anchor_ ? anchor_->timestamp_offset : 0)
+                                                           : predict_timestamp(time);
     // The two encoders' delays differ.
     timestamp += std::max(0, static_cast<std::int32_t>(output_.timestamp + kMinTimestampStep - timestamp));
     timestamp_offset_ = timestamp - rtp.timestamp;
@@ -84,8 +116,7 @@ void RtpSplicer::start_group(VideoSource source, const RtpPacket& rtp, TimePoint
     source_ssrc_ = rtp.ssrc;
     source_payload_type_ = rtp.payload_type;
   }
-  const int lag = static_cast<std::int16_t>(main_sequence_ - rtp.sequence - sequence_offset_);
-  if (lag > kMaxSequenceLag && main_ssrc_ == output_.ssrc) sequence_offset_ += kSequenceSkip;
+  if (get_sequence_lag() > kMaxSequenceLag) sequence_offset_ += kSequenceSkip;
 }
 
 void RtpSplicer::rewrite_packet(MutableByteView packet, std::size_t header_offset, TimePoint time) {

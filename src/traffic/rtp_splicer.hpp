@@ -9,10 +9,24 @@ namespace kestrel {
 
 enum class VideoSource : std::uint8_t { kMain, kFallback };
 
+// Maps the headers of the main encoder to those of the output. It changes only when that encoder restarts, and lets a
+// later splicer continue the output.
+struct SpliceAnchor {
+  std::uint32_t main_ssrc = 0;
+  std::uint32_t output_ssrc = 0;
+  std::uint8_t output_payload_type = 0;
+  std::uint16_t sequence_offset = 0;  // The output's numbers may lag those that it gives, and never lead them.
+  std::uint32_t timestamp_offset = 0;
+
+  bool operator==(const SpliceAnchor&) const = default;
+};
+
 // The output equals the main stream until the first switch. From then on it keeps that SSRC, payload type and clock,
 // also if an encoder restarts.
 class RtpSplicer {
  public:
+  // If `rtp` is of the encoder of `anchor`, the output continues an earlier one. Call it before observe_main_packet.
+  void restore_anchor(const SpliceAnchor& anchor, const RtpPacket& rtp, TimePoint time);
   // Call for each video packet of the main stream, and say whether it is sent unless a switch prevents that.
   void observe_main_packet(const RtpPacket& rtp, TimePoint time, bool is_sent);
   // False if the packet is of the other source, or of an encoder that has restarted since start_group.
@@ -24,16 +38,20 @@ class RtpSplicer {
 
   [[nodiscard]] VideoSource get_source() const { return source_; }
   [[nodiscard]] bool has_switched() const { return has_switched_; }
-  [[nodiscard]] bool is_main_ssrc(std::uint32_t ssrc) const { return ssrc == main_ssrc_; }
+  [[nodiscard]] bool is_main_ssrc(std::uint32_t ssrc) const { return main_ && ssrc == main_->ssrc; }
+  // Returns nothing until a restart of the main encoder has been hidden.
+  [[nodiscard]] const std::optional<SpliceAnchor>& get_anchor() const { return anchor_; }
 
  private:
   // Returns the output's timestamp for a frame that is captured at `time`.
   [[nodiscard]] std::uint32_t predict_timestamp(TimePoint time) const;
+  // Returns how far the output's newest sequence number is behind the one that the anchor gives.
+  [[nodiscard]] int get_sequence_lag() const;
+  void update_anchor();
 
-  // Of the newest main packet.
-  std::optional<std::uint32_t> main_ssrc_;
-  std::uint16_t main_sequence_ = 0;
-  std::uint32_t main_timestamp_offset_ = 0;  // 0 until its encoder restarts, so that its RTCP reports stay valid.
+  std::optional<RtpPacket> main_;  // The newest header of the main stream, without a payload.
+  TimePoint main_time_;
+  std::optional<SpliceAnchor> anchor_;  // Without one the offsets are 0, so that the encoder's RTCP reports stay valid.
 
   bool has_switched_ = false;
   VideoSource source_ = VideoSource::kMain;

@@ -32,8 +32,9 @@ def check_sequence_numbers():
         send_frames(streams[1:], 3)
         main.sequence = main.sequence + 600 if IS_CONTROL else 0
         send_frames(streams, 4)
-        post.restart_daemon()
-        send_frames(streams, 4)
+        for node in (post, drone):
+            node.restart_daemon()
+            send_frames(streams, 4)
         time.sleep(1)
         numbers = [int.from_bytes(payload[2:4], "big") for payload in recorder.take_payloads()]
         return [

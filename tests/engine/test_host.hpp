@@ -69,7 +69,9 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   std::size_t received_policy_count = 0;
   std::vector<std::string> log_messages;
   bool is_autopilot_slowed = false;  // Outlives a restart.
-  Bytes stored_focus;                // So does this.
+  std::map<Endpoint, std::optional<SpliceAnchor>> splice_anchors;
+  int splice_anchor_change_count = 0;
+  Bytes stored_focus;  // So does this.
 
  private:
   void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram, TrafficClass traffic_class) override;
@@ -83,6 +85,14 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   void handle_policy_confirmation() override { settings.policy_standing = PolicyStanding::kStored; }
   void handle_video_focus(const VideoFocus& focus) override {
     stored_focus = encode_focus_message({focus}, get_time());
+  }
+  void record_splice_anchor(const Endpoint& viewer, const std::optional<SpliceAnchor>& anchor) override {
+    splice_anchors[viewer] = anchor;
+    ++splice_anchor_change_count;
+  }
+  [[nodiscard]] std::optional<SpliceAnchor> find_splice_anchor(const Endpoint& viewer) const override {
+    const auto entry = splice_anchors.find(viewer);
+    return entry == splice_anchors.end() ? std::nullopt : entry->second;
   }
   void record_autopilot_slowdown(bool is_slowed) override { is_autopilot_slowed = is_slowed; }
   [[nodiscard]] bool has_inherited_autopilot_slowdown() const override { return is_autopilot_slowed; }

@@ -36,6 +36,13 @@ struct Arrival {
   bool is_parameter_set = false;
 };
 
+void restart_encoder(Encoder& encoder) {
+  ++encoder.start_count;
+  encoder.sequence -= 9000;
+  encoder.timestamp -= 500'000'000;
+  encoder.is_running = true;
+}
+
 class VideoFallbackTest : public testing::Test {
  protected:
   VideoFallbackTest() {
@@ -91,15 +98,17 @@ class VideoFallbackTest : public testing::Test {
     }
   }
 
-  // Checks that the arrivals form one RTP stream, and returns the encoder of each run of packets.
-  std::vector<std::uint16_t> check_stream() {
+  // Checks that the arrivals form one RTP stream, and returns the encoder of each run of packets. With
+  // `has_new_connection`, a run after a gap in the sequence numbers may start within a group of pictures.
+  std::vector<std::uint16_t> check_stream(bool has_new_connection = false) {
     std::vector<std::uint16_t> origins = {arrivals.at(0).origin_port};
     for (std::size_t index = 1; index < arrivals.size(); ++index) {
       const Arrival& previous = arrivals[index - 1];
       const Arrival& arrival = arrivals[index];
       const bool is_switch = arrival.origin_port != previous.origin_port;
       if (is_switch) origins.push_back(arrival.origin_port);
-      EXPECT_TRUE(!is_switch || arrival.is_parameter_set) << index;
+      const bool has_gap = static_cast<std::uint16_t>(arrival.rtp.sequence - previous.rtp.sequence) > 1;
+      EXPECT_TRUE(!is_switch || (has_new_connection && has_gap) || arrival.is_parameter_set) << index;
       EXPECT_EQ(std::tuple(arrival.port, arrival.source_port, arrival.rtp.ssrc, arrival.rtp.payload_type),
                 std::tuple(kMainPort, previous.source_port, previous.rtp.ssrc, main.payload_type));
       EXPECT_GT(static_cast<std::int16_t>(arrival.rtp.sequence - previous.rtp.sequence), 0) << index;
@@ -147,12 +156,6 @@ TEST_F(VideoFallbackTest, ReplacesAMainStreamThatPauses) {
 }
 
 TEST_F(VideoFallbackTest, HidesTheRestartsOfBothEncoders) {
-  const auto restart_encoder = [](Encoder& encoder) {
-    ++encoder.start_count;
-    encoder.sequence -= 9000;
-    encoder.timestamp -= 500'000'000;
-    encoder.is_running = true;
-  };
   run_camera(3, 20'000);
   main.is_running = false;
   run_camera(3, 20'000);
@@ -168,6 +171,45 @@ TEST_F(VideoFallbackTest, HidesTheRestartsOfBothEncoders) {
   }
   EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
 }
+
+// The parameter is the index of the node that restarts.
+class VideoFallbackRestartTest : public VideoFallbackTest, public testing::WithParamInterface<std::size_t> {
+ protected:
+  // Returns the encoder of the last packet before the restart.
+  std::uint16_t check_stream_across_restart() {
+    const Arrival last = arrivals.back();
+    network.get_host(GetParam()).start_engine();
+    run_camera(4, 20'000);
+    // A new flow has the source port of the restarted encoder.
+    for (Arrival& arrival : arrivals) arrival.source_port = 0;
+    check_stream(true);
+    EXPECT_GT(arrivals.back().time, last.time + 3s);
+    EXPECT_EQ(arrivals.back().origin_port, kMainPort);
+    return last.origin_port;
+  }
+};
+
+TEST_P(VideoFallbackRestartTest, StillHidesAnEarlierRestartOfTheEncoder) {
+  run_camera(3, 20'000);
+  main.is_running = false;
+  run_camera(3, 20'000);
+  restart_encoder(main);
+  run_camera(6, 20'000);
+  EXPECT_EQ(check_stream_across_restart(), kMainPort);
+  EXPECT_EQ(check_stream_across_restart(), kMainPort);
+  EXPECT_LE(network.get_host(0).splice_anchor_change_count, 2);
+}
+
+TEST_P(VideoFallbackRestartTest, HidesAnEncoderThatRestartedDuringALongFallback) {
+  run_camera(3, 20'000);
+  run_camera(5, 1500);
+  restart_encoder(main);
+  run_camera(110, 1500);
+  EXPECT_EQ(check_stream_across_restart(), kFallbackPort);
+  EXPECT_EQ(network.get_host(0).splice_anchor_change_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, VideoFallbackRestartTest, testing::Values(0, 1));
 
 // A restart ends the rewriting, and a player discards the packets that follow a step back.
 TEST_F(VideoFallbackTest, SequenceNumbersAdvanceAcrossARestartAfterALongFallback) {

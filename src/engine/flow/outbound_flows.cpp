@@ -245,7 +245,14 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
     return state_.count_drop(classification.traffic_class, DropReason::kPoliced);
   }
   offered.onward_delay = classification.onward_delay;
-  if (flow.media_parser) return offer_video_packet(flow, info, offered);
+  if (flow.media_parser) {
+    // Not one packet may show the viewer the encoder's own numbers.
+    if (classification.main_port != 0 && !flow.fallback && flow.get_end_sequence() == 0) {
+      const auto anchor = state_.node.output.find_splice_anchor({info.key.destination, info.key.destination_port});
+      if (anchor) add_fallback(flow, anchor);
+    }
+    return offer_video_packet(flow, info, offered);
+  }
   PacketTraits traits = classification;
   // In the flow that all further flows share, a report replaces only one with the same addresses and ports.
   if (traits.supersession_key != 0 && flow.key.flow != info.key) {
@@ -307,6 +314,14 @@ void OutboundFlows::offer_video_packet(Flow& flow, const PacketInfo& info, Offer
   deliver_feedback(request);
 }
 
+void OutboundFlows::add_fallback(Flow& flow, std::optional<SpliceAnchor> anchor) {
+  flow.fallback = std::make_unique<Fallback>();
+  flow.fallback->demand_flow =
+      make_flow_id(TrafficClass::kVideo, created_flow_counts_[to_index(TrafficClass::kVideo)]++);
+  static_cast<BlockSender&>(*flow.sender)
+      .add_fallback(flow.fallback->demand_flow, {flow.key.flow.destination, flow.key.flow.destination_port}, anchor);
+}
+
 bool OutboundFlows::offer_spliced_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port,
                                          TimePoint ingress_time) {
   const TimePoint now = state_.get_now();
@@ -324,13 +339,7 @@ bool OutboundFlows::offer_spliced_packet(ByteView packet, const PacketInfo& info
     return now - lone_fallback_start_ < kMainStreamTimeout;
   }
   Flow& flow = **entry;
-  auto& sender = static_cast<BlockSender&>(*flow.sender);
-  if (!flow.fallback) {
-    flow.fallback = std::make_unique<Fallback>();
-    flow.fallback->demand_flow =
-        make_flow_id(TrafficClass::kVideo, created_flow_counts_[to_index(TrafficClass::kVideo)]++);
-    sender.add_fallback(flow.fallback->demand_flow);
-  }
+  if (!flow.fallback) add_fallback(flow, std::nullopt);
   // The flow's template replaces every field of a valid header.
   const bool is_compressed = flow.udp_template && extract_udp_template(packet, info);
   Bytes bytes = is_compressed ? Bytes() : copy_bytes(packet);

@@ -127,6 +127,7 @@ class OutboundFlows final : public ItemListener {
   // Returns false if the packet is dropped, except for a part that this has sent.
   bool limit_download(Flow& flow, const PacketInfo& info, const Classification& classification, TimePoint ingress_time);
   void offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered);
+  void add_fallback(Flow& flow, std::optional<SpliceAnchor> anchor);
   // Returns false if the packet is to travel in a flow of its own, because the other stream of its pair does not exist.
   bool offer_spliced_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port, TimePoint ingress_time);
   void queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits);

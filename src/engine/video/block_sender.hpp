@@ -19,7 +19,7 @@ class BlockSender final : public FlowSender {
   bool send_next() override;
 
   // Call before the first packet with is_fallback. Grants for `demand_flow` must come to this sender.
-  void add_fallback(FlowId demand_flow);
+  void add_fallback(FlowId demand_flow, const Endpoint& viewer, std::optional<SpliceAnchor> anchor);
   void handle_grant(const GrantRecord& grant) override;
   [[nodiscard]] std::optional<double> get_fair_rate(const PeerPath& path) const override {
     return admission_.get_fair_rate(path);

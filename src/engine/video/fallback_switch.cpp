@@ -101,14 +101,31 @@ FallbackSwitch::HeldPacket FallbackSwitch::copy_packet(const OfferedPacket& offe
   return packet;
 }
 
+void FallbackSwitch::set_viewer(const Endpoint& viewer, std::optional<SpliceAnchor> anchor) {
+  viewer_ = viewer;
+  recorded_anchor_ = anchor;
+  is_restoring_ = anchor.has_value();
+}
+
+void FallbackSwitch::record_anchor() {
+  if (is_restoring_ || recorded_anchor_ == splicer_.get_anchor()) return;
+  recorded_anchor_ = splicer_.get_anchor();
+  state_.node.output.record_splice_anchor(viewer_, recorded_anchor_);
+}
+
 void FallbackSwitch::handle_main_packet(const OfferedPacket& offered, FrameShedder::Verdict verdict) {
   const MediaInfo& media = offered.media;
   const std::optional<RtpPacket> rtp = parse_rtp_header(offered, offered.payload);
   const bool is_auxiliary = media.has_auxiliary_data && media.format == MediaFormat::kOpaque;
+  if (rtp && is_restoring_ && (rtp->ssrc == recorded_anchor_->main_ssrc || is_rtp_video(media))) {
+    is_restoring_ = false;
+    splicer_.restore_anchor(*recorded_anchor_, *rtp, offered.ingress_time);
+  }
   // Sound and RTCP have numbers of their own, but parity shares those of the video.
   if (is_auxiliary && !(rtp && splicer_.is_main_ssrc(rtp->ssrc))) return output_(offered, verdict);
   main_.observe_packet(media, state_.get_now());
   if (main_.lacks_format()) splicer_ = {};
+  record_anchor();
   if (rtp && is_rtp_video(media)) splicer_.observe_main_packet(*rtp, offered.ingress_time, !verdict.is_shed);
   if (rtp) is_main_continued_ = splicer_.is_continued_by(VideoSource::kMain, *rtp, offered.ingress_time);
   if (!splicer_.has_switched() || (is_main_continued_ && !is_active())) {
@@ -197,6 +214,7 @@ void FallbackSwitch::send_group(VideoSource source, std::vector<HeldPacket> pack
   const std::optional<RtpPacket> rtp = packets.front().parse_header();
   if (!rtp) return;
   splicer_.start_group(source, *rtp, packets.front().offered.ingress_time);
+  record_anchor();
   is_main_continued_ = source == VideoSource::kMain;
   for (HeldPacket& packet : packets) send_packet(std::move(packet));
 }

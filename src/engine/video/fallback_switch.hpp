@@ -17,6 +17,8 @@ class FallbackSwitch {
   FallbackSwitch(SendContext& context, FlowId demand_flow, const StreamAdmission& main_admission,
                  const FrameShedder& main_shedder, std::function<StreamLoad()> get_main_load, Output output);
 
+  // The driver keeps the anchor of the stream to `viewer`, and has kept `anchor` from an earlier flow.
+  void set_viewer(const Endpoint& viewer, std::optional<SpliceAnchor> anchor);
   void handle_main_packet(const OfferedPacket& offered, FrameShedder::Verdict verdict);
   void handle_fallback_packet(const OfferedPacket& offered);
   void handle_grant(const GrantRecord& grant) { admission_.handle_grant(grant); }
@@ -59,6 +61,7 @@ class FallbackSwitch {
   void discard_fallback_packets(std::vector<HeldPacket>& packets);
   void finish_fallback_frame();
   void try_activate();
+  void record_anchor();
   // `packets` start with a keyframe of `source`.
   void send_group(VideoSource source, std::vector<HeldPacket> packets);
   void send_packet(HeldPacket packet);
@@ -71,6 +74,9 @@ class FallbackSwitch {
   StreamAdmission admission_;
   FrameShedder shedder_{admission_, [this] { return get_load(); }};
   RtpSplicer splicer_;
+  Endpoint viewer_;
+  std::optional<SpliceAnchor> recorded_anchor_;
+  bool is_restoring_ = false;      // Until the first RTP header of the main stream.
   bool is_main_continued_ = true;  // Of its last RTP header, which later IP fragments follow.
   Track main_;
   Track fallback_;
