@@ -49,13 +49,21 @@ def may_lose_policy(fault: Fault, faults: list[Fault]) -> bool:
     return fault.is_disk_loss or (fault.is_restart and is_disk_faulty)
 
 
-def check_join(checker: FlowChecker, join: Event, peer_faults: list[Fault]) -> Findings:
+def find_revoked_intervals(events: list[Event], node: str) -> IntervalSet:
+    """Returns the times from each revocation of node until its spare has started."""
+    pairs = itertools.pairwise([*(event for event in events if event["guest"] == node), {"end": MAX_TIME}])
+    return IntervalSet(
+        (event["start"], following["end"]) for event, following in pairs if event["operation"] == "revoke"
+    )
+
+
+def check_join(checker: FlowChecker, join: Event, peer_faults: list[Fault], peer_revoked: IntervalSet) -> Findings:
     findings, end = Findings(), join["end"] + MAX_JOIN_TIME
     if not checker.send_times or checker.send_times[-1] < end:
         return findings
     start = max(join["end"], checker.send_times[0])
     end = start + MAX_JOIN_TIME
-    if (find_disturbances(peer_faults) & IntervalSet([(start - SETTLE_TIME, end)])).bounds:
+    if ((find_disturbances(peer_faults) | peer_revoked) & IntervalSet([(start - SETTLE_TIME, end)])).bounds:
         return findings
     connected_intervals = find_working_intervals(checker.pair.forward_links) | checker.pair.relayed_intervals
     if (IntervalSet([(start, end)]) - connected_intervals).bounds:
@@ -98,10 +106,12 @@ def check_guest_flow(plan: Plan, directory: Path, checker: FlowChecker) -> Findi
     for guest, peer in itertools.permutations((flow.sender, flow.receiver)):
         if plan.nodes[guest].role != "guest" or flow.is_forbidden:
             continue
-        events = [event for event in read_membership_events(directory) if event["guest"] == guest]
+        all_events = read_membership_events(directory)
+        events = [event for event in all_events if event["guest"] == guest]
+        peer_revoked = find_revoked_intervals(all_events, peer)
         for event, next_event in itertools.zip_longest(events, events[1:]):
             if event["operation"] == "join":
-                findings.merge_findings(check_join(checker, event, read_faults(directory, peer)))
+                findings.merge_findings(check_join(checker, event, read_faults(directory, peer), peer_revoked))
             else:
                 end = next_event["start"] if next_event else MAX_TIME
                 findings.merge_findings(check_exclusion(directory, checker, event, peer, end))

@@ -99,6 +99,14 @@ class MembershipTest(test_checker.RecordTest):
         self.add_fault("pause", RECEIVER, 1, 3)
         self.assert_violations()
 
+    def test_join_needs_no_packet_of_revoked_peer(self):
+        del self.received["voice"][:260]
+        events = self.events["membership.events"]
+        events.append(build_event("revoke", 0, 0, -9, guest=RECEIVER, node=RELAY))
+        self.assert_violations()
+        events.append(build_event("join", 0, 0, -2, guest=RECEIVER))
+        self.assert_violations("join.slow")
+
     def test_join_without_link_or_route(self):
         del self.received["voice"][:260]
         for medium in ("mesh", "sat"):
