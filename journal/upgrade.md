@@ -1,4 +1,4 @@
-# Upgrading a running fleet of 9ef4fe4
+# Upgrading a running fleet
 
 ## A peer of another protocol version
 
@@ -16,7 +16,7 @@ An initiation can be replayed, so it is ignored while the peer is reachable, and
 that knows no endpoint of this node sends none. It remains "never heard", whose remedy now also names the release. A node of
 9ef4fe4 shows an upgraded peer as lost.
 
-## The run
+## The run from 9ef4fe4
 
 A post and six engines in namespaces, on 20 Mbit/s links, with the programs and the generated configurations of 9ef4fe4. One
 engine had no configured endpoint. Each engine posted 300 keyed messages: 50 acknowledged, 50 delivered and unread, 50 expired and
@@ -37,3 +37,30 @@ expectation was changed, as the changelog says: a vehicle's heartbeat counts as 
 
 Two things were not in the changelog. A migrated store has no commit number, so its inbox is closed until each sender is upgraded too.
 The new `kestrel status` refuses a daemon that has not been restarted.
+
+## The run from ba2e32f
+
+An independent tester (a model) upgraded a post and six engines to e72022e. Each node had its own network and mount namespaces, the default
+paths, and two links. The old `kestrel fleet` wrote the configurations, and one engine had no configured endpoint. The daemons were started
+directly, so the package and systemd were not part of the test.
+
+Each of the 12 directions had 50 acknowledged messages, 50 delivered and unread, 50 expired, one of 4 MiB, and 150 more behind it. Each outbox
+got 30 files: 10 were delivered and taken, 5 delivered and unread, and the others were sent at 600 kbit/s, one of them with 30 MB. So about 1,600
+messages and 170 files were unfinished at the upgrade. One stream in each direction was posted and read throughout, and one `kestrel send` was running.
+The daemons were replaced 2 s apart, every third after SIGKILL. All were restarted once more at the end, to show any second copy.
+
+| First upgraded | The post's role (step 4 of the changelog) | Messages, each once, in order and with its id | Outbox files, each once and equal |
+| --- | --- | --- | --- |
+| The post | The new `kestrel fleet`, then a reload | 4,814 of 4,814 | 360 of 360 |
+| Three engines | The new `kestrel fleet`, before the restarts | 4,681 of 4,681 | 360 of 360 |
+| The post | Edited by hand | 4,809 of 4,809 | 360 of 360 |
+| Three engines | `certificates = false` | 4,706 of 4,706 | 360 of 360 |
+
+- No message was marked as a possible repeat or as following a gap. The expired ones arrived after `kestrel bulk retry`, and a repeated key of a message in each state got its first id.
+- The old configurations passed `kestrel check` unchanged, and 19 documented command lines succeeded. About 500 JSON fields, metric names and command options all remain.
+- The tests of ba2e32f for its recipes, ping, TCP, video, the outbox, `kestrel send` and a MAVLink session pass unchanged with the new programs.
+
+Two things were wrong:
+
+- **The running `kestrel send` never ended**, in all four runs. The file protocol had changed under the same version number, and the old command waited for the peer. Run again, it delivered the file once. The changelog now has that step.
+- With certificates, `kestrel fleet` warned that group members who are not peers do not hear each other, although they did.
