@@ -77,6 +77,21 @@ queue is empty, which is exactly while TCP is the limit. At 30% loss, simulated 
 At 2% the gain came instead from not running a second slow start under TCP's own: 54 to 60 Mbit/s with the real kernel.
 Dropping one packet at a time from a long queue replaced a tail drop that lost 1,041 packets at once.
 
+### What limits one flow at 30% loss
+
+`pair-tcp-smoke` gave 28.6, 30.6 and 39.2 Mbit/s with real daemons of e72022e, against 35.8 to 38.0 with ba2e32f, which looked like a
+regression. The simulator showed none (36.5 and 36.3, eight seeds). Nine more real runs of each, on a busy host, gave a mean of 34.6 (worst 29.2) against 36.0 (33.5).
+`ss -ti` on the sender showed two limits, and both come from the round trip's variation, since a repair adds 50 ms or more to a path of 40 ms.
+
+- **CUBIC** carries about 42 Mbit/s once its window has reached 1,200 packets. HyStart takes a repair for a queue, and a flow that leaves slow start at 318
+  packets needs eight seconds to get there. In 16 starts each, slow start ended at 180 to 250 packets twice with either build, and those runs were the slow ones.
+  So the slow runs have a cause that both builds share. The runs are too few to rule out a difference of about 1 Mbit/s.
+- **BBR** stays at 19 to 21 Mbit/s with no loss and, most of the time, a window that is not full. It raises its rate for one minimum round trip of 40 ms, and measures
+  over the actual one of about 100 ms, which probably dilutes the gain below the noise. Spare parity fills the rest of the mesh, and LTE stays idle.
+
+A receiver that held every packet to the delay of two repairs would give both a constant round trip. It was not built: it would double the
+delay of every interactive connection on a lossy link.
+
 ## Small blocks
 
 **A 300 kbit/s stream lost 18% of its frames on a satellite at 2% loss.** Its two packets shared one datagram, so one loss took
