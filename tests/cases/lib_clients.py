@@ -5,6 +5,7 @@ import ctypes
 import http.client
 import json
 import os
+import select
 import signal
 import socket
 import struct
@@ -280,6 +281,27 @@ def build_mavlink_frame(message_id, payload, sequence=0, system_id=1, component_
     """Returns a MAVLink 2 frame. The checksum is 0, because the daemon does not verify it."""
     header = struct.pack("<7B", 0xFD, len(payload), bool(signature), 0, sequence & 0xFF, system_id, component_id)
     return header + message_id.to_bytes(3, "little") + payload + bytes(2) + signature
+
+
+def build_indexed_frame(message_id, index, payload_size):
+    """Returns a MAVLink 2 frame whose payload starts with `index`."""
+    return build_mavlink_frame(message_id, struct.pack("<I", index).ljust(payload_size, b"\x55"), sequence=index)
+
+
+def replay_datagrams(scenario, schedule, port, drain_s):
+    """Sends each (offset_s, payload) of `schedule` from drone-1 to post-1, and returns the same for each arrival."""
+    with Lab(scenario) as lab:
+        drone, post = lab.get_pair(settle_s=4)
+        sender, receiver = drone.open_socket(port), post.open_socket(port)
+        arrivals = []
+        start_time = time.monotonic()
+        for offset_s, payload in [*schedule, (schedule[-1][0] + drain_s, None)]:
+            while (timeout_s := start_time + offset_s - time.monotonic()) > 0:
+                if select.select([receiver], [], [], timeout_s)[0]:
+                    arrivals.append((time.monotonic() - start_time, receiver.recv(65536)))
+            if payload is not None:
+                sender.sendto(payload, (post.address, port))
+        return arrivals
 
 
 class RtpStream:

@@ -286,3 +286,21 @@ def get_unprivileged_prefix(user_id):
         f"--inh-caps={capabilities}",
         f"--ambient-caps={capabilities}",
     ]
+
+
+def flip_size_bit(database_path, message_bytes):
+    """A row stores its size in 2 bytes. The table is a b-tree of index pages."""
+    content = bytearray(database_path.read_bytes())
+    size_bytes = message_bytes.to_bytes(2, "big")
+    for page_offset in range(0, len(content), 4096):
+        page = content[page_offset : page_offset + 4096]
+        is_index_leaf = page[0] == 0x0A
+        cell_count = int.from_bytes(page[3:5], "big") if is_index_leaf else 0
+        for cell_index in range(cell_count):
+            cell_offset = int.from_bytes(page[8 + 2 * cell_index : 10 + 2 * cell_index], "big")
+            offset = page.find(size_bytes, cell_offset, cell_offset + page[cell_offset])
+            if page[cell_offset + 1] == 17 and offset > 0:
+                content[page_offset + offset + 1] ^= 1
+                database_path.write_bytes(content)
+                return
+    require(False, f"no row of 16 columns with size {message_bytes}")

@@ -11,27 +11,9 @@ import json
 import time
 
 from lib.load import wait_until
-from lib_operator import IS_CONTROL, create_pair, require, run_case, start_hosts
+from lib_operator import IS_CONTROL, create_pair, flip_size_bit, require, run_case, start_hosts
 
 MESSAGE_BYTES = 12345
-
-
-def flip_size_bit(database_path):
-    """A row stores its size in 2 bytes. The table is a b-tree of index pages."""
-    content = bytearray(database_path.read_bytes())
-    size_bytes = MESSAGE_BYTES.to_bytes(2, "big")
-    for page_offset in range(0, len(content), 4096):
-        page = content[page_offset : page_offset + 4096]
-        is_index_leaf = page[0] == 0x0A
-        cell_count = int.from_bytes(page[3:5], "big") if is_index_leaf else 0
-        for cell_index in range(cell_count):
-            cell_offset = int.from_bytes(page[8 + 2 * cell_index : 10 + 2 * cell_index], "big")
-            offset = page.find(size_bytes, cell_offset, cell_offset + page[cell_offset])
-            if page[cell_offset + 1] == 17 and offset > 0:
-                content[page_offset + offset + 1] ^= 1
-                database_path.write_bytes(content)
-                return
-    require(False, f"no row of 16 columns with size {MESSAGE_BYTES}")
 
 
 def run_scenario():
@@ -57,7 +39,7 @@ def run_scenario():
     require(engine.run_cli("bulk", "retry").returncode == 0, "the retry")
     print("before the damage:", engine.get_message_state("post-1", "logs", message_id))
     engine.stop_daemon()
-    flip_size_bit(engine.state_directory / "bulk/store.db")
+    flip_size_bit(engine.state_directory / "bulk/store.db", MESSAGE_BYTES)
     engine.start_daemon()
     engine.run_cli("bulk", "list", "--state", "any")
     require(wait_until(lambda: engine.get_status()["bulk"]["lost_messages"] == 1, 10), "the report of the loss")
