@@ -4,6 +4,8 @@
 
 #include <boost/dynamic_bitset.hpp>
 
+#include "engine/relay/relay_message.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -39,11 +41,16 @@ bool is_last_address(const IpAddress& address, std::uint8_t prefix_length) {
   return (ByteReader(address.get_bytes()).read_integer(4) & host_mask) == host_mask;
 }
 
-// Returns the nodes that one relay connects to a node with `neighbors`.
-NodeSet list_second_hops(const NodeSet& neighbors, const NodeSet& relays, const std::vector<NodeSet>& all_neighbors) {
-  NodeSet nodes(neighbors.size());
-  for (std::size_t relay = neighbors.find_first(); relay != NodeSet::npos; relay = neighbors.find_next(relay)) {
-    if (relays[relay]) nodes |= all_neighbors[relay];
+// Returns the nodes to which `origin` has a path or a route.
+NodeSet list_reachable_nodes(std::size_t origin, const NodeSet& relays, const std::vector<NodeSet>& neighbors) {
+  NodeSet nodes = neighbors[origin];
+  NodeSet used_relays(nodes.size());
+  for (std::size_t relay_count = 0; relay_count < kMaxRelayCount; ++relay_count) {
+    const NodeSet new_relays = (nodes & relays) - used_relays;
+    used_relays |= new_relays;
+    for (std::size_t relay = new_relays.find_first(); relay != NodeSet::npos; relay = new_relays.find_next(relay)) {
+      nodes |= neighbors[relay];
+    }
   }
   return nodes;
 }
@@ -153,17 +160,13 @@ std::vector<std::string> TopologyChecker::list_warnings() const {
   InstanceList relayed_pairs;
   for (std::size_t index = 0; index < node_count; ++index) {
     const std::string& name = nodes_[index].name;
-    std::optional<NodeSet> second_hops;
-    NodeSet second_relays;
+    std::optional<NodeSet> reachable_nodes;
     for (const std::size_t peer : nodes_[index].peers) {
       if (!accepts(peer, index)) {
         one_sided_pairs.add_instance("{} lacks {}", nodes_[peer].name, name);
       } else if (index < peer && !neighbors[index][peer]) {
-        if (!second_hops) {
-          second_hops = list_second_hops(neighbors[index], relays, neighbors);
-          second_relays = *second_hops & relays;
-        }
-        const bool has_route = (*second_hops)[peer] || second_relays.intersects(neighbors[peer]);
+        if (!reachable_nodes) reachable_nodes = list_reachable_nodes(index, relays, neighbors);
+        const bool has_route = (*reachable_nodes)[peer];
         (has_route ? relayed_pairs : unreachable_pairs).add_instance("{} and {}", name, nodes_[peer].name);
       }
     }
@@ -181,7 +184,9 @@ std::vector<std::string> TopologyChecker::list_warnings() const {
     NodeSet later_members(node_count);
     for (const std::size_t member : members) later_members.set(member);
     for (const std::size_t member : members) {
-      const NodeSet others = later_members.reset(member) - peers[member];
+      NodeSet others = later_members.reset(member) - peers[member];
+      // A certificate identifies a sender that is not a peer.
+      if (certified[member]) others -= certified;
       std::size_t count = others.count();
       for (std::size_t other = others.find_first(); count > 0 && !pairs.is_full(); other = others.find_next(other)) {
         pairs.add_instance("{} and {}", nodes_[member].name, nodes_[other].name);

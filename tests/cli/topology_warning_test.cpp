@@ -20,6 +20,8 @@ class TopologyWarningTest : public testing::Test {
                          ++node_count_, links, other_keys);
   }
 
+  void disable_certificates() { text_.insert(0, "certificates = false\n"); }
+
   static std::string make_mesh_link(std::string_view endpoint) {
     return fmt::format(R"({{ name = "mesh", endpoint = "{}" }})", endpoint);
   }
@@ -78,7 +80,7 @@ TEST_F(TopologyWarningTest, PeersWithoutAnEndpointOrACommonLinkAreNamed) {
   EXPECT_THAT(run_kestrel({"check", get_config_path("a")}).output, HasSubstr("no path leads to b, c"));
 }
 
-TEST_F(TopologyWarningTest, RouteHasAtMostTwoRelaysThatForward) {
+TEST_F(TopologyWarningTest, RouteNeedsRelaysThatForward) {
   add_node("a", kMesh, R"(peers = ["b", "c", "d", "e", "x"])");
   add_node("b", make_mesh_link("192.0.2.2"), R"(peers = ["c", "w"])");
   add_node("c", R"({ name = "mesh" }, { name = "lte", endpoint = "203.0.113.3" })", R"(peers = "d")");
@@ -86,11 +88,31 @@ TEST_F(TopologyWarningTest, RouteHasAtMostTwoRelaysThatForward) {
   add_node("e", R"({ name = "lte", endpoint = "203.0.113.5" })", "peers = []");
   add_node("w", R"({ name = "mesh" }, { name = "lte", endpoint = "203.0.113.6" })", "peers = \"x\"\nrelay = false");
   add_node("x", R"({ name = "lte" })", "peers = []");
-  EXPECT_THAT(list_warnings(), ElementsAre(HasSubstr("cannot reach each other: a and e, a and x;"),
-                                           HasSubstr("only through a relay: a and c, a and d;")));
+  EXPECT_THAT(list_warnings(), ElementsAre(HasSubstr("cannot reach each other: a and x;"),
+                                           HasSubstr("only through a relay: a and c, a and d, a and e;")));
+}
+
+TEST_F(TopologyWarningTest, RouteHasAtMostSevenRelays) {
+  add_node("n0", make_mesh_link("192.0.2.1"), R"(peers = ["n1", "n8", "n9"])");
+  for (int index = 1; index < 10; ++index) {
+    // n8 and n9 have no link in common with n0.
+    const std::string links = index < 7 ? make_mesh_link(fmt::format("192.0.2.{}", index + 1))
+                                        : fmt::format(R"({}{{ name = "lte", endpoint = "203.0.113.{}" }})",
+                                                      index == 7 ? R"({ name = "mesh" }, )" : "", index);
+    add_node(fmt::format("n{}", index), links, index < 9 ? fmt::format(R"(peers = "n{}")", index + 1) : "peers = []");
+  }
+  EXPECT_THAT(list_warnings(), ElementsAre(HasSubstr("cannot reach each other: n0 and n9;"),
+                                           HasSubstr("only through a relay: n0 and n8;")));
+}
+
+TEST_F(TopologyWarningTest, GroupMembersWithCertificatesNeedNotBePeers) {
+  add_node("post", make_mesh_link("192.0.2.1"), "role = \"post\"\ngroups = \"239.2.3.1\"");
+  for (const char* name : {"a", "b"}) add_node(name, kMesh, "peers = \"post\"\ngroups = \"239.2.3.1\"");
+  EXPECT_THAT(list_warnings(), IsEmpty());
 }
 
 TEST_F(TopologyWarningTest, GroupMembersThatAreNotPeersAreNamed) {
+  disable_certificates();
   add_node("post", make_mesh_link("192.0.2.1"), "groups = \"239.2.3.1\"");
   for (const char* name : {"a", "b", "c", "d"}) add_node(name, kMesh, "peers = \"post\"\ngroups = \"239.2.3.1\"");
   add_node("e", kMesh, "peers = \"post\"");
