@@ -53,14 +53,14 @@ BulkErrorCode get_error_code(int http_status) {
 
 void add_file_routes(FileChannel& channel, Router& router, const std::shared_ptr<TaskQueue>& task_queue) {
   router.add_route(
-      "POST", "/v1/peers/{peer}/file-requests?key",
+      "POST", "/v1/peers/{peer}/file-session?key",
       [&channel, task_queue](const RouteRequest& request) {
         const BulkResult<> result = open_session(channel, task_queue, request)
                                         .transport->post_request(std::move(request.exchange->get_request().body));
         request.exchange->send_response(result ? HttpResponse{204} : make_bulk_error_response(result.error()));
       },
       BodyUse::kAccepted);
-  router.add_route("GET", "/v1/peers/{peer}/file-requests?key&timeout_ms",
+  router.add_route("GET", "/v1/peers/{peer}/file-session?key&timeout_ms",
                    [&channel, task_queue](const RouteRequest& request) {
                      const Duration timeout = request.get_milliseconds("timeout_ms", 0s, 0s);
                      Session& session = open_session(channel, task_queue, request);
@@ -71,7 +71,7 @@ void add_file_routes(FileChannel& channel, Router& router, const std::shared_ptr
 }
 
 ApiTransport::ApiTransport(ApiClient& client, const std::string& peer)
-    : client_(client), target_(fmt::format("/v1/peers/{}/file-requests", encode_url_component(peer))) {}
+    : client_(client), target_(fmt::format("/v1/peers/{}/file-session", encode_url_component(peer))) {}
 
 BulkResult<> ApiTransport::post_request(Bytes payload) {
   return client_.pipeline_post(key_parameter_.empty() ? target_ : target_ + "?" + key_parameter_, std::move(payload))
