@@ -89,7 +89,7 @@ void read_serial_link(const TomlTable& table, LinkConfig& link, LinkSettings& se
 
 void read_allowance(const TomlTable& table, LinkSettings& settings) {
   if (!settings.is_metered) {
-    return table.reject_keys({"allowance_bytes", "reset_day"}, "applies only to a metered link; add metered = true");
+    return table.reject_keys({"allowance_bytes", "reset_day"}, "applies only to a link with metered = true");
   }
   settings.allowance.bytes = table.find_value("allowance_bytes").get_integer(1, INT64_MAX).value_or(0);
   settings.allowance.reset_day = table.find_value("reset_day").get_integer(1, 31).value_or(1);

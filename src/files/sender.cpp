@@ -127,7 +127,7 @@ BulkResult<> FileSender::receive_replies(TimePoint now) {
 }
 
 std::string FileSender::get_wait_reason(TimePoint now) const {
-  if (!is_idle() && !progress_.is_reachable) return "the peer is unreachable";
+  if (!is_idle() && !progress_.is_reachable) return "the peer is unreachable, or its link's allowance is spent";
   if (!requests_.empty() && now >= silence_start_time_ + kSilenceReportDelay) return "the peer has not answered";
   return deferred_count_ > 0 || has_deferred_records() ? deferral_reason_ : "";
 }

@@ -20,7 +20,7 @@ TEST(SendCommandTest, ReportsAnUnreachablePeerUntilTheTimeout) {
   const auto server = ApiServer::start(settings, node, node, nullptr).value();
   const auto result = run_kestrel({"--socket", settings.control_socket, "send", "--json", "--to", peer, "--timeout",
                                    "1.1", directory.write_file("log", "text")});
-  EXPECT_THAT(result.output, HasSubstr("\"wait_reason\":\"the peer is unreachable\""));
+  EXPECT_THAT(result.output, HasSubstr("\"wait_reason\":\"the peer is unreachable,"));
   EXPECT_THAT(result.output + result.error, HasSubstr("did not finish in 1.1 s"));
 }
 

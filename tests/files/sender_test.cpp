@@ -118,7 +118,7 @@ TEST_F(SenderTest, ReportsAnOutageAndASilentPeer) {
   start_large_file();
   transport.is_reachable = false;
   advance_sender();
-  EXPECT_EQ(sender->get_progress().wait_reason, "the peer is unreachable");
+  EXPECT_EQ(sender->get_progress().wait_reason, "the peer is unreachable, or its link's allowance is spent");
   transport.is_reachable = true;
   for (; transport.sent_bytes < 300; ++transport.sent_bytes) advance_sender();
   EXPECT_EQ(sender->get_progress().wait_reason, "");
