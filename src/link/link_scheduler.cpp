@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kStalledPortRetryInterval = 10ms;
 constexpr double kMinLeaseRate = 200;
 constexpr Duration kBusyPollInterval = 1ms;
+constexpr double kMinPositionShare = 0.05;
 
 }  // namespace
 
@@ -48,6 +49,7 @@ TimePoint LinkScheduler::get_device_ready_time(TrafficClass traffic_class) const
 
 TimePoint LinkScheduler::get_ready_time(TrafficClass traffic_class) const {
   const TimePoint ready_time = get_device_ready_time(traffic_class);
+  if (is_voice_deferred_ && traffic_class == TrafficClass::kVoice) return std::max(ready_time, now_ + 1us);
   // The budget keeps a share for positions, whatever voice waits for it.
   if (waiter_count_ == 0 || (traffic_class == TrafficClass::kPosition && !settings_.rate)) return ready_time;
   const bool is_granted = granted_class_ && traffic_class <= *granted_class_;
@@ -70,9 +72,17 @@ TrafficClass LinkScheduler::get_first_waiting_class() const {
   return static_cast<TrafficClass>(queue - waiters_.begin());
 }
 
+bool LinkScheduler::are_positions_starved() const {
+  return settings_.rate && get_first_waiting_class() == TrafficClass::kVoice &&
+         !waiters_[to_index(TrafficClass::kPosition)].empty() &&
+         position_bytes_.get_rate(now_) < kMinPositionShare * get_rate() &&
+         get_device_ready_time(TrafficClass::kPosition) <= now_;
+}
+
 void LinkScheduler::serve_waiters() {
   while (waiter_count_ > 0) {
-    const TrafficClass traffic_class = get_first_waiting_class();
+    is_voice_deferred_ = are_positions_starved();
+    const TrafficClass traffic_class = is_voice_deferred_ ? TrafficClass::kPosition : get_first_waiting_class();
     if (const TimePoint time = get_device_ready_time(traffic_class); time > now_) return timer_.schedule(time);
     const PeerId peer = waiters_[to_index(traffic_class)].front();
     waiters_[to_index(traffic_class)].pop_front();
@@ -81,6 +91,7 @@ void LinkScheduler::serve_waiters() {
     is_waiting_[to_index(peer)][to_index(*granted_class_)] = false;
     run_peer_(peer);
     granted_class_.reset();
+    is_voice_deferred_ = false;
   }
 }
 
@@ -107,6 +118,9 @@ void LinkScheduler::charge_elastic_frame(std::size_t wire_size) {
 void LinkScheduler::charge_frame(FrameLabel label, std::size_t wire_size) {
   budget_.add_sent_frame(label, wire_size, now_);
   if (settings_.rate) pacer_.add_bytes(static_cast<double>(wire_size), now_);
+  if (settings_.rate && label.traffic_class == TrafficClass::kPosition && label.has_data()) {
+    position_bytes_.add_value(static_cast<double>(wire_size), now_);
+  }
   if (settings_.is_serial) radio_rate_.add_frame(wire_size, now_);
 }
 

@@ -44,7 +44,7 @@ class LinkScheduler {
   // Returns for how long the frames sent so far occupy a link that has a rate. It is negative on an idle link.
   [[nodiscard]] Duration get_backlog() const { return pacer_.get_ready_time() - now_; }
 
-  // Classes have strict priority, and the peers that wait within one class take turns.
+  // Classes have strict priority, except for a small share of positions. The peers that wait in one class take turns.
   [[nodiscard]] TimePoint get_ready_time(TrafficClass traffic_class) const;
   void add_waiter(PeerId peer, TrafficClass traffic_class);
   // True if `peer` waits in a class other than kCommand.
@@ -85,6 +85,8 @@ class LinkScheduler {
   [[nodiscard]] TimePoint get_device_ready_time(TrafficClass traffic_class) const;
   // Requires a waiter.
   [[nodiscard]] TrafficClass get_first_waiting_class() const;
+  // True if waiting positions go before waiting voice, because voice has left them less than their share of the rate.
+  [[nodiscard]] bool are_positions_starved() const;
   void serve_waiters();
 
   const LinkId id_;
@@ -102,10 +104,12 @@ class LinkScheduler {
   TimePoint lease_end_ = kDistantPast;
   TimePoint burst_time_ = kDistantPast;
   DecayingSum elastic_bytes_{500ms};
+  DecayingSum position_bytes_{2s};  // Only on a link that has a rate.
   std::array<std::deque<PeerId>, kClassCount> waiters_;
   std::vector<std::array<bool, kClassCount>> is_waiting_;  // Indexed by peer.
   std::size_t waiter_count_ = 0;
   std::optional<TrafficClass> granted_class_;
+  bool is_voice_deferred_ = false;  // During a turn of starved positions.
 };
 
 }  // namespace kestrel

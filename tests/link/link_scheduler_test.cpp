@@ -58,6 +58,17 @@ TEST_F(LinkSchedulerTest, ServesClassesByPriorityAndPeersInTurnAtTheConfiguredRa
   EXPECT_NEAR(to_seconds(send_times_.back() - send_times_.front()), 0.4, 0.005);
 }
 
+TEST_F(LinkSchedulerTest, PositionsKeepTheirShareBesideVoiceThatFillsTheLink) {
+  for (int count = 0; count < 1000; ++count) {
+    add_waiter(PeerId{0}, TrafficClass::kVoice);
+    add_waiter(PeerId{1}, TrafficClass::kPosition);
+    now_ = std::max(now_, timers_.get_next_time());
+    timers_.run_due_timers(now_, SIZE_MAX);
+  }
+  const auto position_count = static_cast<double>(std::ranges::count(served_peers_, PeerId{1}));
+  EXPECT_NEAR(position_count / static_cast<double>(served_peers_.size()), 0.06, 0.02);
+}
+
 TEST_F(LinkSchedulerTest, AReservationHoldsEveryClassButCommands) {
   scheduler_.reserve_for_commands(now_ + 50ms);
   EXPECT_LE(scheduler_.get_ready_time(TrafficClass::kCommand), now_);
