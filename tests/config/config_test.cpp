@@ -242,7 +242,7 @@ TEST_F(ConfigTest, ReportsLineKeyAndRemedy) {
       {"[[link]]\nname = \"a\"\ntype = \"udp\"\ngateway = \"10.0.0.1\"",
        ":8: link.gateway: needs the link's interface"},
       {mesh + "baud = 9600", ":9: link.baud: applies only to a link with type = \"serial\"; remove it"},
-      {mesh + "allowance_bytes = 1000", ":9: link.allowance_bytes: applies only to a metered link"},
+      {mesh + "allowance_bytes = 1000", ":9: link.allowance_bytes: applies only to a link with metered = true"},
       {mesh + "metered = true\nreset_day = 32", ":10: link.reset_day: 32 is out of range"},
       {mesh + mesh + "port = 1", ":10: link.name: \"mesh\" is already used on line 6"},
       {mesh + "[[link]]\nname = \"any\"\ntype = \"udp\"", ":9: link.port: link \"mesh\" also uses port 7470"},
