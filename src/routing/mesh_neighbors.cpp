@@ -90,6 +90,8 @@ MeshNeighbor* MeshNeighbors::add_frame(const NeighborFrame& frame, Beacon* beaco
         neighbor->sources.erase(echo.neighbor);
       } else if (table_.contains(echo.neighbor)) {
         neighbor->sources.insert(echo.neighbor);
+      } else if (echo.neighbor != own_instance_) {
+        several_hops_end_ = frame.receive_time + kLostNeighborLifetime;
       }
     }
     neighbor->beacon = std::move(*beacon);

@@ -80,6 +80,9 @@ class MeshNeighbors {
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.value_or(0us); }
   // Returns the share of broadcasts that are lost.
   [[nodiscard]] double get_loss() const { return lost_per_received_ / (1 + lost_per_received_); }
+  // True if a parent or a child has recently named a node that this one does not hear. Its `sources` may then be
+  // outdated by many seconds, because nodes move out of range and their rare beacons are missed late.
+  [[nodiscard]] bool has_several_hops(TimePoint now) const { return now < several_hops_end_; }
   [[nodiscard]] bool has_pending_echo() const { return has_pending_echo_; }
 
   // Returns the sender, or null if the table is full or the frame is not the sender's newest.
@@ -119,6 +122,7 @@ class MeshNeighbors {
   TimePoint review_time_ = kDistantPast;  // When the table is next scanned, even if no neighbor may have expired.
   double lost_per_received_ = 0.1;
   bool has_pending_echo_ = false;
+  TimePoint several_hops_end_ = kDistantPast;
   InstanceId echo_cursor_ = 0;
   TimePoint renewal_time_ = kDistantPast;  // Of any neighbor.
 };

@@ -60,6 +60,21 @@ TEST_F(GroupForwardingTest, TheLossOfAnyForwarderCostsUnderASecondOfVoice) {
   }
 }
 
+// Leaves send few frames, so the listener's echoes name the talker for seconds after the move.
+TEST_F(GroupForwardingTest, AListenerThatHasJustLeftATalkersRangeGetsItsSpeechFromAForwarder) {
+  constexpr std::size_t kListener = 1;
+  join_group(network_, {kListener});
+  for (const std::size_t node : {std::size_t{0}, kListener}) network_.hosts[node].settings.relays_traffic = false;
+  start_nodes();
+  network_.send_stream(0, kGroup, kVoicePort, 150);
+  network_.run_for(10s);
+  network_.get_delay = [get_delay = network_.get_delay](const Datagram& datagram) {
+    return datagram.source + datagram.destination == kListener ? std::nullopt : get_delay(datagram);
+  };
+  network_.send_stream(0, kGroup, kVoicePort, 100);
+  network_.expect_arrivals(kListener, 100, 150ms);
+}
+
 // An open bug; see tests/cases/group-member-cut-by-one-removal.sh.
 TEST_F(GroupForwardingTest, DISABLED_AFarMemberThatAnotherNodeRemovesStillHearsItsPeer) {
   start_nodes();

@@ -134,6 +134,16 @@ TEST_P(GroupTreeTest, ElectsADifferentRootForEachTreeWithoutAPost) {
   for (std::size_t tree = 0; tree < kTreeCount; ++tree) expect_spanning_tree(tree, roots[tree]);
 }
 
+TEST_P(GroupTreeTest, TheEchoesOfAParentOrChildShowThatAMeshHasSeveralHops) {
+  const auto has_several_hops = [&](const Node& node) { return node.neighbors.has_several_hops(get_time(node)); };
+  for (Node& node : nodes_) node.is_running = node.index % kColumnCount < 2 && node.index / kColumnCount < 2;
+  run_for(30s);
+  EXPECT_FALSE(has_several_hops(nodes_[0]));
+  for (Node& node : nodes_) node.is_running = true;
+  run_for(5s);
+  EXPECT_TRUE(has_several_hops(nodes_[0]));
+}
+
 TEST_P(GroupTreeTest, EchoesNeverUnderstateTheAgeOfAFrame) {
   run_for(3s);
   for (const Node& node : nodes_) {

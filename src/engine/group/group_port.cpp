@@ -243,9 +243,10 @@ void GroupPort::handle_voice(int priority) {
 bool GroupPort::needs_broadcast(const GroupPacket& packet, const MeshNeighbor* sender, bool is_source) const {
   if (packet.stream.origin == state_.tag) return neighbors_.has_listeners() && link_.is_up();
   if (!(sender != nullptr && is_source) && lingering_groups_.may_contain(packet.stream.group)) return true;
+  const bool may_skip = sender != nullptr && is_source && !neighbors_.has_several_hops(node_.now);
   const auto lacks_packet = [&](const MeshNeighbor* neighbor) {
     return neighbor != nullptr && neighbor != sender && neighbor->tag != packet.stream.origin &&
-           !(sender != nullptr && is_source && neighbor->sources.contains(sender->instance));
+           !(may_skip && neighbor->sources.contains(sender->instance));
   };
   for (std::size_t index = 0; index < kTreeCount; ++index) {
     if (state_.has_children[index] && lacks_packet(state_.trees[index].find_parent(neighbors_))) return true;
