@@ -113,12 +113,16 @@ void KeyRing::complete_switch(TimePoint now) {
   }
 }
 
+TimePoint KeyRing::get_rotation_time() const {
+  return rotation_time_ - (is_leader_ && get_newest().version.epoch > 0 ? kRotationJitter + 2 * kSwitchDelay : 0s);
+}
+
 bool KeyRing::run_timeouts(TimePoint now) {
   if (now >= switch_time_) complete_switch(now);
   entries_.remove_if([&](const Entry& entry) { return entry.expiry_time <= now; });
   Entry& newest = entries_.back();
   // Epoch 1 is that of a first key.
-  const std::uint32_t next_epoch = newest.version.epoch + 1 < 2 ? 2 : newest.version.epoch + 1;
+  const std::uint32_t next_epoch = std::max(2U, std::max(1U, newest.version.epoch) + (is_leader_ ? 2 : 1));
   if (now >= replacement_time_) {
     replacement_time_ = kNever;
     std::vector<NodeTag> excluded_nodes = list_required_exclusions(/*keeps_foreign_ones=*/true);
@@ -135,7 +139,7 @@ bool KeyRing::run_timeouts(TimePoint now) {
     draw_key(next_epoch, list_required_exclusions(/*keeps_foreign_ones=*/true), now);
     return true;
   }
-  if (now < rotation_time_) return false;
+  if (now < get_rotation_time()) return false;
   if (newest.version.epoch == 0) {
     newest.version.epoch = newest.key.epoch = 1;
     rotation_time_ = now + kKeyLifetime + Duration(random_.draw_integer() % (kRotationJitter / 1us));
@@ -147,7 +151,7 @@ bool KeyRing::run_timeouts(TimePoint now) {
 }
 
 TimePoint KeyRing::get_next_timeout() const {
-  return std::min({switch_time_, replacement_time_, rotation_time_, requested_rotation_time_, start_rotation_time_,
+  return std::min({switch_time_, replacement_time_, get_rotation_time(), requested_rotation_time_, start_rotation_time_,
                    entries_.front().expiry_time});
 }
 

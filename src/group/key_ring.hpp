@@ -72,6 +72,8 @@ class KeyRing {
   void request_rotation(Duration delay, TimePoint now);
   // In a large fleet some node has always just started, and each new key loads all meshes.
   void cancel_start_rotation() { start_rotation_time_ = kNever; }
+  // The leader's key outranks those that other nodes draw before it has reached them, and it rotates before they do.
+  void set_leader(bool is_leader) { is_leader_ = is_leader; }
   // Every peer holds the newest key.
   void complete_switch(TimePoint now);
 
@@ -81,6 +83,7 @@ class KeyRing {
 
  private:
   [[nodiscard]] std::vector<NodeTag> list_required_exclusions(bool keeps_foreign_ones) const;
+  [[nodiscard]] TimePoint get_rotation_time() const;
   void install_key(LinkKey key, TimePoint now);
   void draw_key(std::uint32_t epoch, std::vector<NodeTag> excluded_nodes, TimePoint now);
 
@@ -89,6 +92,7 @@ class KeyRing {
   std::list<Entry>::iterator send_key_;
   std::set<NodeTag> removed_nodes_;
   std::set<NodeTag> readmitted_nodes_;
+  bool is_leader_ = false;
   TimePoint switch_time_ = kNever;
   TimePoint replacement_time_ = kNever;  // For the exclusions.
   Duration replacement_delay_{};

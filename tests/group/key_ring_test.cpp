@@ -45,6 +45,26 @@ TEST_F(KeyRingTest, ACanceledStartRotationKeepsTheKeyButNotAfterARequest) {
   EXPECT_TRUE(restarted.run_timeouts(now_ + 3min));
 }
 
+TEST_F(KeyRingTest, TheLeadersKeyOutranksOneThatIsDrawnBeforeItArrives) {
+  first_.set_leader(true);
+  for (int round = 0; round < 16; ++round) {
+    first_.request_rotation(0s, now_);
+    second_.request_rotation(1s, now_);
+    run_for(2s);
+    const KeyVersion expected_version = first_.get_newest().version;
+    exchange_keys();
+    EXPECT_EQ(second_.get_newest().version, expected_version);
+  }
+}
+
+TEST_F(KeyRingTest, TheLeaderRotatesSecondsBeforeTheOthers) {
+  first_.set_leader(true);
+  const KeyVersion old_version = first_.get_newest().version;
+  while (first_.get_newest().version == old_version) run_for(500ms);
+  run_for(5s);
+  EXPECT_EQ(second_.get_newest().version, old_version);
+}
+
 TEST_F(KeyRingTest, ARestartedNodeAdoptsTheKeyAndReplacesItLater) {
   KeyRing restarted(random_, now_);
   EXPECT_FALSE(first_.add_key(restarted.get_newest().key, now_));

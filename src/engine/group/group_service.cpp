@@ -113,13 +113,16 @@ void GroupService::handle_link_change() {
   if (active_) active_->state.schedule_update();
 }
 
+// In a large fleet, each further key would cross all meshes, so the others wait for that of the first tree's root.
+bool GroupService::is_key_leader() const {
+  return node_.is_in_large_fleet() && active_->state.trees[0].get_position().uplink.get_root() == active_->state.tag;
+}
+
 Duration GroupService::draw_key_delay() const {
   const auto peer_count = static_cast<double>(node_.directory.get_entries().size());
   const double delay_factor = node_.jitter.draw_uniform();
   if (!node_.is_in_large_fleet()) return scale_duration(kKeyDelayPerPeer, peer_count * delay_factor);
-  // In a large fleet, each further key would cross all meshes, so the others wait for that of the first tree's root.
-  const bool is_root = active_->state.trees[0].get_position().uplink.get_root() == active_->state.tag;
-  return is_root ? 0us : scale_duration(kRotationDelay, 1 + delay_factor / 2);
+  return is_key_leader() ? 0us : scale_duration(kRotationDelay, 1 + delay_factor / 2);
 }
 
 void GroupService::revoke_peer(const Key& public_key) {
@@ -186,6 +189,7 @@ void GroupService::update_trees() {
   state.min_update_time = now + std::max(kMinUpdateInterval, kUpdateIntervalPerSession * session_count);
   const bool was_switch_pending = state.keys.is_switch_pending();
   if (node_.is_in_large_fleet()) state.keys.cancel_start_rotation();
+  state.keys.set_leader(is_key_leader());
   if (state.keys.run_timeouts(now)) sessions.handle_own_key();
   TreeInputs inputs{state.tag, state.get_instance(), state.get_rank(), state.group_filter, node_.jitter.draw_uniform()};
   for (const auto& port : state.ports) {

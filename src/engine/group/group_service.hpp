@@ -55,6 +55,7 @@ class GroupService {
   };
   struct Components;
 
+  [[nodiscard]] bool is_key_leader() const;
   [[nodiscard]] Duration draw_key_delay() const;
   void skip_jitter_draws();
   void apply_settings();
