@@ -373,6 +373,13 @@ bool PathProber::acquire_turn(PeerPath& path, const Needs& needs) {
       return budget.acquire_turn(state_.peer, get_overhead_purpose(static_cast<TrafficClass>(index)));
     }
   }
+  // A radio spends every retry on a peer that has moved out of range, whose beacons would show its return.
+  if (state_.node.connects_on_demand() && path.get_state(now) == PathState::kDead &&
+      now - path.link.prompt_broadcast_time < kIdleInterval && path.group_frame_time <= schedule.ping_time &&
+      now - schedule.ping_time < kMeteredIdleInterval) {
+    state_.schedule_wakeup(now + kIdleInterval);
+    return false;
+  }
   return budget.acquire_turn(state_.peer, OverheadPurpose::kRecovery);
 }
 

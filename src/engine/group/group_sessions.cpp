@@ -19,7 +19,8 @@ constexpr Duration kMaxContactRequestGap = 30s;
 constexpr Duration kBurstDuration = 1s;
 constexpr Duration kRetryInterval = 700ms;
 constexpr std::size_t kSecretRequestCount = 2;
-constexpr std::size_t kKeyPushCount = 3;
+constexpr Duration kMaxKeyRequestInterval = 1s;
+constexpr std::ptrdiff_t kMaxRoutineIntroductionCount = 3;
 constexpr int kMaxBackoffCount = 4;
 constexpr Duration kOwnCopiesDuration = 20s;
 
@@ -143,16 +144,14 @@ void GroupSessions::handle_hello(PeerId peer, const Hello& hello) {
       lacks_key(*session) && (session->is_acknowledged || session->sent_key != state_.keys.get_newest().version);
 }
 
-// A few pushes from each node reach nearly all of a mesh sooner than beacons, which make the rest ask.
+// One push from each node starts the key on its way. Beacons make the other neighbors ask, each about once.
 void GroupSessions::spread_key() {
   if (!state_.node.connects_on_demand()) return;
   std::vector<GroupSession*> neighbors;
   for (const auto& [peer, session] : table_) {
     if (session->is_neighbor && session->report.is_reachable && lacks_key(*session)) neighbors.push_back(session.get());
   }
-  for (std::size_t count = 0; count < kKeyPushCount && !neighbors.empty(); ++count) {
-    neighbors[state_.node.jitter.draw_integer() % neighbors.size()]->needs_hello = true;
-  }
+  if (!neighbors.empty()) neighbors[state_.node.jitter.draw_integer() % neighbors.size()]->needs_hello = true;
 }
 
 void GroupSessions::handle_beacon(const MeshNeighbor& neighbor, KeyVersion newest_key) {
@@ -190,7 +189,9 @@ void GroupSessions::request_key_exchange(NodeTag sender, bool needs_secrets) {
   }
   Pacer& pacer = needs_secrets ? secret_request_pacer_ : key_request_pacer_;
   const double size_factor = 1 + (needs_secrets ? static_cast<double>(state_.groups.size()) / kMaxSeedCount : 0);
-  const double cost = static_cast<double>(node_count) * size_factor * (is_congested ? kCongestedRequestFactor : 1);
+  double cost = static_cast<double>(node_count) * size_factor * (is_congested ? kCongestedRequestFactor : 1);
+  // The neighbors switch to a new link key within seconds, whether or not this node has it.
+  if (!needs_secrets) cost = std::min(cost, kKeyRequestRate * to_seconds(kMaxKeyRequestInterval));
   // They may also have started together.
   if (pacer.get_ready_time() == kDistantPast) {
     pacer.add_bytes((cost - kMinAssumedNodeCount) * state_.node.jitter.draw_uniform(), now);
@@ -354,7 +355,11 @@ GroupSessions::Urgency GroupSessions::get_urgency(const GroupSession& session, c
     });
     if (session.report.state == PathState::kDead && !session.report.is_relayed) return Urgency::kNone;
     if (session.report.state == PathState::kDead) return Urgency::kUseful;
-    return session.report.shared_link && !is_root && !is_edge ? Urgency::kIntroduction : Urgency::kImmediate;
+    if (!session.report.shared_link || is_root || is_edge) return Urgency::kImmediate;
+    // The sessions of a large fleet change as its nodes move. Beacons and solicitations show who needs a hello.
+    return state_.node.connects_on_demand() && introduced_count_ >= kMaxRoutineIntroductionCount
+               ? Urgency::kNone
+               : Urgency::kIntroduction;
   }
   // Such a peer gets the key from its own neighbors.
   const bool is_far =
@@ -466,6 +471,7 @@ void GroupSessions::review_session(GroupSession& session) {
 }
 
 void GroupSessions::send_due_hellos() {
+  introduced_count_ = std::ranges::count_if(table_, [](const auto& entry) { return entry.second->is_introduced; });
   for (const auto& [peer, session] : table_) review_session(*session);
   const auto needs_key = [&](const auto& entry) {
     const GroupSession& session = *entry.second;

@@ -118,6 +118,7 @@ class GroupSessions {
   Table table_;
   // It starts at random, so that an acknowledgement for an earlier process does not match.
   std::uint64_t version_;
+  std::ptrdiff_t introduced_count_ = 0;  // Of the sessions in `table_`.
   bool has_new_secret_ = false;
   bool has_new_list_ = false;
   bool pushes_key_to_neighbors_ = false;
