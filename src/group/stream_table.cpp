@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kIdleRecordLifetime = 40s;
 constexpr Duration kReviewInterval = 250ms;
 constexpr std::size_t kMaxRecordCount = 16'384;
-// Positions are thinned so that this many origins a second remain.
-constexpr std::size_t kMaxOriginRate = 128;
 // Its period is below a third of the age that a position may reach in its own division.
 constexpr std::uint8_t kMaxLocalLevel = 2;
 constexpr std::size_t kMaxObjectCount = 4096;
@@ -66,7 +64,8 @@ void StreamTable::review_records(TimePoint now) {
   }
   has_many_origins_ = count > kMaxOriginRate / 2;
   min_local_level_ = compute_min_level(local_count, kMaxLocalLevel);
-  min_remote_level_ = compute_min_level(count, kMaxPositionLevel);
+  // Those of other meshes get half of that rate, since each mesh carries its own ones too.
+  min_remote_level_ = count > kMaxOriginRate ? compute_min_level(2 * count, kMaxPositionLevel) : 0;
 }
 
 std::uint8_t PositionLeveler::assign_level(std::uint64_t object_key, TimePoint now) {

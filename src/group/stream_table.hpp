@@ -9,6 +9,9 @@
 
 namespace kestrel {
 
+// Positions are thinned so that this many origins a second remain.
+inline constexpr std::size_t kMaxOriginRate = 128;
+
 // The delay of the quickest route over which a stream's packets have recently arrived.
 class QuickestDelay {
  public:

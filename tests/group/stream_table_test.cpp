@@ -42,11 +42,13 @@ TEST(StreamTableTest, ThinsRemotePositionsBeforeLocalOnes) {
   add_origins(60, TimePoint(1h));
   EXPECT_EQ(table.get_min_remote_level(), 0);
   EXPECT_FALSE(table.has_many_origins());
-  add_origins(1000, TimePoint(1h + 2s));
+  add_origins(kMaxOriginRate, TimePoint(1h + 2s));
+  EXPECT_EQ(table.get_min_remote_level(), 0);
+  add_origins(500, TimePoint(1h + 4s));
   EXPECT_EQ(table.get_min_local_level(), 0);
   EXPECT_EQ(table.get_min_remote_level(), 3);
   EXPECT_TRUE(table.has_many_origins());
-  add_origins(5000, TimePoint(1h + 4s));
+  add_origins(5000, TimePoint(1h + 6s));
   EXPECT_EQ(table.get_min_remote_level(), kMaxPositionLevel);
   add_origins(60, TimePoint(2h));
   EXPECT_EQ(table.get_min_remote_level(), 0);

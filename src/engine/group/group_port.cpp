@@ -1,6 +1,7 @@
 #include "engine/group/group_port.hpp"
 
 #include "engine/node/node.hpp"
+#include "group/stream_table.hpp"
 
 namespace kestrel {
 namespace {
@@ -38,7 +39,7 @@ constexpr double kMinDirectedLoss = 0.01;
 constexpr int kMaxCopyCount = 6;
 // Each node hears two forwarders.
 constexpr int kForwardedCopyCount = 2;
-constexpr int kMinSingleCopySenderCount = 7;
+constexpr int kMinSingleCopySenderCount = 3;
 // An alert is sent once, so its copies must outlast a fade.
 constexpr int kUrgentCopyCount = 10;
 // Just above the interval of speech, so that a repeat shares the frame of the next packet.
@@ -54,6 +55,7 @@ constexpr double kPositionRate = 90'000;
 // Over the mean of the last half second, this lets the positions in directed frames grow by a factor of e in a second.
 constexpr double kMaxRateGrowth = 1.5;
 constexpr Duration kBurstDuration = 250ms;
+constexpr double kMaxNewStreamRate = kMaxOriginRate / 2.0;  // Per second.
 
 // What QUIC assumes of every network.
 constexpr std::size_t kMaxUncheckedSize = 1200;
@@ -74,6 +76,7 @@ GroupPort::GroupPort(GroupState& state, GroupSessions& sessions, Link& link)
       timer_(node_.timers, [this] { send_due_frames(); }),
       routine_beacon_time_(node_.now + draw_delay(get_routine_interval())),
       request_pacer_(kRequestedBeaconRate, 2s),
+      new_stream_pacer_(kMaxNewStreamRate, kBurstDuration),
       position_pacer_(kPositionRate, kBatchDelay),
       directed_pacer_(kPositionRate, kBatchDelay) {
   priority_times_.fill(kDistantPast);
@@ -188,7 +191,10 @@ void GroupPort::handle_tree_update() {
   }
   const AirtimeBudget& budget = link_.get_airtime_budget();
   if (is_congested()) congestion_time_ = node_.now;
-  load_.review_load(budget.is_limited(node_.now), budget.has_long_queue(node_.now), node_.now);
+  // A busy mesh of several hops nearly always has a short queue somewhere, and so a limit.
+  const bool has_long_queue = budget.has_long_queue(node_.now);
+  load_.review_load(neighbors_.has_several_hops(node_.now) ? has_long_queue : budget.is_limited(node_.now),
+                    has_long_queue, node_.now);
   mtu_ = SIZE_MAX;
   std::vector<Duration> jitters;
   for (const auto& [peer, session] : sessions_.get_table()) {
@@ -266,22 +272,37 @@ int GroupPort::plan_copy_count(double loss) const {
   return std::max(kForwardedCopyCount, std::min(static_cast<int>(count), max_count));
 }
 
+int GroupPort::plan_source_copy_count() const {
+  const int count = plan_copy_count(std::max(neighbors_.get_loss(), kMinBroadcastLoss));
+  // On a mesh of several hops both parents forward each packet, and either of them is enough.
+  const bool has_two_forwarders = neighbors_.has_several_hops(node_.now) && neighbors_.get_forwarder_count() > 1;
+  return has_two_forwarders ? std::max(kForwardedCopyCount, (count + 1) / 2) : count;
+}
+
+int GroupPort::plan_forwarded_copy_count(bool is_voice) const {
+  if (!is_voice) return kForwardedCopyCount;
+  // The listeners also hear most of the other forwarders in range.
+  const int sender_count = std::max(1, neighbors_.get_forwarder_count() - 1);
+  if (sender_count > 1 && was_congested()) return 1;
+  // The two trees can share a forwarder, whose loss the other's copies then do not cover.
+  const int lone_count = plan_copy_count(std::max(neighbors_.get_loss(), kMinDirectedLoss)) - 1;
+  return std::max(sender_count < kMinSingleCopySenderCount ? kForwardedCopyCount : 1,
+                  (lone_count + sender_count - 1) / sender_count);
+}
+
 void GroupPort::queue_broadcast(const SharedPacket& packet, const RouteState& route, bool is_source,
                                 TimePoint expiry_time) {
   const StreamHeader& stream = packet->packet.stream;
   const bool is_voice = stream.traffic_class == TrafficClass::kVoice;
-  const int source_count = plan_copy_count(std::max(neighbors_.get_loss(), kMinBroadcastLoss));
-  // The two trees can share a forwarder, whose loss the other's copies then do not cover.
-  const int lone_count = plan_copy_count(std::max(neighbors_.get_loss(), kMinDirectedLoss)) - 1;
-  // The listeners also hear most of the other forwarders in range.
-  const int sender_count = std::max(1, neighbors_.get_forwarder_count() - 1);
-  const bool sends_once = sender_count >= kMinSingleCopySenderCount || (sender_count > 1 && was_congested());
-  const int forwarded_count =
-      sends_once ? 1 : std::max(kForwardedCopyCount, (lone_count + sender_count - 1) / sender_count);
+  // No forwarder thins a stream's first position, and those of a large fleet that starts would fill every mesh.
+  if (is_source && route.is_thinned && packet->packet.sequence == 0 && stream.kind == StreamKind::kOrdered &&
+      !new_stream_pacer_.try_add_bytes(1, node_.now)) {
+    return node_.count_relay_drop(RelayDrop::kQueueFull);
+  }
   RepeatQueue::Entry entry{.stored = packet,
                            .route = route,
                            .is_source = is_source,
-                           .copy_count = is_source ? source_count : (is_voice ? forwarded_count : kForwardedCopyCount),
+                           .copy_count = is_source ? plan_source_copy_count() : plan_forwarded_copy_count(is_voice),
                            .repeat_interval = is_voice ? kVoiceRepeatInterval : kPositionRepeatInterval,
                            .due_time = node_.now + (!is_voice && route.is_forwarded ? kBatchDelay : 0us),
                            .expiry_time = expiry_time};
@@ -354,17 +375,21 @@ FrameLabel GroupPort::get_label(const RepeatQueue::Entry& entry) const {
   return {entry.sent_count > 0 || yields ? FrameKind::kCopy : FrameKind::kOriginal, stream.traffic_class};
 }
 
+// The budget gives each node a share, which a forwarder of several talkers would exceed, so the talkers yield instead.
+// They need not while the link has carried as much without a queue, because the queue is then another class's.
+bool GroupPort::is_exempt(const RepeatQueue::Entry& entry) const {
+  const bool has_long_queue = link_.get_airtime_budget().has_long_queue(node_.now);
+  // Thinning bounds the positions of many origins, and a forwarder of them would exceed its share too.
+  if (entry.get_stream().traffic_class != TrafficClass::kVoice) return has_many_origins_ && !has_long_queue;
+  const bool is_proven = load_.is_proven(node_.now);
+  // Most of the unicast load on a mesh of several hops is relayed, which no share limits.
+  if (neighbors_.has_several_hops(node_.now)) return is_proven || !has_long_queue;
+  return (is_proven || entry.route.is_forwarded) && !has_long_queue;
+}
+
 TimePoint GroupPort::get_link_time(const RepeatQueue::Entry& entry) const {
   const FrameLabel label = get_label(entry);
-  // The budget gives each node a share, which a forwarder of several talkers would exceed, so the talkers yield
-  // instead. They need not while the link has carried as much without a queue, because the queue is then another
-  // class's.
-  // Thinning bounds the positions of many origins, and a forwarder of them would exceed its share too.
-  const bool is_exempt =
-      label.kind == FrameKind::kOriginal && !entry.is_directed &&
-      (label.traffic_class == TrafficClass::kVoice ? entry.route.is_forwarded || load_.is_proven(node_.now)
-                                                   : has_many_origins_);
-  if (is_exempt && !link_.get_airtime_budget().has_long_queue(node_.now)) {
+  if (label.kind == FrameKind::kOriginal && !entry.is_directed && is_exempt(entry)) {
     return std::max(link_.probe.get_voice_ready_time(),
                     link_.is_paced() ? node_.now + link_.get_scheduler().get_backlog() : kDistantPast);
   }
@@ -375,12 +400,15 @@ TimePoint GroupPort::get_link_time(const RepeatQueue::Entry& entry) const {
 TimePoint GroupPort::get_ready_time(const RepeatQueue::Entry& entry) const {
   const StreamHeader& stream = entry.get_stream();
   TimePoint time = get_link_time(entry);
-  if (entry.route.is_forwarded && stream.kind == StreamKind::kOrdered && frame_size_ < get_capacity() / 2) {
+  if (entry.route.is_forwarded && stream.kind == StreamKind::kOrdered && frame_size_ < get_capacity() * 4 / 5) {
     // A long route leaves a packet little time beyond its own delay, so the waits of all hops share one interval.
     const TimePoint latest_time = entry.route.ingress_time + entry.route.reference_delay + kForwardingInterval;
-    time = std::max(time, link_.get_airtime_budget().has_long_queue(node_.now)
-                              ? packet_frame_time_ + 2 * kForwardingInterval
-                              : std::min(packet_frame_time_ + kForwardingInterval, latest_time));
+    // A queue makes all packets that old, and a frame for each of them would lengthen it.
+    const Duration min_interval = std::clamp(
+        link_.get_airtime_budget().get_queue_delay(node_.now) + (was_congested() ? kForwardingInterval * 4 / 3 : 0us),
+        kForwardingInterval * 2 / 3, 2 * kForwardingInterval);
+    time = std::max(
+        {time, packet_frame_time_ + min_interval, std::min(packet_frame_time_ + kForwardingInterval, latest_time)});
   }
   if (stream.traffic_class == TrafficClass::kPosition && stream.kind == StreamKind::kOrdered && entry.sent_count > 0) {
     time = std::max(time, position_pacer_.get_ready_time());

@@ -63,11 +63,15 @@ class GroupPort {
  private:
   [[nodiscard]] std::size_t get_capacity() const;
   [[nodiscard]] int plan_copy_count(double loss) const;
+  [[nodiscard]] int plan_source_copy_count() const;
+  [[nodiscard]] int plan_forwarded_copy_count(bool is_voice) const;
   // Of those in range.
   [[nodiscard]] std::size_t estimate_node_count() const;
   [[nodiscard]] Duration get_routine_interval() const;
   [[nodiscard]] Duration get_frame_interval() const;
   [[nodiscard]] FrameLabel get_label(const RepeatQueue::Entry& entry) const;
+  // Returns true if the first broadcast of `entry` need not wait for the airtime budget.
+  [[nodiscard]] bool is_exempt(const RepeatQueue::Entry& entry) const;
   [[nodiscard]] TimePoint get_link_time(const RepeatQueue::Entry& entry) const;
   [[nodiscard]] TimePoint get_ready_time(const RepeatQueue::Entry& entry) const;
   [[nodiscard]] Duration draw_delay(Duration max_delay) const;
@@ -126,6 +130,7 @@ class GroupPort {
   TimePoint voice_time_ = kDistantPast;                         // Of any voice on the link.
   TimePoint source_voice_time_ = kDistantPast;                  // Of this node's, as the source.
   std::array<TimePoint, 2 * kMaxPriority + 1> priority_times_;  // Of the voice of each priority.
+  Pacer new_stream_pacer_;  // Counts the first positions of streams from other meshes.
   Pacer position_pacer_;
   Pacer directed_pacer_;
   DecayingSum directed_bytes_{500ms};
