@@ -16,6 +16,8 @@ constexpr int kMaxMissedCount = 8;
 constexpr int kEchoCopyCount = 2;
 // For this long, the echoes of a lost neighbor still correct the nodes that missed the first ones.
 constexpr Duration kLostNeighborLifetime = 20s;
+// Short, because a node that has just started has not heard all of its neighbors either.
+constexpr Duration kSeveralHopsLifetime = 3s;
 constexpr Duration kReviewInterval = 1s;
 // Several times the rounding of the timestamps.
 constexpr Duration kMaxClockError = 10ms;
@@ -91,7 +93,7 @@ MeshNeighbor* MeshNeighbors::add_frame(const NeighborFrame& frame, Beacon* beaco
       } else if (table_.contains(echo.neighbor)) {
         neighbor->sources.insert(echo.neighbor);
       } else if (echo.neighbor != own_instance_) {
-        several_hops_end_ = frame.receive_time + kLostNeighborLifetime;
+        several_hops_end_ = frame.receive_time + kSeveralHopsLifetime;
       }
     }
     neighbor->beacon = std::move(*beacon);

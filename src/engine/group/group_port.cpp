@@ -39,7 +39,7 @@ constexpr double kMinDirectedLoss = 0.01;
 constexpr int kMaxCopyCount = 6;
 // Each node hears two forwarders.
 constexpr int kForwardedCopyCount = 2;
-constexpr int kMinSingleCopySenderCount = 3;
+constexpr int kMinSingleCopySenderCount = 5;
 // An alert is sent once, so its copies must outlast a fade.
 constexpr int kUrgentCopyCount = 10;
 // Just above the interval of speech, so that a repeat shares the frame of the next packet.

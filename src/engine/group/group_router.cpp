@@ -279,7 +279,8 @@ void GroupRouter::handle_solicitation(const GroupPacket& packet) {
   if (!origin) return node_.shards.components->node.look_up_peer(packet.stream.origin);
   if (traffic_class == TrafficClass::kVideo) return video_.handle_solicitation(*origin, hub);
   GroupSession* session = sessions_.find_session(*origin);
-  if (session != nullptr && session->report.is_reachable) return sessions_.introduce_node(*session);
+  session != nullptr ? sessions_.introduce_node(*session) : sessions_.defer_introduction(*origin);
+  if (session != nullptr && session->report.is_reachable) return;
   state_.agent.run_with_peer(*origin, TrafficClass::kPosition,
                              [traffic_class](Peer& peer) { peer.add_unicast_demand(traffic_class); });
 }

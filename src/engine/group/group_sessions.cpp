@@ -63,6 +63,7 @@ void GroupSessions::handle_connection(PeerId peer, bool is_connected) {
   table_.erase(peer);
   if (is_connected && state_.node.directory.get_entries().contains(peer)) {
     table_[peer] = std::make_unique<GroupSession>(peer, SessionEdge{state_.node.directory.get_tag(peer)});
+    if (deferred_introductions_.erase(peer) > 0) introduce_node(*table_[peer]);
   }
   state_.schedule_update();
 }

@@ -85,6 +85,8 @@ class GroupSessions {
   void announce_loss();
   // The peer has unicast traffic for one of this node's groups, and may not know yet that it is a member.
   void introduce_node(GroupSession& session);
+  // The same once `peer` has connected.
+  void defer_introduction(PeerId peer) { deferred_introductions_.insert(peer); }
   // The packets of `origin` are late along the trees, and its own path is quicker.
   void request_own_copies(PeerId origin);
   // This node has drawn a key.
@@ -118,6 +120,7 @@ class GroupSessions {
   Table table_;
   // It starts at random, so that an acknowledgement for an earlier process does not match.
   std::uint64_t version_;
+  std::set<PeerId> deferred_introductions_;
   std::ptrdiff_t introduced_count_ = 0;  // Of the sessions in `table_`.
   bool has_new_secret_ = false;
   bool has_new_list_ = false;
