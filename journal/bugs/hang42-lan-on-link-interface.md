@@ -16,4 +16,8 @@ command a drone. The two differ only in whether the operator trusts those hosts,
 
 **Change.** `kestrel doctor` names each such interface while forwarding is enabled, and warns if the node has no other LAN. Before, it said that the node had no LAN.
 
-**Tests.** `DoctorNetworkTest.NamesALinkInterfaceWhoseHostsAreNotForwarded`. The case `network-single-ethernet-lan-cut` shows the cut.
+**Closed as a limit.** A second reader (a model), who had not written the argument, checked it. As written, the two posts' drones list different prefixes, which a post could be told. With `10.0.0.0/8` on the drones of both,
+everything that the nodes can observe is equal, and the answers must still differ. So only the operator can decide, with `lan`. The drop was silent, however. The filter now counts those packets as `link_filter`, and the status
+raises an alert with that remedy. The counter is a named object, because one inside a rule would make the table look edited. A kernel without counters gets the table without it, which was not tested on such a kernel.
+
+**Tests.** `OverlayFilterTest.CountsThePacketsBetweenALinksHostsAndTheOverlay`, `DoctorNetworkTest.NamesALinkInterfaceWhoseHostsAreNotForwarded`. The case `network-single-ethernet-lan-cut` checks the alert and the count, and with `--control` the forwarding.

@@ -17,10 +17,11 @@ enum class HostDrop : std::uint8_t {
   kExpiredBeforeWrite,  // Its deadline passed between the engine's check and the write to the TUN device.
   kRoutingLoop,         // The host routed the daemon's own datagram into the tunnel.
   kShardQueue,          // One shard passed packets to another faster than that one handled them.
+  kLinkFilter,          // The packet filter forwards nothing between the hosts on a link and the overlay.
 };
-inline constexpr std::array<std::string_view, 9> kHostDropNames = {
-    "tun_queue",      "command_queue",        "receive_queue", "send_queue", "send_error",
-    "delivery_error", "expired_before_write", "routing_loop",  "shard_queue"};
+inline constexpr std::array<std::string_view, 10> kHostDropNames = {
+    "tun_queue",      "command_queue",        "receive_queue", "send_queue",  "send_error",
+    "delivery_error", "expired_before_write", "routing_loop",  "shard_queue", "link_filter"};
 
 // Totals since the start of the daemon, indexed by HostDrop.
 using HostDropCounts = std::array<std::uint64_t, kHostDropNames.size()>;

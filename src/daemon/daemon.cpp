@@ -251,7 +251,10 @@ Result<> Daemon::run_loop() {
     if (now >= link_manager_.get_next_timeout()) link_manager_.refresh_links();
     if (now >= network_update_time_) update_network();
     if (now >= backlog_report_time_) report_backlogs(now);
-    if (now >= endpoint_save_time_) save_endpoints(now);
+    if (now >= endpoint_save_time_) {
+      save_endpoints(now);
+      data_plane_.add_host_drops(HostDrop::kLinkFilter, overlay_filter_.take_drop_count());
+    }
     if (now >= policies_.get_next_timeout()) policies_.apply_policies();
     if (now >= watchdog_time_) notify_watchdog(now);
   }

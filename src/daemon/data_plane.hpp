@@ -44,6 +44,9 @@ class DataPlane final : public NodeBackend {
   void request_status(std::function<void(EngineStatus)> callback) override;
   void request_peer_status(std::string peer_name, std::function<void(std::optional<PeerStatus>)> callback) override;
   void request_ping(PingRequest request, std::function<void(PingOutcome)> callback) override;
+  void add_host_drops(HostDrop reason, std::uint64_t count) const {
+    shared_.tun->get_drop_counter().add_drops(reason, count);
+  }
   [[nodiscard]] HostDropCounts get_host_drops() const override { return shared_.tun->get_drop_counter().get_counts(); }
 
  private:

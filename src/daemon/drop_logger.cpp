@@ -17,7 +17,9 @@ constexpr std::array<std::string_view, kHostDropNames.size()> kDescriptions = {
     "packets that the tunnel's interface refused",
     "packets that expired just before their delivery",
     "of this daemon's own datagrams, which the host routed into the tunnel; set `interface` on each link, or keep the "
-    "peers' endpoints out of `allowed_ips`"};
+    "peers' endpoints out of `allowed_ips`",
+    "packets that one shard passed to another faster than that one could handle them",
+    "packets between the hosts on a link and the overlay; name the link's interface as `lan` if they are trusted"};
 
 }  // namespace
 

@@ -202,6 +202,7 @@ void add_chains(const Config& config, const InterfaceRoles& roles, bool is_input
   // A link may get an address inside a peer's prefix while no daemon updates the sets. Its network must still work.
   std::vector<FilterRule>& new_address = table.chains[base_name + "_new_address"];
   new_address = {make_drop(is_input ? Field::kForeignDestination : Field::kForeignSource, "")};
+  new_address.front().is_counted = true;
   add_port_rules(new_address);
   new_address.push_back(make_drop(remote_address, "nodes"));
   if (is_input) new_address.push_back(make_drop(Field::kUnroutedSource, ""));
@@ -217,7 +218,9 @@ void add_forward_chains(const Config& config, const InterfaceRoles& roles, Filte
   table.chains[FilterTable::kForwardChain] = {
       {Field::kOutputInterface, config.node.interface, 0, Verdict::kGoToChain, "forward_tunnel"}};
   std::vector<FilterRule>& rules = table.chains["forward_tunnel"];
-  for (const std::string& name : roles.links) rules.push_back({Field::kInputInterface, name, 0, Verdict::kDrop});
+  for (const std::string& name : roles.links) {
+    rules.push_back({.field = Field::kInputInterface, .value = name, .verdict = Verdict::kDrop, .is_counted = true});
+  }
   for (const std::string& name : roles.possible_links) {
     rules.push_back({Field::kInputInterface, name, 0, Verdict::kGoToChain, "forward_possible_" + name});
     table.chains[rules.back().target_chain] = {{Field::kSource, get_neighbor_set(name)}, {.verdict = Verdict::kDrop}};
@@ -252,6 +255,10 @@ Result<> OverlayFilter::update_rules(const Config& config) {
   }
   if (table == table_ && socket_->is_table_unchanged()) return {};
   return socket_->replace_table(table).map([&] { table_ = std::move(table); });
+}
+
+std::uint64_t OverlayFilter::take_drop_count() {
+  return socket_ && !table_.name.empty() ? socket_->take_packet_count(table_.name) : 0;
 }
 
 Result<> OverlayFilter::remove_unused_filters() {

@@ -17,6 +17,9 @@ class OverlayFilter {
   // Must be repeated after each change of the configuration, of the host's routes or of its firewall.
   Result<> update_rules(const Config& config);
 
+  // Returns the packets between a link's hosts and the overlay that were dropped since the last call or change.
+  std::uint64_t take_drop_count();
+
   // Removes the filters of the tunnel interfaces that no longer exist.
   Result<> remove_unused_filters();
 

@@ -36,6 +36,9 @@ void report_host_drops(const FleetStatus& status, ProblemTracker& tracker) {
                "run `kestrel doctor`");
   check_reason(HostDrop::kRoutingLoop, Severity::kWarning, "the daemon's own datagrams are routed into the tunnel",
                "set `interface` on each link, or keep the peers' endpoints out of `allowed_ips`");
+  check_reason(HostDrop::kLinkFilter, Severity::kWarning,
+               "packets between the hosts on a link and the overlay are dropped",
+               "if every host on that link's interface is trusted, name the interface as `lan`");
 }
 
 void report_outgoing_streams(const NodeView& node, ProblemTracker& tracker) {

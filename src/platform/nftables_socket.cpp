@@ -20,6 +20,7 @@ constexpr std::size_t kBufferSize = 32768;
 constexpr std::size_t kMaxElementsPerMessage = 512;  // Of at most 36 bytes each.
 constexpr std::int32_t kInputPriority = -300;        // That of the `raw` table.
 constexpr std::int32_t kOutputPriority = 300;
+constexpr const char* kCounterName = "counted";
 // The `nft` program's identifiers of the types ipv4_addr and ipv6_addr, with which it prints a set.
 constexpr std::array<std::uint32_t, 2> kAddressTypes = {7, 8};
 
@@ -88,6 +89,15 @@ class BatchWriter {
     }
   }
 
+  // A counter within a rule would change the rule's dump, which is_table_unchanged compares.
+  void add_counter() {
+    begin_command(NFT_MSG_NEWOBJ, NLM_F_CREATE);
+    put_string(NFTA_OBJ_NAME, kCounterName);
+    put_integer(NFTA_OBJ_TYPE, NFT_OBJECT_COUNTER);
+    put_nested(NFTA_OBJ_DATA, [] {});
+    has_counter_ = true;
+  }
+
   // `is_ipv6` matters only to a rule that matches an address.
   void add_rule(const std::string& chain, const FilterRule& rule, bool is_ipv6) {
     begin_command(NFT_MSG_NEWRULE, NLM_F_CREATE | NLM_F_APPEND);
@@ -116,6 +126,12 @@ class BatchWriter {
         put_metadata_match(NFT_META_L4PROTO, Bytes{IPPROTO_UDP});
         put_payload_load(NFT_PAYLOAD_TRANSPORT_HEADER, rule.field == Field::kUdpSourcePort ? 0 : 2, 2);
         put_comparison(Bytes{static_cast<std::uint8_t>(rule.port >> 8), static_cast<std::uint8_t>(rule.port)});
+      }
+      if (rule.is_counted && has_counter_) {
+        put_expression("objref", [&] {
+          put_integer(NFTA_OBJREF_IMM_TYPE, NFT_OBJECT_COUNTER);
+          put_string(NFTA_OBJREF_IMM_NAME, kCounterName);
+        });
       }
       put_verdict(rule);
     });
@@ -225,7 +241,25 @@ class BatchWriter {
   Bytes buffer_ = Bytes(kBufferSize);
   nlmsghdr* message_ = nullptr;  // In `buffer_`, and not yet in `batch_`.
   std::uint32_t set_count_ = 0;
+  bool has_counter_ = false;
 };
+
+Bytes encode_table(const FilterTable& table, bool has_counter) {
+  BatchWriter writer(table.name);
+  writer.add_table();
+  if (has_counter) writer.add_counter();
+  for (const auto& [name, ranges] : table.sets) {
+    for (const bool is_ipv6 : {false, true}) writer.add_set(get_set_name(name, is_ipv6), is_ipv6, ranges[is_ipv6]);
+  }
+  for (const auto& [name, rules] : table.chains) writer.add_chain(name);
+  for (const auto& [name, rules] : table.chains) {
+    for (const FilterRule& rule : rules) {
+      writer.add_rule(name, rule, false);
+      if (has_address_field(rule)) writer.add_rule(name, rule, true);
+    }
+  }
+  return writer.finish_batch();
+}
 
 void discard_messages(int descriptor) {
   while (recv(descriptor, nullptr, 0, MSG_TRUNC) >= 0 || errno == ENOBUFS) {
@@ -268,21 +302,12 @@ int NftablesSocket::get_descriptor() const { return mnl_socket_get_fd(notificati
 void NftablesSocket::discard_notifications() { discard_messages(get_descriptor()); }
 
 Result<> NftablesSocket::replace_table(const FilterTable& table) {
-  BatchWriter writer(table.name);
-  writer.add_table();
-  for (const auto& [name, ranges] : table.sets) {
-    for (const bool is_ipv6 : {false, true}) writer.add_set(get_set_name(name, is_ipv6), is_ipv6, ranges[is_ipv6]);
-  }
-  for (const auto& [name, rules] : table.chains) writer.add_chain(name);
-  for (const auto& [name, rules] : table.chains) {
-    for (const FilterRule& rule : rules) {
-      writer.add_rule(name, rule, false);
-      if (has_address_field(rule)) writer.add_rule(name, rule, true);
-    }
-  }
   written_table_.reset();
   const std::uint32_t generation = read_generation() + 1;
-  if (!send_batch(writer.finish_batch())) return make_system_error("cannot write the nftables table {}", table.name);
+  // A kernel may be built without counters.
+  if (!send_batch(encode_table(table, true)) && !send_batch(encode_table(table, false))) {
+    return make_system_error("cannot write the nftables table {}", table.name);
+  }
   Bytes contents = read_table_contents(table.name);
   // After another program's transaction, `contents` may not be those of `table`. Its notification causes a new attempt.
   if (read_generation() == generation) written_table_ = {table.name, std::move(contents), generation};
@@ -313,6 +338,17 @@ std::vector<std::string> NftablesSocket::list_table_names() {
     names.push_back(get_string_attribute(table, NFTA_TABLE_NAME));
   }
   return names;
+}
+
+std::uint64_t NftablesSocket::take_packet_count(const std::string& table_name) {
+  for (const Bytes& object : query_entries(NFT_MSG_GETOBJ_RESET, table_name)) {
+    const nlattr* data = find_attribute(object, NFTA_OBJ_DATA);
+    if (data == nullptr || get_string_attribute(object, NFTA_OBJ_NAME) != kCounterName) continue;
+    const auto* start = static_cast<const std::uint8_t*>(mnl_attr_get_payload(data));
+    const Bytes fields(start, start + mnl_attr_get_payload_len(data));
+    if (const nlattr* count = find_attribute(fields, NFTA_COUNTER_PACKETS)) return be64toh(mnl_attr_get_u64(count));
+  }
+  return 0;
 }
 
 std::uint32_t NftablesSocket::read_generation() {

@@ -40,6 +40,7 @@ struct FilterRule {
   std::uint16_t port = 0;
   Verdict verdict = Verdict::kAccept;
   std::string target_chain;
+  bool is_counted = false;  // In the table's one counter.
 
   bool operator==(const FilterRule&) const = default;
 };
@@ -75,6 +76,8 @@ class NftablesSocket {
   // Whether the kernel still has the table that replace_table last wrote, with the same flags, chains, rules and sets.
   bool is_table_unchanged();
   std::vector<std::string> list_table_names();
+  // Returns the packets that the table's counted rules have matched since the last call or replace_table.
+  std::uint64_t take_packet_count(const std::string& table_name);
 
  private:
   using Socket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;

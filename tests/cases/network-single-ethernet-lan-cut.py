@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""A post whose Ethernet is both its link's `interface` and its LAN no longer serves that LAN.
+"""A post whose Ethernet is both its link's `interface` and its LAN serves that LAN, or its status says why not.
 
-Setup: the released recipe (prefix in allowed_ips, ip_forward = 1). --control adds lan = "eth0", as the new manual says,
-and a group, without which the daemon refuses that key.
+Setup: a prefix in allowed_ips, and ip_forward = 1. --control adds lan = "eth0", and then the LAN must be served.
 """
 
-from lib.load import VethNode, create_veth_pair, start_daemons
+from lib.load import VethNode, create_veth_pair, start_daemons, wait_until
 from lib_filter import count_datagrams, run_ip
 from lib_guards import IS_CONTROL, run_case
 
@@ -15,7 +14,7 @@ def check_case():
     tablet = VethNode("tablet", 4)
     post.write_config(
         drone,
-        'lan = "eth0"\ngroups = ["239.2.3.1"]' if IS_CONTROL else "",
+        'lan = "eth0"' if IS_CONTROL else "",
         '[[link]]\nname = "wired"\ntype = "udp"\ninterface = "eth0"\nport = 7480',
     )
     run_ip(
@@ -31,7 +30,15 @@ def check_case():
         count_datagrams(drone, drone.address, tablet, "192.168.1.5"),
     )
     print(f"to_drone, to_tablet = {counts}")
-    return [f"expected 20 datagrams each way, got {counts}"] * (min(counts) < 18)
+    if IS_CONTROL:
+        return [f"expected 20 datagrams each way, got {counts}"] * (min(counts) < 18)
+
+    def is_reported():
+        status = post.get_status()
+        has_remedy = any("`lan`" in alert["remedy"] for alert in status["alerts"])
+        return has_remedy and status["host_dropped_packets"]["link_filter"] >= 40
+
+    return ["expected an alert that names `lan`, and 40 counted packets"] * (not wait_until(is_reported, 8))
 
 
 run_case(check_case)

@@ -130,6 +130,19 @@ TEST_P(OverlayFilterTest, DropsOverlayAddressesFromALinkWhileTheDaemonIsStopped)
   EXPECT_TRUE(is_delivered(1, kOverlay, kLan));
 }
 
+TEST_P(OverlayFilterTest, CountsThePacketsBetweenALinksHostsAndTheOverlay) {
+  ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
+  OverlayFilter filter;
+  ASSERT_TRUE(filter.update_rules(config_));
+  expect_local_traffic();
+  EXPECT_EQ(filter.take_drop_count(), 0);
+  EXPECT_TRUE(is_blocked(1, kOverlay, kMesh));
+  EXPECT_TRUE(is_blocked(2, kMesh, kOverlay));
+  std::uint64_t count = 0;
+  EXPECT_TRUE(wait_until([&] { return (count += filter.take_drop_count()) >= 2; }));
+  EXPECT_EQ(count + filter.take_drop_count(), 2);
+}
+
 TEST_P(OverlayFilterTest, SendsNoOverlayAddressWithoutTheTunnelsRoutes) {
   ASSERT_TRUE(open_tunnel(config_, "/a.toml"));
   expect_local_traffic();
