@@ -16,7 +16,7 @@ import tempfile
 import threading
 import time
 
-BIN_DIRECTORY = os.environ["BIN_DIRECTORY"]
+BIN_DIRECTORY = os.path.abspath(os.environ.get("BIN_DIRECTORY", "build/release/bin"))
 CLONE_NEWNET = 0x40000000
 COMMAND_PORT, POSITION_PORT, VIDEO_PORT, DEFAULT_PORT = 9100, 9200, 9300, 9400
 work_directory = tempfile.mkdtemp(prefix="case-")
