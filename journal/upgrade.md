@@ -57,7 +57,7 @@ The daemons were replaced 2 s apart, every third after SIGKILL. All were restart
 | Three engines | `certificates = false` | 4,706 of 4,706 | 360 of 360 |
 
 - No message was marked as a possible repeat or as following a gap. The expired ones arrived after `kestrel bulk retry`, and a repeated key of a message in each state got its first id.
-- The old configurations passed `kestrel check` unchanged, and 19 documented command lines succeeded. About 500 JSON fields, metric names and command options all remain.
+- The old configurations passed `kestrel check` unchanged, and about 20 documented command lines succeeded. About 500 JSON fields, metric names and command options all remain.
 - The tests of ba2e32f for its recipes, ping, TCP, video, the outbox, `kestrel send` and a MAVLink session pass unchanged with the new programs.
 
 Two things were wrong:
