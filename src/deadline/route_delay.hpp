@@ -13,6 +13,7 @@ struct RouteDelay {
     excess_delay += hop.excess_delay;
     idle_delay += hop.idle_delay;
     max_error += hop.max_error;
+    has_met_queue |= hop.has_met_queue;
     return *this;
   }
   bool operator==(const RouteDelay&) const = default;
@@ -23,6 +24,8 @@ struct RouteDelay {
   Duration idle_delay{};
   // By how much idle_delay is too low if they do not.
   Duration max_error{};
+  // The frame has waited on a mesh that many nodes share. See RouteLoadLimit.
+  bool has_met_queue = false;
 };
 
 // What the destination concludes from them.

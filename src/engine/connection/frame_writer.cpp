@@ -253,6 +253,7 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
     path.link.charge_elastic_frame(wire_size);
     if (Link& first_link = path.link.get_first_hop_link(); &first_link != &path.link) {
       first_link.get_scheduler().charge_elastic_frame(wire_size);
+      state_.route_load_limit.add_frame(wire_size, state_.get_now());
     }
     path.pace_elastic_frame(wire_size, state_.get_now());
     path.elastic_bytes.add_value(static_cast<double>(wire_size), state_.get_now());

@@ -76,7 +76,8 @@ void measure_broadcast_queue(InboundPath& inbound, bool has_voice, Duration raw_
 void add_queue_reports(AckRecord& ack, const InboundPath& inbound, const PeerPath& path, TimePoint now) {
   const AirtimeBudget& budget = path.link.get_airtime_budget();
   ack.link = budget.make_report(now);
-  if (budget.has_yielding_load(now)) return;
+  if (inbound.route_delay) ack.queue = inbound.queue;
+  if (inbound.route_delay || budget.has_yielding_load(now)) return;
   ack.queue = inbound.queue;
   // A shorter queue changes nothing, and its report would lengthen most acknowledgements.
   if (ack.queue.delay <= kTargetQueueDelay) ack.queue.delay = 0us;

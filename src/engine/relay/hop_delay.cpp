@@ -15,10 +15,22 @@ Duration get_idle_raw_delay(const InboundPath& inbound, TimePoint now) {
   return inbound.verified.get_value(reference, now) - std::max(0us, reference.get_verified_jitter() - jitter);
 }
 
+// On a slow mesh, a large frame exceeds the idle delay by its own transmission, as the quickest such frame shows.
+bool has_met_queue(InboundPath& inbound, Duration raw_delay, Duration idle_delay, std::size_t size, TimePoint now) {
+  const PeerPath* path = inbound.reverse;
+  if (path == nullptr || !path->is_on_link() || !path->get_budget().get_load().has_many_nodes()) return false;
+  if (size >= kMinTrainFrameSize) {
+    inbound.large_frame_delay.add_sample(raw_delay, now);
+    idle_delay += std::max(0us, inbound.large_frame_delay.get_value(now) - inbound.reference.get_base(now));
+  }
+  return raw_delay > idle_delay + kMaxHopQueueDelay;
+}
+
 }  // namespace
 
 RouteDelay measure_hop_delay(const ConnectionState& state, InboundPath& inbound, TimePoint receive_time,
-                             TrafficClass traffic_class) {
+                             const RelayRecord& record) {
+  const TrafficClass traffic_class = record.traffic_class;
   const TimePoint now = state.get_now();
   const Duration raw_delay = inbound.reference.get_value(now) + inbound.excess_delay;
   const Duration own_delay = get_idle_raw_delay(inbound, now);
@@ -43,7 +55,8 @@ RouteDelay measure_hop_delay(const ConnectionState& state, InboundPath& inbound,
       idle_delay >= own_delay - kMinExcess && inbound.reverse != nullptr && inbound.reverse->is_on_link();
   return {.excess_delay = raw_delay - idle_delay,
           .idle_delay = std::max(0us, idle_delay - bounds->delay + bounds->get_round_trip() / 2),
-          .max_error = std::max(0us, bounds->get_round_trip()) / (is_symmetric ? 6 : 2)};
+          .max_error = std::max(0us, bounds->get_round_trip()) / (is_symmetric ? 6 : 2),
+          .has_met_queue = has_met_queue(inbound, raw_delay, own_delay, record.bytes.size(), now)};
 }
 
 }  // namespace kestrel

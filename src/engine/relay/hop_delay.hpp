@@ -13,6 +13,6 @@ namespace kestrel {
 // The idle delay is that of the quickest live direct path from the neighbor, so a slow path beside a fast one extends
 // no deadline.
 RouteDelay measure_hop_delay(const ConnectionState& state, InboundPath& inbound, TimePoint receive_time,
-                             TrafficClass traffic_class);
+                             const RelayRecord& record);
 
 }  // namespace kestrel

@@ -82,19 +82,21 @@ void write_properties(ByteWriter& writer, const RouteProperties& properties) {
   writer.write_byte(properties.serial_rate_kbit > 0 ? static_cast<std::uint8_t>(rate_code) : 0);
 }
 
-// The lowest bit of the excess delay is its sign.
+// The lowest bit of the excess delay is its sign, and that of the idle delay is has_met_queue.
 void write_delay(ByteWriter& writer, const RouteDelay& delay) {
   const auto count_units = [](Duration value) { return (value + kDelayUnit / 2) / kDelayUnit; };
   const std::int64_t magnitude = std::min(count_units(abs(delay.excess_delay)), kMaxDelayCode / 2);
   writer.write_varint(2 * magnitude + (delay.excess_delay < 0us ? 1 : 0));
-  writer.write_varint(std::min(count_units(delay.idle_delay), kMaxDelayCode));
+  writer.write_varint(2 * std::min(count_units(delay.idle_delay), kMaxDelayCode / 2) + (delay.has_met_queue ? 1 : 0));
   writer.write_byte(std::min<std::int64_t>(count_units(delay.max_error), UINT8_MAX));
 }
 
 RouteDelay read_delay(ByteReader& reader) {
   const auto excess_code = static_cast<std::int64_t>(reader.read_varint(kMaxDelayCode));
+  const auto idle_code = static_cast<std::int64_t>(reader.read_varint(kMaxDelayCode));
   RouteDelay delay{.excess_delay = (excess_code % 2 == 0 ? 1 : -1) * (excess_code / 2) * kDelayUnit,
-                   .idle_delay = static_cast<std::int64_t>(reader.read_varint(kMaxDelayCode)) * kDelayUnit};
+                   .idle_delay = idle_code / 2 * kDelayUnit,
+                   .has_met_queue = idle_code % 2 == 1};
   const std::uint8_t error_code = reader.read_byte();
   delay.max_error = error_code == UINT8_MAX ? kUnknownDelayError : error_code * kDelayUnit;
   return delay;

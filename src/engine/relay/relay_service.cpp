@@ -86,7 +86,7 @@ void RelayService::queue_record(const Peer& sender, std::uint8_t return_path_id,
   const ConnectionState& state = sender.get_connection()->get_state();
   if (InboundPath* inbound = find_inbound_path(state, return_path_id)) {
     pending.queue_delay = inbound->queue.delay;
-    pending.hop_delay = measure_hop_delay(state, *inbound, receive_time, record.traffic_class);
+    pending.hop_delay = measure_hop_delay(state, *inbound, receive_time, record);
   }
 }
 
