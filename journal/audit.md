@@ -490,7 +490,7 @@ The last row's group voice is much worse than the third's. It has two more scout
 | Video focus | Bad input, roles, expiry, and 98 random rounds of commands, cuts, restarts and wipes | Once, the earlier of two commands that were 0.4 s apart won after a partition. After the fix, 56 rounds passed. |
 | Fallback, with FFmpeg in H.264 and H.265 | Bad rules, a fall and return of the rate, and restarts of encoders and daemons | The restart of either encoder froze the player. Both were fixed, and now cost at most 0.3 s. A restart of the daemon after one of the encoder still freezes it. |
 | Fleet view | 27 random rounds of link failures, cameras, slow links, restarts and wipes | It matched within 4 s each time. A new stream showed 5 frames a second for 30, and an outage's start was too early. Their fixes were not tested again. |
-| Allowances | Not tested | |
+| Allowances | By hand: a reload, a download beside a mesh and without it, a crash, and a raised limit | A limit of 3 MB stopped the peer at 3.12 MB, and held after the crash. `kestrel send` called the peer unreachable, and now also names the allowance. |
 
 Other findings: [a talker's positions stop on its radio](bugs/voice-starves-positions-on-radio.md), and five failovers to the satellite stopped voice for 1.7 to 1.8 s, which matches the hold of HANG93.
 Three blackouts were seen once each, and three simulated scenarios did not reproduce them: voice to a vehicle that uploads on its satellite stopped twice for 4 s, and commands stopped for 5 s after a delay step.

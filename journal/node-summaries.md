@@ -40,7 +40,16 @@ The simulator with `--set summaries=true` against `false`, on seeds that were no
 | `scale-incident`, 1,000 nodes, 3 seeds | 100% in every run, with and without | 100% | 219.9 to 219.8 Mbit/s |
 | `fleet-smoke`, 8 seeds | 100% without. With them, 99.94% in two runs, which is one missed command. | 96.0% to 96.7% (+0.7 ± 1.1) | 71.3 to 70.6 Mbit/s (-0.7 ± 0.5) |
 
-So uploads may lose 1% in `fleet-smoke`. The cause was not traced. `scale-incident` has no failures, so it measures the steady state and not a change on all nodes, whose rate only
+That suggested a loss of 1% of the uploads, but it was chance. On 24 further pairs of seeds (400 to 423), no metric changed measurably:
+
+| `fleet-smoke` | Without | With | Change |
+| --- | --- | --- | --- |
+| Uploads | 70.83 Mbit/s | 70.90 Mbit/s | +0.07 ± 0.35 |
+| Decodable frames | 95.99% | 95.78% | -0.21 ± 0.37 |
+| Commands on time, worst pair | 99.997% | 99.990% | -0.008 ± 0.009 |
+| Voice on time | 99.779% | 99.770% | -0.009 ± 0.039 |
+
+The worst run of each side missed one command of one pair. `scale-incident` has no failures, so it measures the steady state and not a change on all nodes, whose rate only
 `SummarySpreadTest` bounds, with 200 nodes. No run had several hops.
 
 `fleet-smoke` with 53 real daemons, four alternating runs each, beside a build from before the summaries, with the role `post` in both:

@@ -5,7 +5,8 @@ on the satellite, and the same file from the post 1.3 MB.
 
 **Cause.** Every decision read the local link's setting, and no record told the peer. The post has one link for both paths, so no setting there marks one.
 
-**Fix.** An extension tells the peer which of its paths end on a metered link. [allowances.md](../allowances.md) has the design.
+**Fix.** An extension tells the peer which of its paths end on a metered link. [allowances.md](../allowances.md) has the design. With real daemons, a download of 8 MiB now puts 4 kB on the satellite. The six scenarios with
+metered links, in which both ends have the setting, gave the same results within their intervals on 20 new seeds each, except 0.1 point or less of wire efficiency in one.
 
 **An earlier attempt, not merged.** The record of live paths carried a second mask, of the sender's metered paths, and the receiver marked the reverse path of each.
 Elastic traffic, the price for voice, positions and video, spare parity, trains and acknowledgements treated that as a local metered link. So did a route's
