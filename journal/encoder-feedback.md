@@ -102,3 +102,21 @@ A request helps where the loss was an accident. Where the link has become too sl
 When the mesh is cut and a 2 Mbit/s satellite is left, the picture freezes for 3 to 5 s. Then 96-99% of frames are
 decodable at 2 or 10% loss, and 80-88% at 30% loss, where a fixed 4 Mbit/s stream has none
 (`tests/system/recipe_video_benchmark.py`, three seeds, real daemons on four shared x86-64 cores).
+
+## A share that follows the misses
+
+On a cellular uplink that dips for 100 ms at a time, the encoder was told about a quarter of the path's peak rate, and still lost most groups for a minute. A lower constant share only trades picture for rate.
+The share now starts at 0.66 and falls to half of that as the stream's missed frames of the last few seconds reach 2.5%. Recorded links, ten traces and one seed, as shares of an ideal sender's result:
+
+| Share | Decodable, mean | Decodable, worst | Useful rate |
+| --- | --- | --- | --- |
+| 0.6 (before) | 0.897 | 0.69 | 0.62 |
+| 0.5 | 0.922 | 0.77 | 0.56 |
+| 0.4 | 0.946 | 0.83 | 0.48 |
+| 0.7, less by the share of shed frames, which includes outages | 0.903 | 0.73 | 0.66 |
+| 0.7, less by the missed frames | 0.910 | 0.75 | 0.66 |
+
+The last one lost 3 points on a constant link with 10% loss, and 1 on generated Starlink, so the constants were then chosen on generated links. On three fresh seeds of the recorded ones, the decodable share rose from 0.903 to 0.912 and its
+worst from 0.69 to 0.72, the worst freeze beyond the ideal sender's fell from 3.9 to 3.0 s, and the useful rate stayed at 0.62. On generated LTE, 30 seeds, frames rose from 80.0 to 82.0%, and the useful rate fell by 6%.
+
+**Wrong guess:** that admission's mean of 2 s refuses an encoder that has already slowed down, as "Open" above supposes. Using the last group's rate instead changed the decodable share by 0.1 points on both kinds of link, so it was not kept.
