@@ -188,3 +188,27 @@ Its uploads still get little. A receiver of one stream measures a quarter of the
 On one seed of `air-shared-cell`, both streams froze for 8 s. Every measurement gave 20 Mbit/s, but a lease needed one in which two streams waited together, and streams that lose each keyframe
 seldom do. While the receiver suspects a shared cell and the measurements are steady, one stream beside uploads now suffices. That seed then met its bound, and the mean of six rose from 87.4 to 92.5%.
 A wrong guess came first: that the streams had left the allocation as too large for their paths. Counting those changed nothing.
+
+## Headroom and prompt reports
+
+With node queues, the main job decoded 96.5% of its frames, and 94.3% on the worst of 12 seeds. A trace of every lost block showed two mechanisms. A stream filled its LTE link of 8 Mbit/s before it used the idle mesh,
+so the fall to 2 Mbit/s left 300 ms of its frames in that link, and six streams needed them repaired at once. And a frame on the loaded mesh took 22 to 26 shards where the loss requires 18.6, mostly in final rounds
+whose reports had not come. Reports alternated between the mesh and the slower LTE, and 30% of them were lost.
+
+Main effects in points of decodable frames, from three paired factorial designs of 72 to 96 runs on a copy of the main job with 20 nodes and 16 s. The standard error is 0.2 to 0.3.
+
+| Change | Gain |
+| --- | --- |
+| A path without an allocator gets a price from 45% of its rate, as far as an allocated medium has spare capacity (chosen) | +0.6; from 55%: 0.7 less; from 35%: the same, with 30% less bulk on the mesh |
+| Each report goes on both paths (chosen, while video arrives on an allocated medium) | +0.7 |
+| Reports may take 4% of the video's bytes instead of 2.2% (chosen there, with 5%) | +0.6; 6.6%: a further +0.2 |
+| A final failure probability of 0.04 or 0.18 instead of 0.1 | -1.0; -0.5 |
+| A pressure factor of 6 or 30 instead of 15 | -0.7; -0.4 |
+| A failure probability of 0.3 or 0.7 in scarce rounds instead of 0.55 | -0.6; -0.3 |
+| The final round 10 ms earlier or 8 ms later | -0.4; -0.2 |
+| A window gain of 1.6 or 1.2 instead of 1.35 | -0.7; +0.1 |
+| The window widens with a block's age | -0.6 |
+| No price for a last attempt; a shorter loss horizon; a larger standby reserve; earlier repeats of reports | Within the error |
+
+**Wrong guess:** that the losses needed more parity. Every parity value was already at its optimum, and everything that sent more lost frames. The gains came from sending less in the worst 300 ms.
+A price on a nearly full path had [failed before](video-shedding.md#tried-and-removed), when no allocator said whether the mesh had room.

@@ -49,6 +49,7 @@ class AckScheduler {
   TimePoint due_time_ = kNever;
   TimePoint report_time_ = kDistantPast;
   TimePoint video_time_ = kDistantPast;
+  TimePoint allocated_video_time_ = kDistantPast;  // On a medium that this node allocates.
   Duration report_spacing_{};
   double budget_bytes_ = 0;
   int unreported_count_ = 0;
