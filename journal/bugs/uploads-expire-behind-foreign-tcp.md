@@ -14,6 +14,27 @@ could have carried them? Each simulated run admits messages of 100 kB for 60 s, 
 | The same without commands | The same | **437 of 781** | 93 kbit/s |
 | The same with a queue for each node | The same | 47 of 789 | 706 kbit/s |
 
-**Verdict.** The causes that LOSS38 named did not expire a message in these runs. A standing queue of other traffic does, and is open as LOSS57.
-[The assured rate](../assured-rate.md) yields to such a queue, also for messages that are about to expire. With commands, the backlog needed about a tenth of the mesh.
+**Verdict.** The causes that LOSS38 named did not expire a message in these runs. A standing queue of other traffic did, which is LOSS57.
+[The assured rate](../assured-rate.md) yielded to such a queue, also for messages that are about to expire. With commands, the backlog needed about a tenth of the mesh.
 Without them, the store had admitted half a lifetime of the whole mesh, which even an equal share with the TCP barely carries.
+
+## The fix
+
+Yielding cannot shorten the queue of a TCP, which takes whatever is left. The store already computed the rate that its backlog needs, but told the paths only whether it was met. It now
+tells them the rate, and while that is not met, a starved path keeps 1.3 times of it whatever the delay. The need bounds the harm: a backlog beside commands or other senders is at most a sixteenth of
+the lifetime. The rate is also limited to three quarters of a private path, 60% of a mesh whose receiver reports one such sender, and 15% of a mesh beside commands.
+
+| Link, 2 seeds | Expired before | After | The TCP, kbit/s | Commands on time |
+| --- | --- | --- | --- | --- |
+| Mesh with commands | 33 of 211 | 0 | 1,102 → 1,099 | 98.6 → 98.9% |
+| The same at 0.2% loss with 200 kB of buffer | 0 of 220 | 0 | 1,497 → 1,504 | 94.4 → 90.7 ± 3% |
+| Mesh without commands | 434 of 788 | 0 | 1,047 → 764 | |
+| The same with a queue for each node | 31 of 774 | 0 | 883 → 885 | |
+| Private link with 150 kB of buffer | 33 of 420 | 0 | 489 → 441 | |
+
+**Wrong guess:** that the mesh had a standing queue. At 3% loss the TCP is limited by that loss, the median queue was 6 ms, and the test for a foreign queue never fired. So the rule does not depend on that test.
+
+*Not built:* admitting only a sixteenth of the lifetime on every mesh. It would refuse the messages of a lone pair that fit today.
+
+The rule needs the receiver's load reports on a shared path, so it does not apply where the receiver uploads to further nodes. Senders to different receivers cannot count each other, and after a partition
+their needs can add up to more than the mesh.

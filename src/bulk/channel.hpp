@@ -45,8 +45,9 @@ class ChannelHandler {
   // Called when a path dies or reachability changes, and about once a second while the channel is backlogged.
   virtual void handle_channel_state(PeerId peer, const ChannelState& state, TimePoint now) = 0;
 
-  // Whether messages are at risk of expiring at the present rate. Called after handle_channel_state.
-  [[nodiscard]] virtual bool has_urgent_backlog(PeerId /*peer*/) const { return false; }
+  // Returns the bytes per second that the backlog needs if its messages are at risk of expiring at the present rate,
+  // and otherwise 0. Called after handle_channel_state.
+  [[nodiscard]] virtual double get_urgent_rate(PeerId /*peer*/) const { return 0; }
 
   // Whether data that is independent of the bytes read until `time` has become ready after it. If a dead path has left
   // more of those bytes than the others can soon carry, the engine then replaces the channel.

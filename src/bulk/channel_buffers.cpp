@@ -192,10 +192,11 @@ bool ChannelBuffers::Channel::has_contended_rates() const {
          kMaxLoneContendedFraction * (current_rates.rate_sum + previous_rates.rate_sum);
 }
 
-bool ChannelBuffers::has_urgent_backlog(PeerId peer) const {
+double ChannelBuffers::get_urgent_rate(PeerId peer) const {
   const std::lock_guard lock(mutex_);
   const auto entry = channels_.find(peer);
-  return entry != channels_.end() && entry->second.get_recent_rate() < entry->second.required_rate;
+  if (entry == channels_.end()) return 0;
+  return entry->second.get_recent_rate() < entry->second.required_rate ? entry->second.required_rate : 0;
 }
 
 void ChannelBuffers::set_required_rate(PeerId peer, double rate) {

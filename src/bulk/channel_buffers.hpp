@@ -57,7 +57,7 @@ class ChannelBuffers final : public ChannelHandler {
   std::size_t read_channel_bytes(PeerId peer, MutableByteView output, TimePoint now) override;
   void write_channel_bytes(PeerId peer, ByteView bytes, TimePoint peer_time, TimePoint now) override;
   void handle_channel_state(PeerId peer, const ChannelState& state, TimePoint now) override;
-  [[nodiscard]] bool has_urgent_backlog(PeerId peer) const override;
+  [[nodiscard]] double get_urgent_rate(PeerId peer) const override;
   bool has_waiting_data(PeerId peer, TimePoint time) override;
 
   // When take_pending_peers should next be called.

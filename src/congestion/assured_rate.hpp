@@ -20,6 +20,7 @@ class AssuredRate {
     Duration jitter{};
     double available_rate = 0;      // This sender's part of the capacity, or 0 if it needs no assured rate.
     double granted_rate = 0;        // By a lease, if the sender needs all of it.
+    double required_rate = 0;       // Keeps stored messages from expiring, so it yields to no delay.
     bool may_miss_senders = false;  // Senders that no report counts may have assured rates on the same medium.
   };
 
@@ -33,9 +34,10 @@ class AssuredRate {
                       ? confidence_ * std::exp(-seconds / kFallSeconds * mean_queue_seconds_ / limit)
                       : std::min(1.0, confidence_ + seconds / kRiseSeconds);
     rate_ = confidence_ * std::max(kShare * sample.available_rate, sample.granted_rate);
+    required_rate_ = sample.required_rate;
   }
 
-  [[nodiscard]] double get_rate() const { return rate_; }
+  [[nodiscard]] double get_rate() const { return std::max(rate_, required_rate_); }
   // True if a lasting delay has taken nearly all of the rate.
   [[nodiscard]] bool is_withdrawn() const { return confidence_ < kMaxWithdrawnConfidence; }
   // Returns a rate that the path evidently exceeds, since the assured rate and `real_time_rate` make no lasting queue.
@@ -59,6 +61,7 @@ class AssuredRate {
   double mean_queue_seconds_ = 0;
   double confidence_ = 0;  // From 0 to 1, that the path has room.
   double rate_ = 0;
+  double required_rate_ = 0;
 };
 
 }  // namespace kestrel

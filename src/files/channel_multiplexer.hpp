@@ -18,7 +18,7 @@ class ChannelMultiplexer final : public ChannelHandler {
   void write_channel_bytes(PeerId peer, ByteView bytes, TimePoint peer_time, TimePoint now) override;
   // Divides the rate between the handlers that have bytes to send.
   void handle_channel_state(PeerId peer, const ChannelState& state, TimePoint now) override;
-  [[nodiscard]] bool has_urgent_backlog(PeerId peer) const override { return handlers_[0]->has_urgent_backlog(peer); }
+  [[nodiscard]] double get_urgent_rate(PeerId peer) const override { return handlers_[0]->get_urgent_rate(peer); }
   bool has_waiting_data(PeerId peer, TimePoint time) override;
 
  private:

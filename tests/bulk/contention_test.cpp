@@ -83,10 +83,10 @@ TEST_F(BulkContentionTest, BacklogIsUrgentOnlyWhileItsOldestMessageIsAtRisk) {
     run_at_rate(kRate, true, 10s);
     fill_backlog();
     consume_inbox("0");
-    ASSERT_FALSE(get_handler().has_urgent_backlog(PeerId{1})) << time / 1s << " s";
+    ASSERT_EQ(get_handler().get_urgent_rate(PeerId{1}), 0) << time / 1s << " s";
   }
   run_at_rate(kRate / 20, true, 1min);
-  EXPECT_TRUE(get_handler().has_urgent_backlog(PeerId{1}));
+  EXPECT_GT(get_handler().get_urgent_rate(PeerId{1}), kRate / 20);
 }
 
 }  // namespace

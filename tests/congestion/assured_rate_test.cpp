@@ -20,6 +20,7 @@ class AssuredRateTest : public testing::TestWithParam<bool> {
                            .queue_delay = std::max(0us, delay - known_jitter),
                            .jitter = known_jitter,
                            .available_rate = available_rate_,
+                           .required_rate = required_rate_,
                            .may_miss_senders = GetParam()});
     }
     return assured_.get_rate();
@@ -27,6 +28,7 @@ class AssuredRateTest : public testing::TestWithParam<bool> {
 
   AssuredRate assured_;
   double available_rate_ = kAvailableRate;
+  double required_rate_ = 0;
   SeededRandom random_{1};
 };
 
@@ -41,6 +43,12 @@ TEST_P(AssuredRateTest, YieldsToALastingQueueAndReturns) {
   EXPECT_LT(add_samples(1500ms, 30ms, 10ms, 10ms), rate / 10);
   EXPECT_LT(assured_.get_min_bandwidth(kAvailableRate), kAvailableRate / 5);
   EXPECT_DOUBLE_EQ(add_samples(4s, 0ms, 10ms, 10ms), rate);
+}
+
+TEST_P(AssuredRateTest, KeepsTheRequiredRateBehindALastingQueue) {
+  required_rate_ = kAvailableRate / 2;
+  EXPECT_EQ(add_samples(5s, 200ms, 10ms, 10ms), required_rate_);
+  EXPECT_LT(assured_.get_min_bandwidth(0), kAvailableRate / 100);
 }
 
 TEST_P(AssuredRateTest, YieldsToAShortQueueOnlyBesideUnreportedSenders) {

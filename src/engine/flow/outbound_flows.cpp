@@ -680,8 +680,8 @@ void OutboundFlows::report_channel_state() {
                                    has_lost_path ? std::optional(sum_live_capacity(state_, now)) : std::nullopt},
                                   now);
   }
-  if (has_sample && handler->has_urgent_backlog(state_.peer)) {
-    for (const auto& path : state_.paths) path->model.congestion.mark_urgent_backlog(now);
+  if (const double urgent_rate = has_sample ? handler->get_urgent_rate(state_.peer) : 0; urgent_rate > 0) {
+    for (const auto& path : state_.paths) path->model.congestion.mark_urgent_backlog(urgent_rate, now);
   }
   if (has_changed || has_sample || !is_backlogged || channel_period_start_ == kNever) {
     channel_period_start_ = is_backlogged ? now : kNever;
