@@ -22,7 +22,7 @@ Without them, the store had admitted half a lifetime of the whole mesh, which ev
 
 Yielding cannot shorten the queue of a TCP, which takes whatever is left. The store already computed the rate that its backlog needs, but told the paths only whether it was met. It now
 tells them the rate, and while that is not met, a starved path keeps 1.3 times of it whatever the delay. The need bounds the harm: a backlog beside commands or other senders is at most a sixteenth of
-the lifetime. The rate is also limited to three quarters of a private path, 60% of a mesh whose receiver reports one such sender, and 15% of a mesh beside commands.
+the lifetime. The rate is also limited to three quarters of a private path, 60% of a mesh for a lone sender without commands, and otherwise 15% of a shared path for all senders together.
 
 | Link, 2 seeds | Expired before | After | The TCP, kbit/s | Commands on time |
 | --- | --- | --- | --- | --- |
@@ -33,6 +33,9 @@ the lifetime. The rate is also limited to three quarters of a private path, 60% 
 | Private link with 150 kB of buffer | 33 of 420 | 0 | 489 → 441 | |
 
 **Wrong guess:** that the mesh had a standing queue. At 3% loss the TCP is limited by that loss, the median queue was 6 ms, and the test for a foreign queue never fired. So the rule does not depend on that test.
+
+In the first version, the uploads of `relay-thin-uploads` took 40 kbit/s more of a mesh that commands nearly fill, and a third of the commands were missed. The rule now ends while the receiver asks its senders to
+yield, which shows that the queue is Kestrel's own.
 
 *Not built:* admitting only a sixteenth of the lifetime on every mesh. It would refuse the messages of a lone pair that fit today.
 
