@@ -49,6 +49,27 @@ On six fresh seeds, the frames rose from 73.9 to 88.6%, the longest freeze fell 
 An independent tester (a model) found that the aggregates alone did not cure a whole fleet of 58 nodes, whose mesh carried 3,400 small packets a second. Its two nodes without another link got 75% of their commands, against 84%
 before (5 seeds). The two changes for video took them from 79 to 93%, the small packets to 2,550 a second, and the late packets from 33 to 9 (4 seeds).
 
+## Pauses and the window
+
+With fewer small frames on the mesh, `wifi-fleet` still decoded 91% of its frames. A trace of the lost blocks showed whole streams unsent while their path had no queue, all at the same moment. One path with 60 ms of
+excess delay, usually the post's own or a distant drone's, made the post ask every loaded peer for a pause of 200 ms or more. That rule keeps other nodes from taking Kestrel's queue for their link's delay, which
+[an idle gap](verified-delay.md) now has to prove anyway. It no longer applies on an allocated medium. A pause for a class that is actually blocked remains.
+
+Between the pauses, frames waited 60 to 90 ms for their window, which allowed for reports after 8 ms where they come after 20.
+
+| Change, 4 seeds | `wifi-fleet`: frames | Bulk, Mbit/s | The main job on Wi-Fi, 16 s with light uploads: frames |
+| --- | --- | --- | --- |
+| Before | 91.1% | 9.4 | 97.1% |
+| A window 23 ms longer, alone | 95.1% | 7.4 | 94.4% |
+| That, in bursts of ten frames | 93.2% | 7.1 | 94.0% |
+| No such pause, alone | 95.1% | 9.7 | 97.4% |
+| Both | 98.0% | 7.6 | 99.3% |
+
+On eight other seeds, 23 ms gave 99.1% and 13 ms gave 99.2%, with 7.1 and 7.3 Mbit/s of bulk. So a local path's window is 12 ms longer. The wider window alone had lost frames in the main job, presumably because its
+queue started more pauses.
+
+*Rejected:* no such pause on private paths either. `pair-lte-swing` and `air-low-orbit` gained 2 points of frames, and the two `carriers` scenarios missed 0.04 to 0.07 points more commands (6 seeds).
+
 ## Left
 
 Uploads hold the LTE cell of `wifi-fleet` for its first three seconds, until a lease starts. The allocator counts bytes, and reads 19 to 23 Mbit/s from a mesh that then carries about 11 of video. The remaining small packets are
