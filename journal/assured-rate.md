@@ -101,3 +101,21 @@ In `relay-jitter-commands` it gets 234 kbit/s instead of 5, the frames rise from
 
 The floor is not unconditional. There is none behind a policer, or on a shared path whose receiver sends no reports because it uploads to further nodes. On a mesh it yields to a standing queue, and there a draw with
 seven senders and 28 ms of jitter still gives its slowest upload 55 kbit/s. Eight disjoint pairs on one mesh now miss 0.12% of their commands instead of 0.01%, with twice the bulk (3 seeds).
+
+## A fall of a private link's rate
+
+Running every fixed bug's case again showed a regression: after a link fell from 2,000 to 120 kbit/s, 8% of the commands beside an upload were missed, against 0.2% with ba2e32f.
+That case had no gating test. The peak bandwidth still read 2,800 kbit/s, so an upload that filled the link counted as starved. Its assured rate rose to 230, and the
+lower bound raised a correct estimate of 120 to 187. The bound claimed evidence from a rate that had never been sent.
+
+| The bound is at most | Commands, 20 seeds | With 3 and 8 ms of jitter | Cost in `spare-capacity` |
+| --- | --- | --- | --- |
+| Before | 91.8% (10 seeds) | 87.4%, 84.0% | |
+| 1.25 times the rate that was sent | 86.2% | | |
+| 0 on a path with no jitter or ambient delay | 92.3% | | |
+| The rate that was sent, on a path with no jitter | 92.2% | 87.4%, 84.0% | None in 100 draws |
+| The rate that was sent | 99.6% | 99.6%, 99.9% | 0.7 points of frames in 160 draws; a fifth of the uploads in `mesh-bulk-starves-beside-commands` |
+| The same on a private path only (chosen) | 99.6% | 99.6%, 99.8% | None in 160 draws |
+
+The wrong guess was that a jitter-free link would look so. The queue that the bound caused was probably measured as jitter. The same fall on a shared medium
+gives 98.6% of commands, and 98.8% with ba2e32f. The case is now the scenario `link-thin-after-fall`.
