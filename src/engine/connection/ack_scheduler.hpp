@@ -37,6 +37,8 @@ class AckScheduler {
  private:
   // Returns the live UDP paths of lowest and second lowest cost, or null.
   [[nodiscard]] std::array<PeerPath*, 2> find_best_paths() const;
+  // Returns the path for the answer to a ping that came from where `reverse` leads.
+  [[nodiscard]] const PeerPath& select_reply_path(const PeerPath& reverse) const;
   [[nodiscard]] Duration get_serial_ack_delay(const InboundPath& inbound, Tier tier) const;
   void append_radio_delay(PeerPath& path, InboundPath& inbound, std::uint8_t path_id);
   // Postpones a deferrable report for as long as the airtime budget has no room for it.

@@ -14,7 +14,13 @@ inline constexpr Duration kMaxAckDeferral = 250ms;
 
 // True if each frame on `path` takes a turn on a medium that many nodes need, and so costs far more than its bytes.
 inline bool has_costly_turns(const PeerPath& path) {
-  return path.get_budget().get_load().has_many_nodes() && path.is_local();
+  return path.get_budget().get_load().has_many_nodes() && path.is_on_local_medium();
+}
+
+// True if this node's frames also queue for those turns. Any further frame then delays the commands of the peers that
+// have no other link.
+inline bool is_short_of_turns(const PeerPath& path) {
+  return has_costly_turns(path) && path.link.get_overhead_budget().is_congested();
 }
 
 // True if the acknowledgements of video may take such turns.

@@ -144,6 +144,7 @@ void PathProber::report_queue_delay(PeerPath& path) {
   TimePoint& report_time = schedules_[path.id].delay_report_time;
   const std::optional<Duration> round_trip = path.model.delay.get_min_round_trip();
   if (!round_trip || progress_time <= report_time + kDelayReportInterval) return;
+  path.link.min_round_trip = std::min(path.link.min_round_trip, *round_trip);
   OverheadBudget& budget = path.link.get_overhead_budget();
   if (std::exchange(report_time, progress_time) == kDistantPast) return budget.add_first_round_trip(*round_trip);
   budget.add_queue_delay(path.model.delay.get_latest_queue_delay());
@@ -313,8 +314,13 @@ TimePoint PathProber::get_ping_time(const PeerPath& path, const Needs& needs) co
 TimePoint PathProber::get_budget_time(const PeerPath& path, const Needs& needs) const {
   const TimePoint now = state_.get_now();
   const AirtimeBudget& budget = path.get_budget();
-  if (!budget.is_economizing(now)) return kDistantPast;
   const Schedule& schedule = schedules_[path.id];
+  // The receiver needs the probes of a failed path to confirm an outage, so those are exempt.
+  if (is_short_of_turns(path) && get_evidence_interval(path) >= kFailoverInterval) {
+    const TimePoint time = std::max(schedule.ping_time, path.model.liveness.get_send_time()) + kQueuedPingInterval;
+    if (time > now) return time;
+  }
+  if (!budget.is_economizing(now)) return kDistantPast;
   const Liveness& liveness = path.model.liveness;
   TimePoint time = budget.get_ready_time({FrameKind::kProbe, TrafficClass::kCommand}, now);
   if (needs.is_active) time = std::min(time, schedule.ping_time + kMaxLimitedActiveInterval);

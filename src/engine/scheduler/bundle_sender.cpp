@@ -69,7 +69,8 @@ void BundleSender::start_pass() {
   // The channel gains packets during a pass, and an earlier plan may name a path that no longer exists.
   if (!packets_.empty() || get_class() == TrafficClass::kBulk) {
     const std::size_t size = packets_.empty() ? kMaxPayloadSize : packets_.back().get_payload().size();
-    RedundancyPlan plan = plan_redundancy(state_, get_paths(), get_class(), static_cast<double>(size));
+    const double packet_rate = get_offered_rate() / static_cast<double>(std::max<std::size_t>(size, 1));
+    RedundancyPlan plan = plan_redundancy(state_, get_paths(), get_class(), static_cast<double>(size), packet_rate);
     if (plan.entries.empty() && !plan_.entries.empty()) {
       retained_entries_.assign(plan_.entries.begin(), plan_.entries.end());
     }
@@ -356,8 +357,9 @@ bool BundleSender::send_on_failed_path(PeerPath& path) {
     return entry.window > 0us && entry.option.stall_delay == 0us &&
            &entry.option.path->link.get_first_hop_link() != &path.link.get_first_hop_link();
   };
-  if (path.get_budget().get_load().has_many_nodes() && path.get_state(get_now()) == PathState::kDead &&
-      !get_paths().is_extended && std::ranges::any_of(plan_.entries, delivers_in_time)) {
+  if (path.get_budget().get_load().has_many_nodes() &&
+      (path.get_state(get_now()) == PathState::kDead || is_short_of_turns(path)) && !get_paths().is_extended &&
+      std::ranges::any_of(plan_.entries, delivers_in_time)) {
     return false;
   }
   // A queue fails all routes on its link, and one of them is enough.
@@ -390,8 +392,9 @@ void BundleSender::probe_failed_path(PeerPath& path) {
   PathProgress& progress = progress_[path.id];
   const bool is_command = get_class() == TrafficClass::kCommand;
   // A growing queue also fails a path, and then still delivers what was sent.
-  const bool is_sent_once = is_congested_route(path) || (is_command ? path.get_budget().has_queue(get_now())
-                                                                    : path.get_budget().is_economizing(get_now()));
+  const bool is_sent_once =
+      is_congested_route(path) || is_short_of_turns(path) ||
+      (is_command ? path.get_budget().has_queue(get_now()) : path.get_budget().is_economizing(get_now()));
   // A fade of the path that carries the reports fails the others first, whose copies are then the only ones to arrive.
   const auto is_stalled = [&](const RedundancyPlan::Entry& entry) {
     return is_command && entry.option.stall_delay > 0us;

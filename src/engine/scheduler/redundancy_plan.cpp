@@ -164,11 +164,6 @@ bool is_short_of_capacity(const PeerPath& path, TimePoint now) {
          (is_congested_route(path) || link.allocator.command_delay.is_queue_shared(now));
 }
 
-// Copies against a failure that has not occurred would then delay the commands of peers that have no other link.
-bool is_short_of_turns(const PeerPath& path) {
-  return has_costly_turns(path) && path.link.get_overhead_budget().is_congested();
-}
-
 // On a route that is short of capacity, copies against a loss that has not occurred would displace other packets' first
 // transmissions. Behind a standing queue, so would those against a small loss, and behind a long one, those against
 // any.
@@ -199,6 +194,11 @@ void remove_precautionary_copies(RedundancyPlan& plan, TimePoint now) {
   }
 }
 
+// An allocator keeps a medium nearly full, so a keyframe makes a queue sooner than this node can learn of it.
+bool may_lack_turns(const PeerPath& path) {
+  return is_short_of_turns(path) || (has_costly_turns(path) && path.link.is_crowded());
+}
+
 // On a link that may be full, copies against a loss that has not occurred would displace first transmissions.
 void economize_airtime(Entry& entry, const ConnectionState& state, TrafficClass traffic_class) {
   const TimePoint now = state.get_now();
@@ -211,7 +211,7 @@ void economize_airtime(Entry& entry, const ConnectionState& state, TrafficClass 
     entry.price = std::max(entry.price, kMinCostlyPrice);
   }
   // Frequent frames show sooner that a path with commands has failed.
-  if (state.has_recent_command() && !path.get_budget().is_limited(now)) return;
+  if (state.has_recent_command() && !path.get_budget().is_limited(now) && !may_lack_turns(path)) return;
   // Packets share a frame, and each copy needs a later frame within the window. A slow path has no time to spare.
   if (traffic_class == TrafficClass::kVoice && path.get_one_way_delay() < kSlowPathDelay) {
     entry.hold_time = std::max(entry.hold_time, std::min(kMaxBatchDelay, entry.window / (entry.send_count + 1)));
@@ -230,10 +230,49 @@ Duration get_repeat_interval(const Entry& entry, bool is_command, TimePoint now)
                   scale_duration(entry.window, (is_early ? kContendedWindowShare : 1) / (entry.send_count - 0.5)));
 }
 
+double predict_path_miss_ratio(const Entry& entry, double payload_size, double packet_rate) {
+  const PeerPath& path = *entry.option.path;
+  const double window = to_seconds(entry.window);
+  if (window < 0 || entry.send_count == 0) return 1;
+  const double loss = std::clamp(path.model.loss.get_loss(), 0.001, 1.0);
+  double count = 1 + window * std::max(packet_rate, entry.repeat_interval ? 1 / to_seconds(*entry.repeat_interval) : 0);
+  double overload = 0;
+  if (path.link.get_traits().repeats_with_parity) {
+    // The sliding-window code spends one arriving frame on each packet, and only the surplus repairs.
+    const double frame_rate = path.link.get_rate() / (payload_size + kSerialFrameOverhead);
+    const double load = packet_rate / (frame_rate * (1 - loss));
+    count = std::min(count, std::max(1.0, window * frame_rate * (1 - load)));
+    overload = std::max(0.0, 1 - 1 / std::max(load, 1.0));
+  }
+  const double fade_floor =
+      path.model.loss.has_fades() ? loss * std::exp(-window / to_seconds(kAssumedFadeDuration)) : 0;
+  return std::max({std::pow(loss, count), fade_floor, overload});
+}
+
+// Where turns are scarce, a copy of a command that the other paths would deliver waits for an acknowledgement, or for
+// later commands to share its frame. Commands that are too far apart for that rely on their radio alone, while their
+// copies would delay the commands of a peer that has no other link.
+void economize_turns(RedundancyPlan& plan, double payload_size, double packet_rate, TimePoint now) {
+  for (Entry& entry : plan.entries) {
+    const PeerPath& path = *entry.option.path;
+    if (entry.send_count == 0 || !may_lack_turns(path)) continue;
+    for (const Entry& other : plan.entries) {
+      // The prediction leaves out the tail of a path's delay, which a short window does not cover.
+      if (&other == &entry || other.option.stall_delay > 0us || other.window < plan.max_spread / 2) continue;
+      const double miss_ratio = predict_path_miss_ratio(other, payload_size, packet_rate);
+      if (miss_ratio < kMaxUnrepeatedLoss) entry.hold_time = entry.window / 2;
+      if (other.is_fast_radio && miss_ratio < kCommandTarget.costly && packet_rate * to_seconds(plan.max_spread) < 1 &&
+          now - path.link.sole_command_time < kPromptAckDuration) {
+        entry.send_count = 0;
+      }
+    }
+  }
+}
+
 }  // namespace
 
 RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& paths, TrafficClass traffic_class,
-                               double payload_size) {
+                               double payload_size, double packet_rate) {
   const bool is_command = traffic_class == TrafficClass::kCommand;
   RedundancyPlan plan{.max_spread = get_max_spread(state, traffic_class)};
   // One fade can take all transmissions on a path, so only another path adds much.
@@ -252,10 +291,8 @@ RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& p
   const MissTarget failover_target =
       is_command ? MissTarget{kCommandFailoverTarget.free, tuning.paid_failover_miss} : kOtherFailoverTarget;
   for (const Entry& failed : plan.entries) {
-    add_transmissions(plan, failover_target, [&](const Entry& entry) {
-      return &entry != &failed && !is_stalled(entry) &&
-             (!is_command || is_stalled(failed) || !is_short_of_turns(*entry.option.path));
-    });
+    add_transmissions(plan, failover_target,
+                      [&](const Entry& entry) { return &entry != &failed && !is_stalled(entry); });
     // Not every long route gets a copy, and those that do may share a relay.
     if (!is_costly_route(*failed.option.path)) continue;
     for (const Hop& relay : list_relays(*failed.option.path)) {
@@ -274,30 +311,16 @@ RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& p
     if (is_real_time(traffic_class) && !is_command) economize_airtime(entry, state, traffic_class);
     if (entry.send_count > 1) entry.repeat_interval = get_repeat_interval(entry, is_command, state.get_now());
   }
+  if (is_command) economize_turns(plan, payload_size, packet_rate, state.get_now());
   return plan;
 }
 
 double predict_miss_ratio(const ConnectionState& state, const ClassPaths& paths, TrafficClass traffic_class,
                           double payload_size, double packet_rate) {
   double miss_ratio = 1;
-  for (const RedundancyPlan::Entry& entry : plan_redundancy(state, paths, traffic_class, payload_size).entries) {
-    const PeerPath& path = *entry.option.path;
-    const double window = to_seconds(entry.window);
-    if (window < 0 || entry.send_count == 0) continue;
-    const double loss = std::clamp(path.model.loss.get_loss(), 0.001, 1.0);
-    double count =
-        1 + window * std::max(packet_rate, entry.repeat_interval ? 1 / to_seconds(*entry.repeat_interval) : 0);
-    double overload = 0;
-    if (path.link.get_traits().repeats_with_parity) {
-      // The sliding-window code spends one arriving frame on each packet, and only the surplus repairs.
-      const double frame_rate = path.link.get_rate() / (payload_size + kSerialFrameOverhead);
-      const double load = packet_rate / (frame_rate * (1 - loss));
-      count = std::min(count, std::max(1.0, window * frame_rate * (1 - load)));
-      overload = std::max(0.0, 1 - 1 / std::max(load, 1.0));
-    }
-    const double fade_floor =
-        path.model.loss.has_fades() ? loss * std::exp(-window / to_seconds(kAssumedFadeDuration)) : 0;
-    miss_ratio *= std::max({std::pow(loss, count), fade_floor, overload});
+  for (const RedundancyPlan::Entry& entry :
+       plan_redundancy(state, paths, traffic_class, payload_size, packet_rate).entries) {
+    miss_ratio *= predict_path_miss_ratio(entry, payload_size, packet_rate);
   }
   return miss_ratio;
 }

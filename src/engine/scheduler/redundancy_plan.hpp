@@ -32,7 +32,7 @@ struct RedundancyPlan {
 };
 
 RedundancyPlan plan_redundancy(const ConnectionState& state, const ClassPaths& paths, TrafficClass traffic_class,
-                               double payload_size);
+                               double payload_size, double packet_rate);
 
 // Predicts from the measured losses, for packets of `payload_size` bytes that are offered at `packet_rate` a second.
 double predict_miss_ratio(const ConnectionState& state, const ClassPaths& paths, TrafficClass traffic_class,
