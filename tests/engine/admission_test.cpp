@@ -86,6 +86,8 @@ TEST_F(AdmissionTest, PeerPatternsAreEnforced) {
     network.set_certificate(host, fields);
   }
   expect_refusal("lists the other");
+  network.run_for(60s);
+  EXPECT_THAT(network.get_host(0).log_messages, Contains(HasSubstr("lists the other")).Times(1));
 }
 
 TEST_F(AdmissionTest, NarrowedPeerPatternsSeparateAConnectedPair) {

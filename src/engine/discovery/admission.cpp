@@ -53,7 +53,10 @@ Admission::Outcome Admission::submit_certificate(NodeTag tag, ByteView bytes, Ce
   if (!result) {
     if (refused_hashes_.size() == kMaxRefusalCount) refused_hashes_.clear();
     refused_hashes_.insert(hash);
-    node.log_event(fmt::format("refused a certificate from {}: {}", origin.description, result.error().message));
+    if (logged_refusals_.size() == kMaxRefusalCount) logged_refusals_.clear();
+    if (logged_refusals_.emplace(hash, result.error().message).second) {
+      node.log_event(fmt::format("refused a certificate from {}: {}", origin.description, result.error().message));
+    }
     // The earlier certificate would keep a peer that the authority has separated from this node.
     if (certificate && context_.registry.is_renewal(*certificate)) {
       change_.removals.push_back(certificate->member.public_key);

@@ -41,6 +41,8 @@ class Admission {
   Pacer stranger_budget_;
   Pacer peer_budget_;
   absl::flat_hash_set<std::uint64_t> refused_hashes_;
+  // A refused certificate is checked again and again, and is logged once for each reason.
+  absl::flat_hash_set<std::pair<std::uint64_t, std::string>> logged_refusals_;
   absl::flat_hash_map<NodeTag, CertificateOrigin> pending_origins_;
   RegistryChange change_;  // Not yet posted.
   TimePoint post_time_ = kDistantPast;
