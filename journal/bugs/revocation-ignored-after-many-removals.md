@@ -5,4 +5,7 @@ every revoked guest, often until it was switched off 10 s later: 2,493 packets. 
 
 **Cause.** The link key lists at most 64 excluded nodes, and the fleet had also removed several peers. A member tests a group packet's origin against that list alone.
 
-**Test.** The case `group-revocation-ignored-after-many-removals` removes 64 peers before one revocation. 40 of the next 50 positions arrived, and none without the removals.
+**Fix.** A node also excludes every node that it has itself removed or knows as revoked, whether or not the key names it. With a full list, each node draws a key of its own when
+it learns of the revocation, so the newest key never reaches the revoked node. Revocations that precede a node's first group were also cut at 64, and are now all kept.
+
+**Test.** `KeyRingTest.ExcludesMoreNodesThanAKeyCanName`. The case `group-revocation-ignored-after-many-removals` removes 64 peers before one revocation. 40 of the next 50 positions arrived, and none without the removals.

@@ -96,11 +96,11 @@ void KeyRing::exclude_node(NodeTag node, Duration delay, TimePoint now) {
   removed_nodes_.insert(node);
   readmitted_nodes_.erase(node);
   replacement_delay_ = delay;
-  if (!is_excluded(node)) replacement_time_ = std::min(replacement_time_, now + delay);
+  if (!is_named_by_key(node)) replacement_time_ = std::min(replacement_time_, now + delay);
 }
 
 void KeyRing::readmit_node(NodeTag node, Duration delay, TimePoint now) {
-  if (removed_nodes_.erase(node) == 0 || !is_excluded(node)) return;
+  if (removed_nodes_.erase(node) == 0 || !is_named_by_key(node)) return;
   readmitted_nodes_.insert(node);
   replacement_time_ = std::min(replacement_time_, now + delay);
 }

@@ -57,9 +57,8 @@ class KeyRing {
   [[nodiscard]] bool is_switch_pending() const { return &*send_key_ != &entries_.back(); }
   // Returns null if no key has that id.
   [[nodiscard]] Aead* find_open_cipher(std::uint32_t id);
-  [[nodiscard]] bool is_excluded(NodeTag node) const {
-    return std::ranges::binary_search(get_newest().key.excluded_nodes, node);
-  }
+  // A key names at most kMaxExcludedCount nodes, so this node's own removals count too.
+  [[nodiscard]] bool is_excluded(NodeTag node) const { return is_named_by_key(node) || removed_nodes_.contains(node); }
 
   // `key` is from a peer that is not excluded. Returns true if it is newer than all so far.
   bool add_key(const LinkKey& key, TimePoint now);
@@ -82,6 +81,9 @@ class KeyRing {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
+  [[nodiscard]] bool is_named_by_key(NodeTag node) const {
+    return std::ranges::binary_search(get_newest().key.excluded_nodes, node);
+  }
   [[nodiscard]] std::vector<NodeTag> list_required_exclusions(bool keeps_foreign_ones) const;
   [[nodiscard]] TimePoint get_rotation_time() const;
   void install_key(LinkKey key, TimePoint now);

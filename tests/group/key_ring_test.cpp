@@ -96,6 +96,20 @@ TEST_F(KeyRingTest, ANewerKeyWithoutTheExclusionIsReplaced) {
   EXPECT_TRUE(first_.get_newest().version.is_newer_than(foreign.compute_version()));
 }
 
+TEST_F(KeyRingTest, ExcludesMoreNodesThanAKeyCanName) {
+  for (std::uint32_t index = 0; index < kMaxExcludedCount; ++index) {
+    first_.exclude_node(NodeTag{1000 + index}, 0s, now_);
+  }
+  run_for(10s);
+  const KeyVersion previous = first_.get_newest().version;
+  first_.exclude_node(kRemovedNode, 0s, now_);
+  run_for(10s);
+  EXPECT_TRUE(first_.is_excluded(kRemovedNode));
+  EXPECT_EQ(first_.find_open_cipher(previous.id), nullptr);
+  first_.readmit_node(kRemovedNode, 0s, now_);
+  EXPECT_FALSE(first_.is_excluded(kRemovedNode));
+}
+
 TEST_F(KeyRingTest, AReadmittedNodeLeavesTheExclusions) {
   first_.exclude_node(kRemovedNode, 0s, now_);
   run_for(1s);

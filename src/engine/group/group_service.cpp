@@ -127,7 +127,7 @@ Duration GroupService::draw_key_delay() const {
 
 void GroupService::revoke_peer(const Key& public_key) {
   if (!active_) {
-    if (pending_revocations_.size() < kMaxExcludedCount) pending_revocations_.push_back(public_key);
+    pending_revocations_.insert(public_key);
     return;
   }
   GroupState& state = active_->state;

@@ -1,6 +1,8 @@
 // A node's part in multicast groups. It runs on the primary shard, and only once the node or a peer has a group.
 #pragma once
 
+#include <set>
+
 #include "engine/group/group_router.hpp"
 #include "engine/group/member_fan_out.hpp"
 
@@ -76,7 +78,7 @@ class GroupService {
   GroupReceiver& receiver_;
   const RunIdentity identity_;
   std::unique_ptr<Components> active_;
-  std::vector<Key> pending_revocations_;  // Until the activation.
+  std::set<Key> pending_revocations_;  // Until the activation.
   std::map<std::tuple<FlowKey, TrafficClass, StreamKind>, OwnStream> streams_;
   std::vector<HeldPacket> held_packets_;
   std::deque<BacklogPacket> backlog_;  // For the members that a solicitation makes connect.
