@@ -43,7 +43,12 @@ class BulkCore::Driver {
     }
     settings_ = settings;
     peers_ = peers;
-    const bool is_renamed = store_ && !store_->set_peers(peers_);
+    bool is_renamed = false;
+    try {
+      is_renamed = store_ && !store_->set_peers(peers_);
+    } catch (const StoreError& error) {
+      handle_write_error(error, now);
+    }
     if (is_renamed) {
       close_store(now);
       schedule_.request_attempt();

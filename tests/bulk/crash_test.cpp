@@ -147,6 +147,29 @@ INSTANTIATE_TEST_SUITE_P(Writes, BulkIoErrorTest,
                                           testing::Values(DiskOperation::kWrite, DiskOperation::kSync),
                                           testing::Values(1)));
 
+TEST(BulkIoErrorSettingsTest, AddingAPeerSurvivesReadErrors) {
+  TestNetwork network;
+  DeliveryChecker checker(network);
+  checker.add_stream(kSender, kReceiver, "log");
+  checker.post_message(0, 5000);
+  network.stop_node(kSender);
+  network.start_node(kSender);
+  TestNode& node = network.get_node(kSender);
+  node.volume.set_fault_injector([](DiskOperation operation) {
+    return operation == DiskOperation::kRead ? DiskOutcome::kFail : DiskOutcome::kSucceed;
+  });
+  std::vector<BulkPeer> peers = network.list_peers(kSender);
+  peers.push_back({PeerId{9}, "guest", Key{9}});
+  node.core->update_settings(node.settings, peers, network.get_time(kSender));
+  EXPECT_GT(node.core->get_status().counters.store_error_count, 0);
+
+  node.volume.set_fault_injector({});
+  network.update_settings(kSender, node.settings);
+  network.run_for(30s);
+  checker.drain_streams();
+  EXPECT_THAT(checker.get_violations(), IsEmpty());
+}
+
 // Removes each sync in turn, and crashes at the operation after it.
 std::vector<std::string> collect_violations_without_one_sync(std::size_t node) {
   std::vector<std::string> violations;
