@@ -151,20 +151,20 @@ TEST(BulkIoErrorSettingsTest, AddingAPeerSurvivesReadErrors) {
   TestNetwork network;
   DeliveryChecker checker(network);
   checker.add_stream(kSender, kReceiver, "log");
-  checker.post_message(0, 5000);
-  network.stop_node(kSender);
-  network.start_node(kSender);
+  network.advance_time(10ms);
+  // These evict the pages that a new peer needs from the cache.
+  for (int index = 0; index < 300; ++index) checker.post_message(0, 20'000);
   TestNode& node = network.get_node(kSender);
+  ASSERT_TRUE(node.core->get_status().is_available);
   node.volume.set_fault_injector([](DiskOperation operation) {
     return operation == DiskOperation::kRead ? DiskOutcome::kFail : DiskOutcome::kSucceed;
   });
   std::vector<BulkPeer> peers = network.list_peers(kSender);
   peers.push_back({PeerId{9}, "guest", Key{9}});
   node.core->update_settings(node.settings, peers, network.get_time(kSender));
-  EXPECT_GT(node.core->get_status().counters.store_error_count, 0);
+  EXPECT_FALSE(node.core->get_status().is_available);
 
   node.volume.set_fault_injector({});
-  network.update_settings(kSender, node.settings);
   network.run_for(30s);
   checker.drain_streams();
   EXPECT_THAT(checker.get_violations(), IsEmpty());
