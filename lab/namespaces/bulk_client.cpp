@@ -26,7 +26,8 @@ BulkClient::BulkClient(Reactor& reactor, RealTimeExperiment& experiment, const S
       inbox_target_(fmt::format("/v1/inbox/{}/{}", scenario.nodes[stream.source].name, stream.bulk_stream_name)),
       sender_(reactor, get_control_socket(stream.source)),
       state_reader_(reactor, get_control_socket(stream.source)),
-      error_handler_(std::move(error_handler)) {
+      error_handler_(std::move(error_handler)),
+      uses_certificates_(scenario.uses_certificates) {
   for (const NodeIndex node : stream.destinations) readers_.emplace_back(reactor, node, get_control_socket(node));
 }
 
@@ -101,7 +102,9 @@ void BulkClient::handle_message(Reader& reader, const HttpResponse& response) {
 }
 
 void BulkClient::retry_after_failure(Reader& reader, std::string_view method, const HttpResponse& response) {
-  report_response(method, inbox_target_, response);
+  // A node learns the name of a certified peer at their first contact.
+  const bool is_unknown_sender = uses_certificates_ && method == "GET" && response.status == 404;
+  if (!is_unknown_sender) report_response(method, inbox_target_, response);
   reactor_.schedule_callback(kRetryDelay, [this, &reader] { request_next_message(reader); });
 }
 

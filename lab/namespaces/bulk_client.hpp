@@ -50,6 +50,7 @@ class BulkClient {
   std::deque<Reader> readers_;
   HttpClient state_reader_;
   ErrorHandler error_handler_;
+  bool uses_certificates_;
   std::unordered_map<std::string, std::string> message_ids_;  // By idempotency key.
   std::set<std::string> queried_ids_;                         // A request is outstanding while this is not empty.
   std::set<std::string> expired_ids_;

@@ -107,7 +107,8 @@ void SimulatedHost::publish_peers() {
     if (peer.certificate) saved_peers_.additions.push_back(peer.certificate);
   }
   const NodeSpec& spec = topology_.scenario.nodes[node_];
-  bulk_core_->update_settings({spec.bulk_max_bytes, spec.bulk_lifetime}, peers, read_clock());
+  bulk_core_->update_settings({spec.bulk_max_bytes, spec.bulk_lifetime, plan_.certificate.has_value()}, peers,
+                              read_clock());
 }
 
 void SimulatedHost::set_unlisted_nodes(const NodeList& unlisted_nodes) {
