@@ -235,7 +235,17 @@ void Peer::run_after_connection(std::function<void()> callback) {
 // A backlog can wait for hours, so only its start counts as traffic, with that pace of handshakes and queries.
 void Peer::handle_backlog() {
   mark_used();
-  if (is_reachable()) return;
+  if (is_reachable()) {
+    // At the pace of an idle route's pings, a lossy one to a lost post would stay alive for over a minute.
+    for (const auto& path : connection_->get_state().paths) {
+      if (path->link.is_relayed() && path->is_alive() &&
+          path->model.liveness.get_unacknowledged_age(node_.now) > kBacklogReportInterval) {
+        connection_->request_ping(*path);
+        schedule_pass();
+      }
+    }
+    return;
+  }
   if (!has_stranded_backlog()) add_demand(TrafficClass::kBulk);
   stranded_backlog_time_ = node_.now;
 }
