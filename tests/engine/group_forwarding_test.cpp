@@ -75,13 +75,31 @@ TEST_F(GroupForwardingTest, AListenerThatHasJustLeftATalkersRangeGetsItsSpeechFr
   network_.expect_arrivals(kListener, 100, 150ms);
 }
 
+TEST_F(GroupForwardingTest, AFarMemberThatAnotherNodeRemovesStillHearsItsPeer) {
+  start_nodes();
+  network_.remove_peer(1, kLastNode);
+  network_.run_for(10s);
+  for (const auto& [talker, listener] : {std::pair(0, kLastNode), std::pair(kLastNode, 0)}) {
+    network_.send_stream(talker, kGroup, kVoicePort, 300);
+    network_.expect_arrivals(listener, 297, 150ms);
+  }
+}
+
 // An open bug; see tests/cases/group-member-cut-by-one-removal.sh.
-TEST_F(GroupForwardingTest, DISABLED_AFarMemberThatAnotherNodeRemovesStillHearsItsPeer) {
+TEST_F(GroupForwardingTest, DISABLED_TheSameHoldsWithMorePeersThanStayConnected) {
+  for (FieldNetwork::Host& host : network_.hosts) host.settings.max_pinned_peer_count = kLastNode - 1;
   start_nodes();
   network_.remove_peer(1, kLastNode);
   network_.run_for(10s);
   network_.send_stream(0, kGroup, kVoicePort, 300);
   network_.expect_arrivals(kLastNode, 150, 150ms);
+}
+
+// An open bug; see tests/cases/group-far-member-misses-first-voice.sh.
+TEST_F(GroupForwardingTest, DISABLED_AMemberFarFromAllOthersHearsTheFirstSpeech) {
+  start_nodes();
+  network_.send_stream(0, kGroup, kVoicePort, 150);
+  network_.expect_arrivals(kLastNode, 145, 150ms);
 }
 
 TEST_F(GroupForwardingTest, NodesThatDoNotRelayForwardNothing) {

@@ -210,13 +210,48 @@ void GroupService::update_trees() {
   router.handle_tree_update();
   release_held_packets();
   send_backlog();
-  if (now - keepalive_time_ >= kKeepaliveInterval) {
-    keepalive_time_ = now;
-    for (const auto& [peer, session] : sessions.get_table()) {
-      if (session->is_forwarding) agent_.run_with_peer(peer, std::nullopt, &Peer::mark_used);
+  if (now - keepalive_time_ >= kKeepaliveInterval) keep_sessions();
+  state.update_timer.schedule(std::min(now + kUpdateInterval, state.keys.get_next_timeout()));
+}
+
+void GroupService::keep_sessions() {
+  keepalive_time_ = node_.now;
+  const GroupSessions& sessions = active_->sessions;
+  bool is_excluded = false;
+  for (const auto& [peer, session] : sessions.get_table()) {
+    if (session->is_forwarding) agent_.run_with_peer(peer, std::nullopt, &Peer::mark_used);
+    is_excluded |= session->remote.is_receiver_excluded && session->report.is_reachable;
+  }
+  // Some node has removed this one, which the trees therefore do not reach, so it needs a session with each peer. The
+  // peers do not search for it, because most removed nodes are gone. A certificate is revoked at all nodes.
+  if (!is_excluded || node_.settings.certificate || active_->state.groups.empty() ||
+      node_.directory.get_entries().size() > node_.settings.max_pinned_peer_count) {
+    return;
+  }
+  for (const auto& [peer, entry] : node_.directory.get_entries()) {
+    agent_.run_with_peer(peer, TrafficClass::kPosition, [](Peer& target) {
+      target.is_reachable() ? target.mark_used() : target.add_unicast_demand(TrafficClass::kPosition);
+    });
+  }
+}
+
+absl::flat_hash_map<NodeTag, int> GroupService::list_depths(NodeTag post) const {
+  if (!active_) return {};
+  const GroupState& state = active_->state;
+  const std::size_t index = state.trees[1].get_position().uplink.get_root() == post ? 1 : 0;
+  const TreePosition& position = state.trees[index].get_position();
+  if (position.uplink.root_rank != RootRank::kPost || (position.uplink.get_root() != post && !state.is_post(post))) {
+    return {};
+  }
+  absl::flat_hash_map<NodeTag, int> depths{{state.tag, position.depth}};
+  for (const auto& port : state.ports) {
+    for (const auto& [instance, neighbor] : port->get_neighbors().get_table()) {
+      if (neighbor->is_usable() && neighbor->beacon->positions[index].gateway == position.gateway) {
+        depths[neighbor->tag] = neighbor->beacon->positions[index].depth;
+      }
     }
   }
-  state.update_timer.schedule(std::min(now + kUpdateInterval, state.keys.get_next_timeout()));
+  return depths;
 }
 
 GroupService::OwnStream& GroupService::find_stream(FlowKey key, TrafficClass traffic_class, StreamKind kind) {

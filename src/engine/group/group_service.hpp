@@ -33,6 +33,9 @@ class GroupService {
   // Passes a group's video that has come from `origin` itself to the viewers that have asked this node for it.
   void forward_video(PeerId origin, ByteView packet, TimePoint ingress_time);
   void handle_frame(const ReceivedFrame& frame);
+  // Returns how many hops this node and its neighbors are from their mesh's gateway to `post`. It is empty for any
+  // other node, and if no tree leads to a post.
+  [[nodiscard]] absl::flat_hash_map<NodeTag, int> list_depths(NodeTag post) const;
 
  private:
   struct OwnStream {
@@ -62,6 +65,7 @@ class GroupService {
   void skip_jitter_draws();
   void apply_settings();
   void update_trees();
+  void keep_sessions();
   OwnStream& find_stream(FlowKey key, TrafficClass traffic_class, StreamKind kind);
   void solicit_members(const IpAddress& group, TrafficClass traffic_class, const GroupSession* hub);
   std::optional<DropReason> send_unicast_copies(ByteView packet, const PacketInfo& info,

@@ -1,6 +1,7 @@
 #include "engine/relay/relay_service.hpp"
 
 #include "crypto/keys.hpp"
+#include "engine/group/group_service.hpp"
 #include "engine/relay/hop_delay.hpp"
 
 namespace kestrel {
@@ -29,11 +30,12 @@ InboundPath* find_inbound_path(const ConnectionState& state, std::uint8_t return
   return inbound != state.inbound_paths.end() ? inbound->get() : nullptr;
 }
 
-// A queue fails routes, and searches would lengthen it. So a congested link forwards only the queries of commands that
-// have no route, and only to a second relay.
-bool try_acquire_query_turn(Link& link, const RelayMessage& query, TrafficClass traffic_class) {
+// A queue fails routes, and searches would lengthen it. So a congested link forwards only the queries of traffic that
+// has no route: to a relay that `is_nearer` to the target, or those of commands to any second relay.
+bool try_acquire_query_turn(Link& link, const RelayMessage& query, TrafficClass traffic_class, bool is_nearer) {
   OverheadBudget& budget = link.get_overhead_budget();
   if (!budget.is_congested()) return query.is_urgent || budget.try_acquire_turn(OverheadPurpose::kRelayedIdle);
+  if (is_nearer) return budget.try_acquire_turn(OverheadPurpose::kMedia);
   return traffic_class == TrafficClass::kCommand && query.avoided_relays.empty() && query.return_hops.size() == 1 &&
          budget.try_acquire_turn(OverheadPurpose::kCommand);
 }
@@ -193,7 +195,7 @@ void RelayService::answer_query(RelayMessage query, TrafficClass traffic_class) 
 }
 
 // Passes the first copy of a query to a few of the neighbors that its sender does not reach. They take turns, so that
-// successive rounds reach them all.
+// successive rounds reach them all, but those that the group trees show to be nearer to a post go first.
 void RelayService::forward_query(RelayMessage query, TrafficClass traffic_class, std::optional<Duration> own_cost) {
   const std::tuple key(query.return_hops.back().node, query.target, query.query_id);
   if (!forwarded_query_budget_.allows_query(query.is_urgent, node_.now) ||
@@ -204,7 +206,14 @@ void RelayService::forward_query(RelayMessage query, TrafficClass traffic_class,
   forwarded_queries_.push_back(key);
   std::vector<Hop> candidates;
   PeerId scan_cursor = cursor_;
-  for (const PeerId relay : neighbors_.list_neighbors(scan_cursor, NeighborFilter::kMaxNodeCount)) {
+  std::vector<PeerId> relays = neighbors_.list_neighbors(scan_cursor, NeighborFilter::kMaxNodeCount);
+  // The searches for commands are so frequent that more routes for them would fill a mesh.
+  const bool is_guided = query.is_urgent && query.avoided_relays.empty() && traffic_class != TrafficClass::kCommand;
+  absl::flat_hash_map<NodeTag, int> depths;
+  if (is_guided) depths = node_.shards.components->groups.list_depths(query.target);
+  const auto get_depth = [&](NodeTag node) { return depths.contains(node) ? depths.at(node) : INT_MAX; };
+  std::ranges::stable_sort(relays, {}, [&](PeerId relay) { return get_depth(node_.directory.get_tag(relay)); });
+  for (const PeerId relay : relays) {
     if (candidates.size() == kForwardedQueryFanOut) break;
     cursor_ = relay;
     const NodeTag tag = node_.directory.get_tag(relay);
@@ -220,7 +229,8 @@ void RelayService::forward_query(RelayMessage query, TrafficClass traffic_class,
   if (candidates.empty()) return;
   query.sender_neighbors = neighbors_.make_neighbor_filter(query);
   for (const Hop& hop : candidates) {
-    if (!try_acquire_query_turn(*neighbors_.find_link(hop), query, traffic_class)) continue;
+    const bool is_nearer = &hop == candidates.data() && !depths.empty() && get_depth(hop.node) <= get_depth(own_tag_);
+    if (!try_acquire_query_turn(*neighbors_.find_link(hop), query, traffic_class, is_nearer)) continue;
     forwarded_query_budget_.add_query(query.is_urgent, node_.now);
     neighbors_.send_message(hop, query, {traffic_class});
   }
