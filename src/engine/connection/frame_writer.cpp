@@ -1,7 +1,6 @@
 #include "engine/connection/frame_writer.hpp"
 
 #include "engine/connection/route_load.hpp"
-#include "engine/relay/route_cost.hpp"
 
 namespace kestrel {
 namespace {
@@ -40,24 +39,6 @@ bool may_be_dropped_by_hop(const PeerPath& path, TimePoint now) {
 }
 
 }  // namespace
-
-bool has_costly_acks(const ConnectionState& state) {
-  return std::ranges::any_of(state.paths,
-                             [](const auto& path) { return has_costly_turns(*path) || (is_costly_route(*path)); });
-}
-
-// An acknowledgement takes a turn on each hop, and comes too late for a repair anyway. Both ends know the hop count.
-Duration get_prompt_ack_delay(const PeerPath& path, Tier tier) {
-  const bool is_long_route = list_relays(path).size() >= kMaxFreeRelayCount && tier != Tier::kVideo;
-  return is_long_route ? 60ms : kMaxAckDelays[to_index(tier)];
-}
-
-Duration get_max_ack_delay(const ConnectionState& state, const PeerPath& path, Tier tier) {
-  if (tier == Tier::kVideo && has_costly_acks(state)) return kMaxAckDelays[to_index(Tier::kUrgent)];
-  return path.has_deferred_acks && tier == Tier::kUrgent && !state.has_recent_command()
-             ? kMaxAckDeferral
-             : get_prompt_ack_delay(path, tier);
-}
 
 std::size_t FrameWriter::get_trailer_size(const PeerPath& path) const {
   return get_tag_size(path.link.get_cipher()) + path.link.get_overhead(path.endpoint.value_or(Endpoint{}));

@@ -24,12 +24,16 @@ inline bool is_short_of_turns(const PeerPath& path) {
 }
 
 // True if the acknowledgements of video may take such turns.
-bool has_costly_acks(const ConnectionState& state);
+inline bool has_costly_acks(const ConnectionState& state) {
+  return std::ranges::any_of(state.paths, [](const auto& path) { return has_costly_turns(*path); });
+}
 
-// Returns the longest delay of an acknowledgement that is not deferred, for a frame of `tier` on `path` or its reverse.
-Duration get_prompt_ack_delay(const PeerPath& path, Tier tier);
 // Returns the longest that the peer delays the acknowledgement of a frame of `tier` on `path`.
-Duration get_max_ack_delay(const ConnectionState& state, const PeerPath& path, Tier tier);
+inline Duration get_max_ack_delay(const ConnectionState& state, const PeerPath& path, Tier tier) {
+  if (tier == Tier::kVideo && has_costly_acks(state)) return kMaxAckDelays[to_index(Tier::kUrgent)];
+  return path.has_deferred_acks && tier == Tier::kUrgent && !state.has_recent_command() ? kMaxAckDeferral
+                                                                                        : kMaxAckDelays[to_index(tier)];
+}
 
 // True if the class's frames are kept small where commands would wait for them.
 constexpr bool has_limited_frames(TrafficClass traffic_class) {

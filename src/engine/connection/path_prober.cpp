@@ -506,9 +506,7 @@ void PathProber::send_padding_probes(const Needs& needs) {
     DelayEnvelope& envelope = path->model.envelope;
     if (path->is_alive() && envelope.get_probe_time() <= now) {
       const auto node_count = static_cast<int>(path->get_budget().get_load().get_node_count());
-      envelope.start_probe(now, has_costly_turns(*path) || is_costly_route(*path)
-                                    ? node_count * std::max(1, count_costly_hops(*path)) * kMediumTrainInterval
-                                    : 0us);
+      envelope.start_probe(now, has_costly_turns(*path) ? node_count * kMediumTrainInterval : 0us);
       // A route's jitter leaves commands no time for the queue that elastic traffic would add once it is measured.
       path->link.is_sending_train = now - command_time_ > kActivityLifetime;
       // A relay would put the other pings into the same frame, for which commands would wait.

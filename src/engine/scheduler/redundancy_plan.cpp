@@ -123,7 +123,7 @@ Entry make_entry(const ConnectionState& state, const ClassPaths& paths, TrafficC
   entry.score = -std::log(loss) * (path.model.loss.has_fades() ? 0.6 : 1) *
                 (path.link.get_traits().repeats_with_parity ? 0.8 : 1);
   // A medium that retries by itself loses almost nothing, so a repeat waits until the acknowledgement is overdue.
-  if ((has_costly_turns(path) || (is_costly_route(path))) && estimator.get_observed_loss() < kMinCostlyLoss) {
+  if (has_costly_turns(path) && estimator.get_observed_loss() < kMinCostlyLoss) {
     entry.repeat_delay =
         path.model.get_feedback_delay() + get_max_ack_delay(state, path, get_tier(traffic_class)) + kAckTimerSlack;
   }
@@ -160,9 +160,6 @@ void add_transmissions(RedundancyPlan& plan, MissTarget target, const auto& is_c
 bool is_short_of_capacity(const PeerPath& path, TimePoint now) {
   if (!path.link.is_relayed() || path.link.is_serial()) return false;
   const Link& link = path.link.get_first_hop_link();
-  if (is_costly_route(path) &&
-      (is_congested_route(path) || path.model.delay.get_average_queue_delay() > kTargetQueueDelay))
-    return true;
   return std::max(path.model.get_capacity(), link.inbound_bytes.get_rate(now)) < kMinFreeCapacity &&
          (is_congested_route(path) || link.allocator.command_delay.is_queue_shared(now));
 }
@@ -174,8 +171,7 @@ bool needs_no_copies(const Entry& entry, TimePoint now) {
   const PeerPath& path = *entry.option.path;
   if (entry.send_count == 0 || !is_short_of_capacity(path, now)) return false;
   const double loss = path.model.loss.get_observed_loss();
-  if (is_congested_route(path) || (is_costly_route(path)))
-    return loss < kMaxCongestedLoss || path.model.is_overflowing();
+  if (is_congested_route(path)) return loss < kMaxCongestedLoss || path.model.is_overflowing();
   return loss < kMaxUnrepeatedLoss && path.model.loss.get_loss() < kMaxRemainingPrior;
 }
 
