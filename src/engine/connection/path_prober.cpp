@@ -139,12 +139,6 @@ bool PathProber::is_active() const {
   return state_.get_now() - std::max(urgent_packet_time_, unicast_packets_.get_stream_time()) < kActivityLifetime;
 }
 
-bool PathProber::has_only_positions(const PeerPath& path, const Needs& needs) const {
-  const TimePoint now = state_.get_now();
-  return needs.is_active && path.get_budget().get_load().has_many_nodes() &&
-         now - urgent_packet_time_ > kActivityLifetime && path.elastic_bytes.get_rate(now) <= kMinElasticRate;
-}
-
 void PathProber::report_queue_delay(PeerPath& path) {
   const TimePoint progress_time = path.model.liveness.get_progress_time();
   TimePoint& report_time = schedules_[path.id].delay_report_time;
@@ -291,10 +285,8 @@ TimePoint PathProber::get_ping_time(const PeerPath& path, const Needs& needs) co
   }
   const bool is_loaded = path.model.get_send_rate(now) > 100'000;
   // Behind a long queue, more pings would only make it longer.
-  Duration overdue_interval =
+  const Duration overdue_interval =
       ((is_needed || is_loaded) && !is_slow ? kDetectionInterval : 150ms) + 2 * path.model.get_contention();
-  if (is_slow && has_only_positions(path, needs))
-    overdue_interval = std::max(overdue_interval, path.model.get_feedback_delay());
   const TimePoint overdue_ping_time = std::max(
       {liveness.get_overdue_time() + state_.node.backlog_age, ping_time + std::max(overdue_interval, min_interval),
        std::min(get_time(overdue_interval), liveness.get_overdue_time() + 2 * overdue_interval + min_interval)});
@@ -357,8 +349,7 @@ bool PathProber::acquire_turn(PeerPath& path, const Needs& needs) {
                              now - state_.start_time < kMeasurementPeriod;
   if (is_unmeasured && schedule.ping_balance > 0) return true;
   if (is_unmeasured && is_measured_promptly(path) && !budget.is_congested()) return true;
-  const bool is_answering = path.is_alive() && (liveness.get_overdue_time() > now ||
-                                                (has_only_positions(path, needs) && !needs.is_every_path_overdue));
+  const bool is_answering = path.is_alive() && liveness.get_overdue_time() > now;
   // Hundreds of position streams may start together, and their first samples and their keepalives can wait.
   const bool is_sample_deferrable =
       is_answering &&

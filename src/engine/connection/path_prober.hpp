@@ -55,7 +55,6 @@ class PathProber {
   [[nodiscard]] TimePoint get_silence_probe_time(const PeerPath& path) const;
   [[nodiscard]] TimePoint get_budget_time(const PeerPath& path, const Needs& needs) const;
   [[nodiscard]] bool is_active() const;
-  [[nodiscard]] bool has_only_positions(const PeerPath& path, const Needs& needs) const;
   void track_activity();
   void report_queue_delay(PeerPath& path);
   bool acquire_turn(PeerPath& path, const Needs& needs);
