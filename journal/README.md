@@ -31,6 +31,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [private-paths.md](private-paths.md) | When may a sender ignore a delay that it did not cause? |
 | [load-reports.md](load-reports.md) | Can nodes report their load instead of guessing it from the delay? |
 | [wifi-uploads.md](wifi-uploads.md) | How do uploads leave airtime on a medium whose senders take turns? |
+| [wifi-turns.md](wifi-turns.md) | Which copies, acknowledgements and pings are worth a turn on Wi-Fi? |
 | [assured-rate.md](assured-rate.md) | How does an upload keep a share of a path whose delay misleads it? |
 | [airtime-budget.md](airtime-budget.md) | How do many talkers share a narrowband mesh without a collapse? |
 | [per-node-queues.md](per-node-queues.md) | How does priority work where senders share no queue? |

@@ -24,3 +24,6 @@ and one reply in a hundred.
 **The whole fleet still fails,** as the tester found after that fix. In `wifi-fleet-lte-stalls`, on three seeds, the worst pair gets 76% of its commands on average, the worst listener 79% of the voice at worst, and one seed has 14 late commands.
 A variant on five other seeds was no better than at 07dc61c: 75% against 84% of commands, and 86% against 92% for the worst pair of the group. Frames without video or bulk come at about 3,400 a second, which at 0.22 ms each is
 three quarters of the airtime unless they aggregate. So the small cases had reproduced only one of the causes.
+
+**Second fix.** [Fewer small frames](../wifi-turns.md) took that case's worst pair to 99.4%, with no late packet and no false verdict in 22 seeds. The scenario `wifi-lte-stalls` keeps that.
+WRONG133 remains where route searches and forwarded group voice also fill the channel, and the post's queue exceeds a second. Over two builds and 12 seeds each of `wifi-fleet-beside-routes`, two runs had late commands to a guest, eleven late voice, and five a false verdict.

@@ -21,7 +21,14 @@ CPUS_PER_CASE = 3
 TIMEOUT_S = 400
 SIMULATION_SEEDS = (1, 2, 3)
 # These show their bugs on only some seeds.
-WIDER_SEED_CASES = ("command-many-video-pairs", "shared-jitter-delays-commands", "shared-jitter-thin-mesh")
+WIDER_SEED_CASES = (
+    "command-all-peers-wifi",
+    "command-many-video-pairs",
+    "shared-jitter-delays-commands",
+    "shared-jitter-thin-mesh",
+    "wifi-fleet-beside-routes",
+    "wifi-uploads-beside-pilot",
+)
 VARIANT_OPTIONS = {
     "realtime-command-burst": "--large",
     "realtime-metered-lte-stale-bound": "--sparse",
