@@ -50,6 +50,12 @@ Standing assess_commands(const Snapshot& snapshot) {
 Standing assess_deadlines(const Snapshot& snapshot) {
   std::string summary =
       fmt::format("packets discarded instead of delivered late: {}", count_drops(snapshot.engine, DropReason::kLate));
+  std::uint64_t unverified_count = 0;
+  for (const ClassCounters& counters : snapshot.engine.classes) unverified_count += counters.age_unverified_packets;
+  if (unverified_count > 0) {
+    summary +=
+        fmt::format("; age unverified, so late if the measured delay was Kestrel's own queue: {}", unverified_count);
+  }
   if (const std::uint64_t count = snapshot.fleet->late_write_count; count > 0) {
     summary += fmt::format("; possibly late because this host stalled: {}", count);
   }

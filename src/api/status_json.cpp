@@ -37,6 +37,7 @@ Json encode_classes(const std::array<ClassCounters, kClassCount>& classes) {
     entry["acknowledged_packets"] = counters.acknowledged_packets;
     entry["delivered_packets"] = counters.delivered_packets;
     entry["delivered_bytes"] = counters.delivered_bytes;
+    entry["age_unverified_packets"] = counters.age_unverified_packets;
     entry["dropped_packets"] = encode_counters(kDropReasonNames, counters.dropped_packets);
   }
   return result;

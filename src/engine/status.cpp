@@ -14,6 +14,7 @@ void add_counters(ClassCounters& totals, const ClassCounters& counters) {
   totals.offered_bytes += counters.offered_bytes;
   totals.acknowledged_packets += counters.acknowledged_packets;
   totals.delivered_packets += counters.delivered_packets;
+  totals.age_unverified_packets += counters.age_unverified_packets;
   totals.delivered_bytes += counters.delivered_bytes;
   add_counts(totals.dropped_packets, counters.dropped_packets);
 }

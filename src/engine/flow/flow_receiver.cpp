@@ -336,6 +336,7 @@ void FlowReceiver::deliver_payload(std::uint64_t sequence, ByteView payload, boo
   }
   state_.update_counters(traffic_class_, [&](ClassCounters& totals) {
     ++totals.delivered_packets;
+    totals.age_unverified_packets += node.may_exceed_deadline(delivery) ? 1 : 0;
     totals.delivered_bytes += delivery.bytes.size();
   });
 }

@@ -181,6 +181,7 @@ void GroupReceiver::deliver_packet(const Delivery& delivery) {
     ClassCounters& counters = totals[to_index(delivery.traffic_class)];
     ++(reason ? counters.dropped_packets[to_index(*reason)] : counters.delivered_packets);
     counters.delivered_bytes += reason ? 0 : delivery.bytes.size();
+    counters.age_unverified_packets += !reason && node_.may_exceed_deadline(delivery) ? 1 : 0;
   };
   count_packet(node_.counters);
   Peer* peer = find_peer(delivery.peer);

@@ -84,6 +84,11 @@ struct NodeContext {
   [[nodiscard]] const ClassSettings& get_class(TrafficClass traffic_class) const {
     return settings.classes[to_index(traffic_class)];
   }
+  // True unless the causal bound on the clocks proves that a packet which is delivered now meets its class's deadline.
+  [[nodiscard]] bool may_exceed_deadline(const Delivery& delivery) const {
+    return is_real_time(delivery.traffic_class) &&
+           now - delivery.ingress_time > get_class(delivery.traffic_class).deadline;
+  }
   void count_rejected_frame(FrameError error) { ++rejected_frames[to_index(error)]; }
   void count_relay_drop(RelayDrop reason) { ++relay_drops[to_index(reason)]; }
   void log_event(std::string_view message);
