@@ -65,7 +65,7 @@ class MetricWriter {
 };
 
 void write_classes(MetricWriter& writer, const EngineStatus& engine) {
-  const auto add_family = [&](std::string_view name, std::string_view help, std::uint64_t ClassCounters::*member) {
+  const auto add_family = [&](std::string_view name, std::string_view help, std::uint64_t ClassCounters::* member) {
     writer.start_family(name, help);
     for (std::size_t index = 0; index < kClassCount; ++index) {
       writer.add_sample({{"class", kClassNames[index]}}, engine.classes[index].*member);
@@ -204,7 +204,7 @@ void write_streams(MetricWriter& writer, const std::vector<PeerStatus>& peers) {
       if (!peer.streams.empty()) writer.add_sample({{"peer", peer.name}}, aggregate_streams(peer.streams));
     }
   };
-  const auto select_max = [](double StreamStatus::*member) {
+  const auto select_max = [](double StreamStatus::* member) {
     return [member](const auto& streams) { return (*std::ranges::max_element(streams, {}, member)).*member; };
   };
   add_family(
@@ -243,7 +243,7 @@ void write_summaries(MetricWriter& writer, const std::vector<NodeView>& nodes) {
                  writer.add_sample({{"peer", name}, {"link", link.name}}, to_index(link.state));
                }
              });
-  const auto add_usage_family = [&](std::string_view family, std::string_view help, std::uint64_t LinkUsage::*member) {
+  const auto add_usage_family = [&](std::string_view family, std::string_view help, std::uint64_t LinkUsage::* member) {
     add_family(family, help, [&](const std::string& name, const NodeSummary& summary) {
       for (const ReportedLink& link : summary.links) {
         const std::uint64_t size = link.usage.value_or(LinkUsage()).*member;
@@ -262,11 +262,11 @@ void write_summaries(MetricWriter& writer, const std::vector<NodeView>& nodes) {
                }
                for (const auto& [link, count] : counts) writer.add_sample({{"peer", name}, {"link", link}}, count);
              });
-  add_family(
-      "reported_failing_command_peers", "Nodes for which the peer's commands miss their deadline.",
-      [&](const std::string& name, const NodeSummary& summary) {
-        writer.add_sample({{"peer", name}}, std::ranges::count_if(summary.commands, &ReportedCommands::is_failing));
-      });
+  add_family("reported_failing_command_peers", "Nodes for which the peer's commands miss their deadline.",
+             [&](const std::string& name, const NodeSummary& summary) {
+               writer.add_sample({{"peer", name}},
+                                 std::ranges::count_if(summary.commands, &ReportedCommands::is_failing));
+             });
   add_family("reported_streams", "Streams that the peer sends, by state and by the cause of shedding.",
              [&](const std::string& name, const NodeSummary& summary) {
                std::map<std::pair<std::string_view, std::string_view>, std::size_t> counts;
@@ -303,7 +303,7 @@ void write_bulk(MetricWriter& writer, const BulkStatus& bulk) {
   writer.add_scalar("bulk_used_bytes", "Bytes that count toward the quota.", bulk.used_bytes);
   writer.add_scalar("bulk_outbox_fill_ratio", "Reaches 1 when the quota leaves no room for a post.",
                     bulk.outbox_fill_ratio);
-  const auto add_usage = [&](std::string_view name, std::string_view help, std::uint64_t MessageTotals::*member) {
+  const auto add_usage = [&](std::string_view name, std::string_view help, std::uint64_t MessageTotals::* member) {
     writer.start_family(name, help);
     writer.add_sample({{"state", "stored"}}, bulk.usage.stored.*member);
     writer.add_sample({{"state", "delivered"}}, bulk.usage.delivered.*member);
@@ -312,7 +312,7 @@ void write_bulk(MetricWriter& writer, const BulkStatus& bulk) {
   };
   add_usage("bulk_held_messages", "Messages in the store.", &MessageTotals::count);
   add_usage("bulk_held_bytes", "Payload bytes in the store.", &MessageTotals::bytes);
-  const auto add_events = [&](std::string_view name, std::string_view help, std::uint64_t MessageTotals::*member) {
+  const auto add_events = [&](std::string_view name, std::string_view help, std::uint64_t MessageTotals::* member) {
     writer.start_family(name, help);
     writer.add_sample({{"event", "posted"}}, counters.posted.*member);
     writer.add_sample({{"event", "delivered"}}, counters.delivered.*member);

@@ -38,8 +38,9 @@ bool DeadlinePolicy::is_certainly_slow(const PathDelay& path) const {
 Duration DeadlinePolicy::get_max_reference(Duration verified_delay, Duration max_round_trip) const {
   // Each direction is taken to have at least a third of the lowest round trip.
   const Duration third = bounds_.get_round_trip() / 3;
+  // A path that is barely slow can be fast again when its rate rises, and a queue would hide that.
   const bool is_slow =
-      std::min(verified_delay - bounds_.delay + third, max_round_trip / 3) > deadline_ - get_repair_window();
+      verified_delay - bounds_.delay + third > deadline_ && max_round_trip / 3 > deadline_ - get_repair_window();
   if (!is_slow && is_one_hop_) return verified_delay;
   // On a slow path, only max_deadline is left to exceed.
   return std::max(verified_delay, std::min(bounds_.delay, verified_delay) - 2 * third +

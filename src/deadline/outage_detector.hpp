@@ -21,11 +21,17 @@ class OutageDetector {
   static constexpr Duration kProbeInterval = 20ms;
   // At 30% loss, chance takes the probes of this time and the three frames before them once in 500,000 attempts.
   static constexpr Duration kProbeDuration = 8 * kProbeInterval;
+  // A queue is taken to double between two frames, but to grow by no more than this.
+  static constexpr Duration kMaxQueueGrowth = 1s;
 
-  // `peer_time` is when a frame that arrives now without a queue was sent.
-  void handle_contact(TimePoint peer_time, TimePoint now) {
+  // `peer_time` is when a frame that arrives now without a queue was sent. `queue_delay` is what the last frame waited.
+  // A growing or full queue can keep the next one away for longer than that, on a link that works.
+  void handle_contact(TimePoint peer_time, TimePoint now, Duration queue_delay = {}) {
     if (now >= get_confirmation_time()) past_outage_ = {contact_peer_time_, peer_time, now + kMaxGraceDelivery};
-    contact_time_ = now;
+    const Duration extra_silence = queue_delay + std::min(queue_delay, kMaxQueueGrowth) - kConfirmationTime;
+    if (extra_silence > 0us) queue_time_ = now;
+    // A sender that has waited for its turn ends the burst with a fresh frame, which shows no end of the queue.
+    contact_time_ = now - queue_time_ < kProbeInterval ? std::max({contact_time_, now + extra_silence, now}) : now;
     contact_peer_time_ = peer_time;
   }
 
@@ -70,7 +76,8 @@ class OutageDetector {
     return std::max(contact_time_ + kConfirmationTime, failure_time_ + kProbeDuration);
   }
 
-  TimePoint contact_time_ = kDistantPast;
+  TimePoint contact_time_ = kDistantPast;  // A silence counts from then.
+  TimePoint queue_time_ = kDistantPast;    // Of the last frame whose queue explains a silence.
   TimePoint contact_peer_time_ = kDistantPast;
   TimePoint failure_time_ = kNever;
   std::optional<Outage> past_outage_;  // On the peer's clock.

@@ -20,11 +20,17 @@ constexpr Duration kMaxPeakAge = 1s;
 constexpr int kExcessPerTolerance = 8;
 // A probe that is requested after this long has its result about when the reference follows the rise.
 constexpr Duration kMinDoubtedDuration = 120ms;
+// A full buffer is as level as a step, and loses more frames in a row than this.
+constexpr std::uint64_t kMaxLostCount = 6;
 constexpr std::size_t kPeakSizeFrameCount = 16;
 // Several cycles of another program's TCP, whose queue dips and grows again.
 constexpr Duration kMeasuredPeakLifetime = 10s;
 // Covers a probe on a satellite link, after the kMaxPeakAge that precede its request.
 constexpr Duration kUnrenewedLifetime = 3s;
+
+std::uint64_t count_lost_frames(const VerifiedDelay::Frame& previous_frame, const VerifiedDelay::Frame& frame) {
+  return frame.packet_number - std::min(frame.packet_number, previous_frame.packet_number + 1);
+}
 
 }  // namespace
 
@@ -42,7 +48,10 @@ void VerifiedDelay::add_frame(const Frame& frame, const ReferenceDelay& referenc
   peak_frame_size_ = std::max(frame.size, peak_frame_size_ - peak_frame_size_ / kPeakSizeFrameCount);
   track_floor(frame.raw_delay, now);
   track_rise(frame, reference, now);
-  if (frame.busy_ms) track_probe(frame.raw_delay, reference.get_verified_jitter(), now);
+  if (!frame.busy_ms && frame.size <= kMaxClearFrameSize) probe_start_ = now;
+  is_new_ &= probe_start_ != now && frame.raw_delay - lowest_delay_.get_value(now) < kMinBurstDelay;
+  track_falls(frame.raw_delay, reference.get_verified_jitter(), now);
+  if (frame.busy_ms && !is_new_) track_probe(frame.raw_delay, reference.get_verified_jitter(), now);
   track_idle_gaps(frame, reference.get_jitter(), now);
   expire_rise(frame, reference, now);
   previous_frame_ = frame;
@@ -117,8 +126,7 @@ void VerifiedDelay::track_floor(Duration raw_delay, TimePoint now) {
 // Without a busy time, only the path's own frames are known.
 bool VerifiedDelay::follows_idle_gap(const Frame& frame, TimePoint now) const {
   if (frame.is_behind_other_nodes) return false;
-  const std::uint64_t lost_count =
-      frame.packet_number - std::min(frame.packet_number, previous_frame_.packet_number + 1);
+  const std::uint64_t lost_count = count_lost_frames(previous_frame_, frame);
   return now - previous_time_ > get_max_transmission_time(frame.size + lost_count * peak_frame_size_);
 }
 
@@ -131,7 +139,7 @@ void VerifiedDelay::track_rise(const Frame& frame, const ReferenceDelay& referen
                           now - probe_peak_.time > kMeasuredPeakLifetime;
     rise_ = {{now, delay, delay}, reference.get_base(now), was_calm && follows_idle_gap(frame, now)};
   }
-  rise_->has_idle_gap &= !frame.is_behind_other_nodes;
+  rise_->has_idle_gap &= !frame.is_behind_other_nodes && count_lost_frames(previous_frame_, frame) <= kMaxLostCount;
   rise_->range.min = std::min(rise_->range.min, delay);
   if (!frame.is_backlogged) rise_->range.max = std::max(rise_->range.max, delay);
 }
@@ -140,6 +148,13 @@ void VerifiedDelay::track_probe(Duration raw_delay, Duration jitter, TimePoint n
   const bool is_same_probe = now - probe_peak_.time < kMaxPeakAge;
   probe_peak_ = {std::max(raw_delay, is_same_probe ? probe_peak_.raw_delay : previous_frame_.raw_delay), now};
   if (probe_peak_.raw_delay - raw_delay > jitter + kMinBurstDelay) drain_time_ = now;
+}
+
+void VerifiedDelay::track_falls(Duration raw_delay, Duration jitter, TimePoint now) {
+  if (raw_delay >= recent_peak_.raw_delay || now - recent_peak_.time > kConfirmationTime) {
+    recent_peak_ = {raw_delay, now};
+  }
+  if (recent_peak_.raw_delay - raw_delay > jitter + kMinBurstDelay / 2) fall_time_ = now;
 }
 
 bool VerifiedDelay::was_overloaded(TimePoint now) const { return now - drain_time_ < kMeasuredPeakLifetime; }
@@ -152,6 +167,10 @@ void VerifiedDelay::track_idle_gaps(const Frame& frame, Duration jitter, TimePoi
   const Duration transmission_time = get_max_transmission_time(frame.size - std::min(frame.size, kMaxClearFrameSize));
   const auto delay = idle_gaps_.add_frame(*frame.busy_ms, frame.raw_delay - transmission_time, jitter, now);
   if (!delay) return;
+  has_idle_gap_ = true;
+  // A delay that rises and falls may be the sender's queue on a link whose rate dips below kMinLinkRate. That makes
+  // gaps too, so the frames from before the probe must have left the queue first.
+  if (now - fall_time_ < kMaxPeakAge && now - probe_start_ < *delay - get_base(now) + kMinBurstDelay) return;
   if (frame.raw_delay - transmission_time > get_base(now) + kMaxEarlyJitter) {
     late_gap_count_ = std::min(late_gap_count_ + 1, 2);
   }

@@ -39,6 +39,8 @@ class VerifiedDelay {
 
   // Requires a frame.
   [[nodiscard]] Duration get_base(TimePoint now) const { return base_.get_value(now); }
+  // False while a queue of the sender's may have stood since the path's first frame.
+  [[nodiscard]] bool has_idle_gap() const { return has_idle_gap_; }
   // Returns when a longer base delay was last verified.
   [[nodiscard]] TimePoint get_rise_time() const { return rise_time_; }
   // Returns the raw delay plus jitter up to which `reference` is verified.
@@ -86,6 +88,7 @@ class VerifiedDelay {
   void track_peaks(Duration raw_delay, bool is_clear, TimePoint now);
   void track_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now);
   void track_probe(Duration raw_delay, Duration jitter, TimePoint now);
+  void track_falls(Duration raw_delay, Duration jitter, TimePoint now);
   void track_idle_gaps(const Frame& frame, Duration jitter, TimePoint now);
   void expire_rise(const Frame& frame, const ReferenceDelay& reference, TimePoint now);
   [[nodiscard]] bool follows_idle_gap(const Frame& frame, TimePoint now) const;
@@ -105,7 +108,12 @@ class VerifiedDelay {
   std::optional<Rise> rise_;
   std::size_t peak_frame_size_ = 0;  // A lost frame is taken to be as large.
   IdleGapTracker idle_gaps_;
-  TimedDelay probe_peak_;  // The highest delay of the last probe, and the time of its last frame.
+  TimedDelay probe_peak_;                 // The highest delay of the last probe, and the time of its last frame.
+  TimePoint probe_start_ = kDistantPast;  // Since then, every small frame has stated a busy time.
+  TimedDelay recent_peak_;
+  TimePoint fall_time_ = kDistantPast;  // When the delay was last far below recent_peak_.
+  bool has_idle_gap_ = false;
+  bool is_new_ = true;  // The sender still states busy times without a probe.
   TimePoint drain_time_ = kDistantPast;
   TimedDelay last_gap_;
   int late_gap_count_ = 0;

@@ -59,7 +59,7 @@ struct ClassCounters {
   std::uint64_t acknowledged_packets = 0;  // Known to have reached the peer.
   std::uint64_t delivered_packets = 0;     // Received from the peer and written to the TUN device.
   std::uint64_t delivered_bytes = 0;
-  // Of the delivered packets, those that may have been older than the class's deadline. No other one can be late.
+  // Of the delivered packets, those that may have been older than the class's deadline.
   std::uint64_t age_unverified_packets = 0;
   std::array<std::uint64_t, kDropReasonNames.size()> dropped_packets{};
 };

@@ -32,6 +32,16 @@ TEST_F(OutageDetectorTest, ExemptsNoPacketWhoseRepairsThePathOutlived) {
   EXPECT_EQ(get_exemption_time(-21ms), kNever);
 }
 
+TEST_F(OutageDetectorTest, AQueueExplainsASilenceUntilItHasEnded) {
+  detector_.report_failure(kStart);
+  detector_.handle_contact(kStart, kStart, 400ms);
+  EXPECT_EQ(get_exemption_time(0ms), kStart + 800ms);
+  detector_.handle_contact(kStart, kStart + 1ms);
+  EXPECT_EQ(get_exemption_time(0ms), kStart + 800ms);
+  detector_.handle_contact(kStart, kStart + 100ms);
+  EXPECT_EQ(get_exemption_time(0ms), kStart + 100ms + kConfirmationTime);
+}
+
 TEST_F(OutageDetectorTest, LocalPauseIsNoSilence) {
   detector_.report_failure(kStart);
   detector_.handle_resume(kStart + 2s);

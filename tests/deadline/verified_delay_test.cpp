@@ -81,6 +81,32 @@ TEST_P(VerifiedDelayTest, DoesNotFollowAStepThatLostFramesExplain) {
   EXPECT_LT(get_verified_ms(), 15);
 }
 
+TEST_P(VerifiedDelayTest, DoesNotFollowAStepAfterABufferHasOverflowed) {
+  delay_ = 1400ms;
+  packet_number_ += 20;
+  send_frames(2s, 0);
+  EXPECT_GT(get_reference_ms(), 1000);
+  EXPECT_LT(get_verified_ms(), 50);
+}
+
+TEST_P(VerifiedDelayTest, FollowsADelayThatHasJustFallenOnlyOnceEarlierFramesHaveArrived) {
+  send_frames(1s, 1);
+  send_frames(200ms, -0.9);
+  send_probe(500ms, 0);
+  EXPECT_LT(get_verified_ms(), 50);
+  send_probe(1s, 0);
+  EXPECT_GT(get_verified_ms(), 750);
+}
+
+TEST_P(VerifiedDelayTest, ANewPathHasNoIdleGapWhileItsSenderCanKeepTheLinkBusy) {
+  other_busy_time_ = 100ms;
+  send_probe(1s, 0);
+  EXPECT_FALSE(verified_.has_idle_gap());
+  other_busy_time_ = 0ms;
+  send_probe(200ms, 0);
+  EXPECT_TRUE(verified_.has_idle_gap());
+}
+
 TEST_P(VerifiedDelayTest, DoesNotFollowAGrowingQueue) {
   for (const double slope : {0.3, 1.0, 3.0}) send_frames(600ms, slope);
   EXPECT_GT(get_reference_ms(), 2000);

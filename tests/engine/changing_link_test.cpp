@@ -130,6 +130,10 @@ class ChangingLinkTest : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(ChangingLinkTest, NoPacketIsLateAndNoClassStaysSilent) { ChangingLinkRun(GetParam()).run_checks(); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangingLinkTest, make_seed_range(100), testing::PrintToStringParamName());
+// A silence behind a queue, a step behind a full buffer, a gap that spans broadcasts, and a barely slow path.
+INSTANTIATE_TEST_SUITE_P(PastFailures, ChangingLinkTest,
+                         testing::Values(137, 526, 555, 10450, 11068, 11162, 20226, 20434),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel

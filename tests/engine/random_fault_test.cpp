@@ -214,6 +214,8 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(RandomFaultTest, DeliversOnceInOrderOnTimeAndIntact) { RandomRun(GetParam()).run_checks(); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, make_seed_range(40), testing::PrintToStringParamName());
+// A queue that stands when a node restarts.
+INSTANTIATE_TEST_SUITE_P(PastFailures, RandomFaultTest, testing::Values(485, 1125), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel

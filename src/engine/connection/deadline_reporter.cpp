@@ -12,10 +12,13 @@ constexpr std::size_t kMaxLivePathsRecordSize = 4;
 constexpr std::size_t kDelayProbeRecordSize = 5;
 constexpr Duration kMaxQueueSilence = 1500ms;
 
-// A path that fails while its link is full of Kestrel's load is probably only behind that load.
+// A path that fails while its link is full of Kestrel's load is probably only behind that load, unless a frame
+// for another peer has met no queue since the silence began.
 bool is_silenced_by_queue(const PeerPath& path, PeerId peer, TimePoint now) {
+  const TimePoint failure_time = path.model.liveness.get_last_failure_time();
   return path.can_send() && path.link.shared_queue.is_filled_by_others(peer, now) &&
-         now - path.model.liveness.get_last_failure_time() < kMaxQueueSilence;
+         now - failure_time < kMaxQueueSilence &&
+         path.link.undelayed_send_time + path.model.get_feedback_delay() < failure_time;
 }
 
 }  // namespace
@@ -33,7 +36,12 @@ void DeadlineReporter::extend_frame(PeerPath& path) {
 void DeadlineReporter::append_busy_time(PeerPath& path) {
   const TimePoint now = state_.get_now();
   const std::size_t free_space = writer_.get_free_space(path);
-  if (path.get_hold_end() <= now || free_space < kDelayProbeRecordSize) return;
+  // The first frames of a path usually show an idle gap, so that its delay needs no probe. The spokes of a hub
+  // with two peers do not learn of each other.
+  const bool is_new = !path.link.is_serial() && !path.link.is_relayed() &&
+                      path.link.get_overhead_budget().get_peer_count() <= 2 &&
+                      (!path.model.reference.is_confirmed() || path.model.delay.needs_samples());
+  if ((path.get_hold_end() <= now && !is_new) || free_space < kDelayProbeRecordSize) return;
   const std::size_t wire_size = path.model.mtu.get_mtu() - free_space + kDelayProbeRecordSize;
   LinkProbe& probe = path.link.probe;
   // No idle gap ends with a frame that may wait behind other nodes' frames.

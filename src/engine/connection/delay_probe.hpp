@@ -14,6 +14,8 @@ class DelayProbe {
   // Call for each acknowledgement of a new frame, which was sent at `send_time`.
   void handle_ack(bool is_requested, TimePoint send_time, Duration jitter, double loss, TimePoint now);
 
+  // True if the peer still doubts the delay after a first probe.
+  [[nodiscard]] bool is_draining() const { return state_ == State::kDraining; }
   [[nodiscard]] TimePoint get_end_time() const { return end_time_; }
 
   // Call for each frame that states its busy time. `link_time` is that of all frames of the link, and `path_time` that

@@ -82,6 +82,7 @@ void Link::count_frame(std::size_t wire_size) {
 void Link::send_frame(FrameKind kind, const Endpoint& endpoint, ByteView frame, FrameUrgency urgency) {
   const std::size_t wire_size = frame.size() + get_overhead(endpoint);
   count_frame(wire_size);
+  if (endpoint == get_settings().broadcast_endpoint) probe.add_broadcast(node_.now);
   is_last_frame_preemptible_ = urgency.traffic_class != TrafficClass::kCommand || urgency.deadline == kNever;
   scheduler_.send_frame(
       {{kind, urgency.traffic_class}, endpoint, frame, wire_size, ports.uses_alternate_port(endpoint)});

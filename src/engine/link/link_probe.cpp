@@ -23,6 +23,11 @@ void LinkProbe::add_sent_frame(std::size_t wire_size, TimePoint now) {
   if (is_active(now)) ready_time_ = std::max(ready_time_, now - kMaxBurst) + 2 * busy_time;
 }
 
+// A probe that holds the link leaves room for the lower rate. No other idle gap may span a broadcast.
+void LinkProbe::add_broadcast(TimePoint now) {
+  if (!is_active(now)) busy_time_ += kSuspensionDuration;
+}
+
 void LinkProbe::add_sample(TimePoint send_time, bool is_delayed, TimePoint now) {
   if (is_delayed) undelayed_start_ = std::max(undelayed_start_, send_time);
   if (!is_active(now) || send_time - undelayed_start_ < kDrainedDuration) return;
@@ -35,8 +40,6 @@ void LinkProbe::extend_until(TimePoint end_time, TimePoint now) {
   if (!is_active(now)) {
     ready_time_ = kDistantPast;
     undelayed_start_ = now;
-    // No idle gap may span earlier broadcasts, which a radio can send at a lower rate.
-    busy_time_ += kSuspensionDuration;
   }
   end_time_ = std::max(end_time_, end_time);
 }

@@ -16,6 +16,8 @@ class LinkProbe {
   // In bytes per second.
   void set_min_rate(double rate) { min_rate_ = rate; }
   void add_sent_frame(std::size_t wire_size, TimePoint now);
+  // Call in addition for a broadcast, which a radio can send at a lower rate.
+  void add_broadcast(TimePoint now);
   // Call for what other nodes have sent, if this node's frames may wait behind it.
   void add_busy_time(Duration busy_time) { busy_time_ += busy_time; }
   // Call for the newest frame of each acknowledgement.

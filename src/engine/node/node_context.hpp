@@ -6,6 +6,7 @@
 #include "base/timer_queue.hpp"
 #include "congestion/pacer.hpp"
 #include "crypto/session_table.hpp"
+#include "deadline/deadline_policy.hpp"
 #include "deadline/outage_detector.hpp"
 #include "engine/engine.hpp"
 #include "engine/node/peer_directory.hpp"
@@ -87,7 +88,7 @@ struct NodeContext {
   // True unless the causal bound on the clocks proves that a packet which is delivered now meets its class's deadline.
   [[nodiscard]] bool may_exceed_deadline(const Delivery& delivery) const {
     return is_real_time(delivery.traffic_class) &&
-           now - delivery.ingress_time > get_class(delivery.traffic_class).deadline;
+           now + kDeliveryMargin - delivery.ingress_time > get_class(delivery.traffic_class).deadline;
   }
   void count_rejected_frame(FrameError error) { ++rejected_frames[to_index(error)]; }
   void count_relay_drop(RelayDrop reason) { ++relay_drops[to_index(reason)]; }
