@@ -75,7 +75,9 @@ void VerifiedDelay::expire_rise(const Frame& frame, const ReferenceDelay& refere
     renewal_time_ = now;
   }
   if (now - renewal_time_ > kUnrenewedLifetime) base_ = lowest_delay_;
-  if (now - delayed_time_ > kMaxPeakAge) measured_peak_ = {};
+  // The link was not fast while the frame waited, which can take a second behind other traffic's bursts.
+  const TimePoint wait_start = now - (frame.raw_delay - lowest_delay_.get_value(now));
+  if (wait_start - delayed_time_ > kMaxPeakAge) measured_peak_ = {};
   // The peak lasts while the delay stays up or bursts go on. Those also renew it.
   const bool has_peak = now - measured_peak_.time < kMeasuredPeakLifetime;
   const bool is_burst = frame.raw_delay - previous_frame_.raw_delay >= kMinBurstDelay && follows_idle_gap(frame, now);
@@ -98,7 +100,8 @@ std::optional<Duration> VerifiedDelay::get_recurring_peak(TimePoint now) const {
 }
 
 void VerifiedDelay::track_peaks(Duration raw_delay, bool is_clear, TimePoint now) {
-  if (intervals_[0].start == kNever || now - intervals_[0].start >= kMaxPeakAge) {
+  const TimePoint wait_start = now - (raw_delay - lowest_delay_.get_value(now));
+  if (intervals_[0].start == kNever || wait_start - intervals_[0].start >= kMaxPeakAge) {
     intervals_ = {{{.start = now}}};
   } else if (now - intervals_[0].start >= kConfirmationTime) {
     std::shift_right(intervals_.begin(), intervals_.end(), 1);
@@ -168,15 +171,15 @@ void VerifiedDelay::track_idle_gaps(const Frame& frame, Duration jitter, TimePoi
   const auto delay = idle_gaps_.add_frame(*frame.busy_ms, frame.raw_delay - transmission_time, jitter, now);
   if (!delay) return;
   has_idle_gap_ = true;
-  // A delay that rises and falls may be the sender's queue on a link whose rate dips below kMinLinkRate. That makes
-  // gaps too, so the frames from before the probe must have left the queue first.
-  if (now - fall_time_ < kMaxPeakAge && now - probe_start_ < *delay - get_base(now) + kMinBurstDelay) return;
+  const std::optional<Duration> peak = get_recurring_peak(now);
+  // A delay that rises and falls, but not in lasting bursts, may be the sender's queue on a link whose rate dips below
+  // kMinLinkRate. That makes gaps too, so the frames from before the probe must have left the queue first.
+  if (!peak && now - fall_time_ < kMaxPeakAge && now - probe_start_ < *delay - get_base(now) + kMinBurstDelay) return;
   if (frame.raw_delay - transmission_time > get_base(now) + kMaxEarlyJitter) {
     late_gap_count_ = std::min(late_gap_count_ + 1, 2);
   }
   const TimedDelay previous = last_gap_;
   const bool has_previous = now - previous.time < kUnrenewedLifetime / 2;
-  const std::optional<Duration> peak = get_recurring_peak(now);
   // The gaps between two bursts end with a low delay.
   if (!peak || now - previous.time > kMaxPeakAge || *delay > previous.raw_delay - kMinBurstDelay) {
     last_gap_ = {*delay, now};

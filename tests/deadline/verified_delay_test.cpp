@@ -98,6 +98,15 @@ TEST_P(VerifiedDelayTest, FollowsADelayThatHasJustFallenOnlyOnceEarlierFramesHav
   EXPECT_GT(get_verified_ms(), 750);
 }
 
+TEST_P(VerifiedDelayTest, KeepsThePeakOfBurstsThatAreASecondApart) {
+  send_bursts(12, true);
+  const double verified_ms = get_value_ms();
+  ASSERT_GT(verified_ms, 150);
+  delay_ = 1200ms;
+  send_frames(1s, -0.98);
+  EXPECT_NEAR(get_value_ms(), verified_ms, 20);
+}
+
 TEST_P(VerifiedDelayTest, ANewPathHasNoIdleGapWhileItsSenderCanKeepTheLinkBusy) {
   other_busy_time_ = 100ms;
   send_probe(1s, 0);

@@ -29,8 +29,8 @@ TEST(ThinSatelliteTest, PositionsThatFitArrive) {
   }
 }
 
-// An open bug: with their headers, these positions nearly fill the link, and up to half are lost.
-TEST(ThinSatelliteTest, DISABLED_PositionsThatNearlyFillTheLinkArrive) {
+// With their headers, these positions nearly fill the link.
+TEST(ThinSatelliteTest, PositionsThatNearlyFillTheLinkArrive) {
   for (const double rate_kbit : {48, 56, 64, 72, 80}) {
     const double payload_rate = 0.5 * 125 * rate_kbit;
     EXPECT_GE(measure_goodput(rate_kbit, 52, payload_rate), 0.75 * payload_rate) << "rate_kbit=" << rate_kbit;
