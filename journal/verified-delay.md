@@ -70,17 +70,45 @@ With the first two, 2 of the first 300 seeds are late, one of which is new.
 
 A fast ramp of the delay now costs a probe's round trip, which the plateau had saved. On a ramp to 830 ms, the gap grew from 1.1 to 2.2 s.
 
+## The remaining late packets
+
+Every late run was traced to the frame that raised its deadline: 5 of 4,000 new seeds of `ChangingLinkTest`, 5 of 1,000 of `RandomFaultTest`, 4 of 64 draws of `thin-mesh` and 4 of 24 seeds of the swinging uplink.
+
+| Cause | Fix | Its own gain, on the seeds of the diagnosis |
+| --- | --- | --- |
+| The post's busy time omitted 50 talkers' voice, so a level queue of theirs passed its probe. | Received commands, voice, positions and broadcasts count, if they met a queue. | `thin-mesh`: late draws from 4 to 0 of 64; commands from 90.4% to 91.2% |
+| A growing or full queue kept a path silent, which counted as an outage. | A silence must also outlast twice the last frame's queue, or that queue plus 1 s. | Seeds 137, 526 and 11162 |
+| A dip of the rate made a gap while frames from before the probe were still queued. | If the delay has just fallen and has no recurring peak, the probe must have lasted as long as the rise, plus 80 ms. | The swinging uplink, 100 other seeds: late seeds from 9 to 3, late commands from 465 to 159 |
+| A full buffer on a sparse path was a step. | A rise that loses over 6 frames in a row is none. | Seeds 555 and 20434 |
+| A gap spanned broadcasts, which cost more airtime. | None may, unless the probe holds the link. | Seed 10450 |
+| A path that was 1 ms too slow for a moment followed any queue for 10 s. | That needs a delay above the whole deadline. | Seed 11068 |
+| A queue stood when a node restarted (WRONG10). | Between two nodes, a new path needs an idle gap. Its first frames state their busy time, so it rarely needs a probe. | Seeds 485 and 1125 of `RandomFaultTest` |
+| Bursts a second apart ended their own verified peak. | The time that a frame waited does not count as a fast link. | `timing-foreign-bursts`, 32 seeds: from 82.4% to 85.0% |
+
+The fourth to sixth rows were built together, so their seeds are assigned by the traces. With all of them `timing-foreign-bursts` has 86.9%, against 86.0%.
+
+**Cost.** A link that dies behind a long queue fails over later, by up to that queue plus 0.7 s. On 60 draws each of `lone-link`, `link-pair`, `failover` and `overload`, commands and voice are unchanged. Video in `lone-link` fell from 80% to 75%,
+but 12 seeds each of three of its worst draws showed no difference. One draw of `overload` had two commands of 81 ms, on a link of 298 kbit/s whose jitter included its queue.
+
+| Option that lost | Why |
+| --- | --- |
+| Every new path needs an idle gap. | A loaded hub never has one. After a post's restart, commands stopped for 11 s instead of 5, and 11 nodes that start on 480 kbit/s delivered 86 of 500 commands. Ignoring the load of private paths did not help. |
+| The longer probe also for recurring bursts | No further gain on the uplink, and `timing-foreign-bursts` fell from 87% to 85%. |
+| 200 ms instead of 80, after a fall of 20 ms | No late command in 24 seeds, but the gap of `timing-foreign-queue` grew from 0.5 to 0.9 s. |
+| A measured peak counts only above 80 ms. | `timing-foreign-queue` fell from 97.9% to 96.3%. |
+| Only a node with one peer states the first busy times. | The spokes of a hub with two peers believe that they are alone, and waited for a probe: 2.7% of one pair's commands in a draw of `failover`. |
+
 ## Unsolved
 
 - **Dips of a cellular link.** The generated traces fall under 20 kbit/s, and deliver in bursts 150 ms apart. Those are idle gaps by this rule, just as behind another program's TCP,
   whose queue counts as delay. The lab counts the link as fast throughout. Each rule that followed TCP's bursts better made more of these commands late.
-  That suggests two histories that cannot be told apart, but a slower probe might still separate them, so it is not claimed as a limit.
+  Under about 32 kbit/s that is [a limit](bugs/long-path-or-own-queue.md). The three seeds that are still late were not traced to show that they are within it.
 - **Steps and jitter see only the path's own frames.** They are the evidence that is not by construction. A busy time in every frame of a shared link would close that, for 5 bytes a frame.
-- **Other nodes' commands and voice** are in no busy time. The budget's guess that the link is contended still guards against them.
-- **A queue that has stood since a path's first frame** is that path's lowest delay (WRONG10). A new path would have to need an idle gap too.
-- A full buffer that drops every frame for 320 ms counts as an outage, and a slower path then sets the deadline (seed 137). A keyframe's allowance makes video a few milliseconds late (seed 3343).
+- **The frames of nodes that the sender does not hear** are in no busy time. The budget's guess that the link is contended still guards against them.
+- **A queue that has stood since a path's first frame** is that path's lowest delay (WRONG10), on a link of three nodes or more, and in the round trip's other direction (seed 452 of `RandomFaultTest`).
+- A hub's queue for one peer on a full Wi-Fi mesh can be silent for 6 s. That counts as an outage, and a satellite then sets the deadline. A keyframe's allowance makes video a few milliseconds late (seed 3343).
 - In about 1 seed of 1,000, video has not recovered 5 s after the rate has.
-- `DrainRateEstimator` and the detectors of outages, queue growth and shared queues remain. They serve the marks and the pause.
+- `DrainRateEstimator` and the detectors of outages, queue growth and shared queues remain. They serve the marks and the pause, and their removal was not tried.
 
 ## Wrong guesses
 

@@ -27,7 +27,7 @@ With real daemons, 68% of the telemetry of HANG57 arrives, against 27%, and 64% 
 **Cost.** On a new satellite path at 20% loss, 0.04% of positions were lost in the first seconds, against none.
 
 **Open.** If a thin link's buffer holds only about 200 ms, it drops frames before the queue shows. The estimate counts lost frames as
-carried, so it stays too high, and MAVLink events are lost with the state. `tests/cases/overload-positions-queue-in-thin-link.sh` shows that. Positions that fill about 90% of a link of 48 to 80 kbit/s still lose up to
-half in one disabled test, and at one of its rates some are 4 ms late. The case of HANG57 last delivered 86%.
+carried, so it stays too high, and MAVLink events are lost with the state. `tests/cases/overload-positions-queue-in-thin-link.sh` shows that. The test of positions that fill about 90% of a link of 48 to 80 kbit/s
+now passes and is enabled: at least 75% arrive, and none is late. That closes HANG57; the change that fixed it was not identified.
 
 **Test.** `ThinSatelliteTest` and `QueueGrowthDetectorTest`.

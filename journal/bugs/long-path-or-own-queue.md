@@ -1,6 +1,6 @@
 # A long path cannot be told from a queue at a very low rate
 
-This is the argument for closing a part of WRONG10, WRONG38 and WRONG59 as a limit. Its scope is at the end.
+This argument closes a part of WRONG10 and WRONG38 as a limit. An independent tester (a model) checked it, and narrowed it to the scope at the end.
 
 ## Two histories
 
@@ -27,13 +27,18 @@ Kestrel decides for A by assuming that [a UDP link carries at least 64 kbit/s](.
 
 ## What the node says
 
-The receiver knows an upper bound on each packet's age, from causality alone. A delivered packet whose bound exceeds `deadline_ms` is counted in `age_unverified_packets`, for its class and its peer.
-The status of P2 states the total and says what it depends on, and the metric is `age_unverified_packets_total`. In A and B that is every command after *T*. A packet that is not counted is proven to be within `deadline_ms`.
+The receiver knows an upper bound on each packet's age, from causality alone. A delivered packet whose bound, with the 3 ms for its write, exceeds `deadline_ms` is counted in `age_unverified_packets`, for its class and its peer.
+The status of P2 states the total and says what it depends on, and the metric is `age_unverified_packets_total`. In A and B that is every command after *T*. A unicast packet that is not counted is proven to be within `deadline_ms`. No test shows the same for a forwarded group packet.
 
 ## Scope
 
-The limit covers late packets after a link's rate was below 64 kbit/s while a longer delay was being measured: at the path's start (of WRONG10), or later, as in the dips of a cellular uplink (of WRONG38, and of WRONG59 for group voice).
+The limit covers late packets on one UDP link whose rate was at or below Kestrel's own load while a delay was being measured, so under about 32 kbit/s. That includes a queue that has stood at such a rate since the path's start.
+It ends when the first frame arrives sooner.
 
-It does **not** cover a link that always has 64 kbit/s or more, or the queue of other nodes (WRONG8). The nodes could tell those apart by falling silent, so a late packet there is a bug.
+It does **not** cover these, where a late packet is a bug:
+
+- Rates above 32 kbit/s. A probe drains that queue, and 64 kbit/s is a chosen constant.
+- The queue of other nodes (WRONG8).
+- Serial links, relayed routes and forwarded group packets.
 
 **Test.** `UnverifiedAgeTest` runs both histories with real engines, for *T* = 0 and 5 s. It checks that all frames and deliveries are identical, that the checker finds late commands only in B, and that each of them is counted.
