@@ -59,6 +59,7 @@ Each of the first two is in the history, as a commit with its revert.
 | "Try fewer copies and acknowledgements on routes" | The scouts of `wifi-fleet-beside-routes` got 29% of their commands instead of 33% (4 seeds of 18 s), and the longest gap of `relay-moving-crews` grew from 465 to 563 ms. Searches and group voice fill that channel, with about 1,000 frames a second each. |
 | "Try fewer overdue pings between peers that exchange only positions" | 11.8 pings and acknowledgements for each position instead of 13.9, and no gain in any class (1 seed). Most pairs are too sparse to count as streams, so the rule missed them. |
 | Pings with costly turns at least 50 ms apart | 5% fewer small packets, and no fewer misses (12 seeds) |
+| Forwarded queries for routes share 200 turns a second for the whole medium | In `wifi-fleet-beside-routes` they fell from about 1,000 to 400 frames a second, but the channel stayed full, and the scouts got 25% of their commands instead of 28% (4 and 6 seeds). |
 
 ## Left
 
