@@ -70,6 +70,23 @@ queue started more pauses.
 
 *Rejected:* no such pause on private paths either. `pair-lte-swing` and `air-low-orbit` gained 2 points of frames, and the two `carriers` scenarios missed 0.04 to 0.07 points more commands (6 seeds).
 
+## A mesh without a subnet
+
+With all of the above, the main job on Wi-Fi decoded 99% of its frames in the simulator and 88% on real daemons behind another emulator. A trace of the post's allocator showed no lease for 8 s, and a mesh that counted as
+[private](private-paths.md). That emulator's interfaces are TUN devices, which have no broadcast address, so the daemon took no subnet from them. Every rule for Wi-Fi depended on that subnet, and the simulator gave one to every shared medium.
+A radio with a point-to-point interface would do the same in the field.
+
+On a link without a subnet, a peer now counts as on-link if the link has six nodes or more and the round trip is under 20 ms. The scenario key `point_to_point` reproduces the case.
+
+| | Before | After |
+| --- | --- | --- |
+| Real daemons, the main job on Wi-Fi, one seed: frames | 87.7% and 88.4% in two runs | 97.0% |
+| Its late voice packets | 35 in the first run | 0 |
+| `wifi-point-to-point`, 4 seeds: frames; small frames a second | 87.1%; 2,540 | 99.2%; 630 |
+
+Six or more separate links with such a round trip now count as one medium, unless they set `shared = false`. A mesh with a longer round trip and no subnet still counts as private until its streams have
+saturated it four times, which in the main job is the first fall of the LTE rate.
+
 ## Left
 
 Uploads hold the LTE cell of `wifi-fleet` for its first three seconds, until a lease starts. The allocator counts bytes, and reads 19 to 23 Mbit/s from a mesh that then carries about 11 of video. The remaining small packets are

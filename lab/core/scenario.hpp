@@ -101,6 +101,7 @@ struct MediumSpec {
   std::vector<NodeRelation> hears;      // Empty: every member hears every other.
   double range_m = 0;                   // Above 0: only members within this distance hear each other.
   bool has_spatial_reuse = false;
+  bool is_point_to_point = false;
   bool has_broadcast = false;
   double broadcast_rate_kbit = 0;  // 0: the medium's rate.
   NodeList wired_nodes;

@@ -273,6 +273,7 @@ void read_packet_keys(TableReader& table, const Scenario& scenario, MediumSpec& 
   if (medium.type == MediumType::kShared) {
     medium.has_node_queues = table.read_flag("node_queues");
     medium.has_broadcast = table.read_flag("broadcast");
+    medium.is_point_to_point = !medium.has_broadcast && table.read_flag("point_to_point");
     if (medium.has_broadcast) medium.broadcast_rate_kbit = table.read_number("broadcast_rate_kbit", {1, 1e8}, 0);
     medium.has_dscp_priority = table.read_flag("dscp_priority");
     return read_range_keys(table, scenario, medium);

@@ -282,7 +282,7 @@ EngineSettings make_engine_settings(const Topology& topology, NodeIndex node, co
                               .is_metered = medium.is_metered,
                               .is_multipoint = medium.is_multipoint});
     // As in the daemon, a link on a subnet tries to broadcast whether or not the medium carries it.
-    if (medium.type == MediumType::kShared) {
+    if (medium.type == MediumType::kShared && !medium.is_point_to_point) {
       settings.links.back().broadcast_endpoint = {get_broadcast_address(link.medium), kLinkPort};
       settings.links.back().subnets = {{make_address(10, kFirstMediumSubnet + link.medium, 0), 16}};
     }
