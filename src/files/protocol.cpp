@@ -6,7 +6,8 @@
 // and a version byte (2).
 //
 // A request's body is the request id and its records:
-// - 0, query: id, version id, size, hole size, directory, was_possibly_sent.
+// - 0, query: id, version id, size, hole size, directory, flags (1 was_possibly_sent, 2 the source id and the hash
+//   follow).
 // - 1, data: id, size, hole size, name, modification time in ns, flags (1 moved, 2 possible repeat, 4 offered again),
 //   offset, length, bytes, and at the file's end the hash and the expected inbox id. It applies if the receiver has
 //   every earlier byte and that inbox id.

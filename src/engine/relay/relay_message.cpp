@@ -12,8 +12,8 @@
 //
 // The rest depends on the kind:
 // - Frame: the remaining time / 8 ms (1), or 255 for none. With the flag, two varints in units of 0.5 ms follow: 2 *
-//   the excess over the hops' verified delays + 1 if it is negative, and the sum of those delays. The sum's highest
-//   error (1), or 255 for unknown, follows them. The end-to-end frame is last.
+//   the excess over the hops' verified delays + 1 if it is negative, and 2 * the sum of those delays + 1 if the frame
+//   has met a queue. The sum's highest error (1), or 255 for unknown, follows them. The end-to-end frame is last.
 // - Either query: the target's tag. A query may continue with a count of avoided relays, their tags, and a Bloom filter
 //   of up to 128 bytes with the sender's neighbors. A tag sets three bits: bits 16, 32 and 48 of tag * (2 * id + 1) *
 //   0x9e3779b97f4a7c15 each start a 16-bit index, modulo the filter's size in bits.
