@@ -207,7 +207,7 @@ void RelayService::forward_query(RelayMessage query, TrafficClass traffic_class,
   std::vector<Hop> candidates;
   PeerId scan_cursor = cursor_;
   std::vector<PeerId> relays = neighbors_.list_neighbors(scan_cursor, NeighborFilter::kMaxNodeCount);
-  // The searches for commands are so frequent that more routes for them would fill a mesh.
+  // The searches for commands repeat within 100 ms, and gain nothing from the depths.
   const bool is_guided = query.is_urgent && query.avoided_relays.empty() && traffic_class != TrafficClass::kCommand;
   absl::flat_hash_map<NodeTag, int> depths;
   if (is_guided) depths = node_.shards.components->groups.list_depths(query.target);
