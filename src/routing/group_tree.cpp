@@ -172,6 +172,7 @@ GroupTree::SessionChoice GroupTree::select_session_parent(const TreeInputs& inpu
         state.uplink.contains_node(inputs.tag) || state.uplink.gateways.size() >= kMaxGatewayCount) {
       continue;
     }
+    if (now < lost_root_end_ && state.uplink.get_root() == lost_root_ && edge->tag != lost_root_) continue;
     // The own hop counts twice, so that near nodes share one slow session instead of each using its own.
     SessionChoice choice{edge, state.uplink, state.uplink.cost + 2 * (is_pessimistic ? edge->max_cost : edge->cost)};
     choice.uplink.cost += edge->cost + kSessionCost + (is_first_gateway && has_neighbors ? kDiversityCost : 0us);
@@ -213,11 +214,28 @@ GroupFilter GroupTree::collect_groups(const TreeInputs& inputs) {
   return groups;
 }
 
+// Idle sessions announce a lost root for seconds, and their nodes would follow each other on ever longer routes to it.
+// If it still runs, the other post's tree reaches it meanwhile.
+void GroupTree::withdraw_lost_root(const TreeInputs& inputs, TimePoint now) {
+  const NodeTag root = position_.uplink.get_root();
+  if (position_.depth > 0 || position_.uplink.gateways.size() != 2 || !is_post_(root)) return;
+  bool has_other_post = inputs.rank == RootRank::kPost;
+  for (const SessionEdge* edge : inputs.edges) {
+    if (!edge->is_usable || edge->is_suspect) continue;
+    if (edge->tag == root) return;
+    has_other_post |= edge->relays_traffic && is_post_(edge->tag);
+  }
+  if (!has_other_post) return;
+  lost_root_ = root;
+  lost_root_end_ = now + kStableDuration;
+}
+
 void GroupTree::update_position(const TreeInputs& inputs, const GroupTree* first_tree, TimePoint now) {
   if (now >= review_time_) {
     absl::erase_if(gateways_, [&](const auto& entry) { return now - entry.second.progress_time > kGatewayMemory; });
   }
   withdraw_lost_gateway(inputs, now);
+  withdraw_lost_root(inputs, now);
   const GroupFilter groups = collect_groups(inputs);
   const MeshChoice mesh_choice = defer_change(inputs, select_mesh_parent(inputs, first_tree, now), now);
   has_better_offer_ = change_time_ != kNever;

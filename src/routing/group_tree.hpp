@@ -88,6 +88,7 @@ class GroupTree {
   [[nodiscard]] bool is_better(const SessionChoice& first, const SessionChoice& second) const;
   [[nodiscard]] bool replaces_mesh_parent(const Uplink& own_uplink, const MeshChoice& mesh_choice) const;
   void withdraw_lost_gateway(const TreeInputs& inputs, TimePoint now);
+  void withdraw_lost_root(const TreeInputs& inputs, TimePoint now);
   [[nodiscard]] MeshChoice select_mesh_parent(const TreeInputs& inputs, const GroupTree* first_tree,
                                               TimePoint now) const;
   [[nodiscard]] SessionChoice select_session_parent(const TreeInputs& inputs, const GroupTree* first_tree,
@@ -111,6 +112,8 @@ class GroupTree {
   TimePoint trial_end_ = kDistantPast;
   TimePoint review_time_ = kDistantPast;  // Until then, a working mesh parent stays.
   TimePoint change_time_ = kNever;        // Until then, a parent with a worse gateway stays.
+  NodeTag lost_root_{};
+  TimePoint lost_root_end_ = kDistantPast;  // Until then, no other session leads to `lost_root_`.
   std::uint32_t own_sequence_ = 0;
   TimePoint own_sequence_time_ = kDistantPast;
 };

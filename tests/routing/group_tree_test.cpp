@@ -159,5 +159,36 @@ TEST_P(GroupTreeTest, EchoesNeverUnderstateTheAgeOfAFrame) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GroupTreeTest, testing::Range<std::uint64_t>(1, 11));
 
+TEST(SessionTreeTest, AfterTheLossOfItsRootANodeIgnoresOtherRoutesToItOnlyIfAnotherPostAnswers) {
+  constexpr NodeTag kLostPost{1};
+  constexpr NodeTag kOtherPost{2};
+  constexpr NodeTag kVehicle{3};
+  const auto make_edge = [](NodeTag root, NodeTag peer) {
+    SessionEdge edge{.tag = peer, .is_usable = true, .relays_traffic = true, .cost = 30ms};
+    edge.trees[0].uplink = {RootRank::kPost, 0ms, {root}};
+    if (peer != root) edge.trees[0].uplink.gateways.push_back(peer);
+    return edge;
+  };
+  for (const bool has_other_post : {true, false}) {
+    GroupTree tree(0, [](NodeTag node) { return node < kVehicle; });
+    std::array edges{make_edge(kLostPost, kLostPost), make_edge(kOtherPost, kOtherPost),
+                     make_edge(kLostPost, kVehicle)};
+    edges[1].is_usable = has_other_post;
+    const TreeInputs inputs{NodeTag{4}, 1, RootRank::kRelay, {}, 0, {}, {edges.data(), &edges[1], &edges[2]}};
+    TimePoint now(1h);
+    const auto find_root_after = [&](Duration duration) {
+      for (const TimePoint end = now + duration; now < end; now += 100ms) {
+        tree.update_position(inputs, nullptr, now);
+        for (SessionEdge& edge : edges) edge.trees[0].is_confirmed = edge.trees[0].is_attached;
+      }
+      return tree.get_position().uplink.get_root();
+    };
+    EXPECT_EQ(find_root_after(5s), kLostPost);
+    edges[0].is_usable = false;
+    EXPECT_EQ(find_root_after(1s), has_other_post ? kOtherPost : kLostPost);
+    EXPECT_EQ(find_root_after(5s), kLostPost);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel
