@@ -61,8 +61,7 @@ These rows are of a prototype with nearly the constants of `RelayedLoadLimit`. T
 
 **A forwarder skipped whole talk spurts.** It did not forward to a node that had said that it heard the talker. After that node had moved out of range, the claim stood until enough of the talker's rare beacons were missed.
 On one seed, not skipping on a mesh of several hops cut the longest blackout from 6.5 s to 0.46 s, and the oldest position from 14 s to 4.8 s.
-That fix is not in the code: with it, seed 1 of `overload-voice-on-thin-mesh` had 98.9% of the worst pair's commands and missed its bound, which was not traced. It is the commit "Forward a talker's packets on a mesh of
-several hops even to nodes that once heard it". The figures of `campaign-groups.toml` below may include it.
+[That is fixed](bugs/forwarder-skips-speech.md).
 
 **Late voice.** A stream whose packets queued counted as slow, so a copy that had crossed LTE four times got a longer deadline. A detour is now compared with the confirmed delays alone. Ignoring the packets' ages
 for every forwarded packet was simpler, but lengthened the blackout of `multicast-satellite-failover` from 0.3 s to 0.75 s. The run that showed the fault had stopped showing it before this change, so no test covers it.
@@ -80,7 +79,48 @@ Division F has 146 nodes. Before the traffic starts, with every node listed as a
 Memory is not flat with `[[peer]]` lists: the simulator needs about 4 MB for each node at 376 nodes, and 7 MB at 1,000.
 
 At first, half of the time went into updates of the trees, which any neighbor's beacon started and which scanned all neighbors six times. Now no function takes 3%. A simulated second of the whole campaign still costs
-about 15 s of CPU, against about 2 s for division A alone, so `campaign.toml` needs over 20 minutes. **No run of 1,000 nodes has finished.** One reached 19 s of traffic.
+about 15 s of CPU, against about 2 s for division A alone, so `campaign.toml` needs over 20 minutes. A profile of the whole campaign is as flat, and shows no work of a node that grows with the fleet, beyond the positions that it receives.
+
+## The whole campaign
+
+`campaign.toml` takes 21 minutes and 9 GB. Each column is one run of seed 1. The changes were tuned on divisions of that file. "After" has a build from before the last small changes, and also has the cuts of pings and acknowledgements on Wi-Fi.
+
+| Measure | Target | Before | After | After, with certificates |
+| --- | --- | --- | --- | --- |
+| Voice, and its worst listener | 99%, 97% | 77.4%, 55% | 91.5%, 74% | 89.4%, 64% |
+| Longest gap in voice | 1 s | 5.3 s | 2.3 s | 4.8 s |
+| Commands, and their worst pair | 99.9% | 86.8%, 40% | 89.5%, 43% | 89.9%, 45% |
+| Late commands | 0 | 24 | 7 | 16 |
+| Oldest position in a division | 15 s | 34 s | 18 s | 24 s |
+| Oldest elsewhere, and the 99th percentile of pairs | 60 s | 51 s, 24 s | **77 s**, 32 s | **78 s**, 38 s |
+| Decodable frames, pooled | | 61% | 65% | 66% |
+| Logs, kbit/s | 7,220 | 5,392 | 6,041 | 5,202 |
+
+With spatial reuse, the transmissions of division F can add up to about 140% of the time. Alone, with all classes, they were: group frames 58%, relayed commands 35%, acknowledgements 17%, pings 10%, hellos 5%, and relayed video and logs 6%.
+The positions of 1,000 nodes added up to 30 points. Voice is lost when that sum is reached, so fewer bytes helped and more copies did harm.
+
+Each row is one change alone, on divisions B and F with groups only, on one seed. Runs this near the capacity differ by a point or two by chance.
+
+| Change | Voice | Group airtime of both meshes | Kept |
+| --- | --- | --- | --- |
+| None | 96.9% | 141% | |
+| One copy from a forwarder among many | 97.6% | 136% | Yes, from six in range. From four, five hops with 10% loss missed 99%. |
+| At least 9 ms between a forwarder's frames | 96.8% | 131% | 6 ms, and 12 to 18 ms during a queue |
+| At least 16 ms | 95.7% | 123% | No: voice between divisions expires |
+| Voice never waits for the budget | 97.9% | 142% | Only at a load that the link has carried, or without a long queue |
+| Trees that may share all forwarders | 97.9% | 117% | No: the worst listener fell from 91 to 88%, and a position reached 16 s |
+| Copies by the forwarders that the worst child hears, with two of the above | 95.4 to 96.7% | 161 to 165% | No |
+| The kept ones, with half the copies from a source | 98.3% | 129% | |
+| Also no hello to most idle neighbors, and no ping to one whose beacons have stopped | 99.0% | 141%, but unicast from 54% to 40% | Yes |
+
+- **Remote positions every 16 s in place of 8 s.** With 784 further origins, the kept changes raised voice from 91.1% to 93.5%, and this one to 99.4%. It costs the bound of 60 s for a few pairs, because three losses in a row reach it.
+  Exempting those positions from the budget left the oldest at 64 to 68 s. Second copies near the ends of the mesh gave 58 and 68 s, and cost 4 points of voice. Neither was kept.
+- **A forwarder sent more frames as the queue grew,** up to 180 a second, because a packet that had used its time left at once. With 14 talkers, the longer interval during a queue raised voice from 93 and 72% to 94 and 86%.
+- **Competing link keys.** After a revocation, the root's key reached 142 of 146 nodes in 1 s. The other four drew their own, which replaced it three times, and frames were unreadable for 5 s. The root's key now skips an epoch.
+  Unreadable frames fell from 18,731 to 202 on that seed. One push from each node in place of three, with quicker requests, then raised voice from 97.9% to 98.8% (three seeds, no logs).
+- **A lost post lived on** in its tree for 3 s, as nodes followed each other's outdated announcements on routes of up to ten sessions. In one run, 137 voice packets were late on such a route. A node that loses its session with the root now ignores
+  other routes to it for 3 s, if another post answers. On eight seeds of 72 nodes, the changes of gateways fell from 109 to 39, and the longest route from 7 sessions to 4. Voice stayed at 98.5 to 98.7%. Late packets showed on neither side, so their end is not proved.
+- **Fewer forwarders,** by a parent's score that grows with the logarithm of its children, gave 11 in place of 16 in division F. Voice fell from 95.8% to 93.5% there, and did not change in division A (four seeds each). It was not kept.
 
 ## Wrong guesses
 
@@ -90,9 +130,6 @@ about 15 s of CPU, against about 2 s for division A alone, so `campaign.toml` ne
 
 ## Open
 
-- Commands on the worst pair of a loaded division are at 45 to 80%, and video for a viewer deep in the mesh is mostly lost.
-- Voice between divisions has 40 ms beyond its route's delay, so any queue loses it. Five talkers at once fill a mesh with 28% loss: the two trees need about twelve forwarders, and each packet's header is half its size.
-- `campaign-groups.toml` delivered 96.5 to 99.9% of its voice on six seeds, and one of them missed its bound of 97%.
+- [The campaign misses most of its targets](bugs/campaign-misses-its-targets.md).
 - One seed of `multicast-slow-talker` had a blackout of 9.6 s on an intermediate build. Its cause is unknown, and twelve seeds of a later build had none.
-- An early run of division A ended with seven messages undelivered after the drain, which counts as `bulk.lost_count`. They were not traced.
-- `priority` under overload, fresh draws of the family and real daemons were not measured.
+- `priority` under overload and fresh draws of the family were not measured.

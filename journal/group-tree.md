@@ -100,7 +100,7 @@ ingress (the hub had sent 100% parity), a reserve for the second hop in the send
 
 ## Open
 
-- A member that no other member is connected to needs a session for the secret, and misses the first 1.2 s of voice over five hops. It could search for a member at its start.
+- A member that no other member is connected to [misses the start of the first speech](bugs/far-member-misses-first-voice.md).
 - A post's death costs up to 452 ms of voice (8 fresh seeds; 980 ms before the calmer elections), although the second tree does not depend on that post. The searches of the failing commands queue the mesh for 100 ms at that time.
 - [MISS89](bugs/group-positions-starve.md), [MISS90](bugs/one-removal-excludes-a-member.md) and [MISS56](bugs/miss56-positions-behind-foreign-queue.md) are worse than in the pairwise design.
 - `priority` and thinning have unit tests, but no measurement in a scenario.

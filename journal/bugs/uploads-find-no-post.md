@@ -1,0 +1,12 @@
+# Uploads from deep in a busy mesh reached no post (HANG108)
+
+**Found** as `bulk.lost_count` in 7 of 10 simulated runs of one division. The messages were still stored when the drain gave up, 60 to 95 s after the traffic had ended.
+
+| Cause | Fix |
+| --- | --- |
+| A search is a random walk, and a congested link forwarded only those of commands. One node had no route in 125 s. | A search for other waiting traffic goes first to the neighbors that the group trees show to be nearer to the post, and one copy passes a congested link. |
+| A route with 66% loss to a destroyed post stayed alive for 75 s, because it needed many unanswered pings at an idle route's pace. | While messages wait, a route with an unanswered frame is pinged each second. |
+
+On three seeds, the first fix alone left messages on two, the second alone on two, and both on none. Guiding the searches of commands too gained no command, so they are unchanged.
+
+**Test.** The case `campaign-uploads-find-no-post` left 10 messages before. It takes a minute, and no gating test shows the fault: a static mesh of 70 nodes with six talkers did not.
