@@ -5,7 +5,7 @@
 //   * own_copies, 256 has viewers, 512 * rank.
 // - The instance (4), and for each tree an uplink and, if attached, a filter. routing/beacon.cpp has their layouts.
 // - The tags of direct_origins, and of video_origins.
-// - With its flag, the link key: an epoch, 32 bytes and the excluded tags.
+// - With its flag, the link key: an epoch, 32 bytes and the excluded tags, oldest first.
 // - With its flag, the sorted groups. Each is a byte (128 IPv6, 64 creator, 32 established, 16 seed, and the number of
 //   leading bytes shared with the previous address), the rest of the address, the creator (4) if it changes, and the
 //   seed (16).
@@ -85,9 +85,6 @@ LinkKey read_key(ByteReader& reader) {
   LinkKey key{static_cast<std::uint32_t>(reader.read_varint(UINT32_MAX))};
   copy_bytes(reader.read_bytes(key.secret.bytes.size()), key.secret.bytes);
   key.excluded_nodes = read_tags(reader, kMaxExcludedCount);
-  if (std::ranges::adjacent_find(key.excluded_nodes, std::greater_equal()) != key.excluded_nodes.end()) {
-    reader.invalidate();
-  }
   return key;
 }
 

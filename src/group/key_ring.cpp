@@ -75,25 +75,31 @@ bool KeyRing::add_key(const LinkKey& key, TimePoint now) {
     return false;
   }
   install_key(key, now);
-  if (list_required_exclusions(/*keeps_foreign_ones=*/true) != key.excluded_nodes) {
+  if (list_required_exclusions(/*keeps_foreign_ones=*/true, now) != key.excluded_nodes) {
     replacement_time_ = std::min(replacement_time_, now + replacement_delay_);
   }
   return true;
 }
 
-std::vector<NodeTag> KeyRing::list_required_exclusions(bool keeps_foreign_ones) const {
-  std::set<NodeTag> nodes;
+std::vector<NodeTag> KeyRing::list_required_exclusions(bool keeps_foreign_ones, TimePoint now) const {
+  std::vector<NodeTag> nodes;
   for (const NodeTag node : get_newest().key.excluded_nodes) {
-    if (keeps_foreign_ones && !readmitted_nodes_.contains(node)) nodes.insert(node);
+    if (keeps_foreign_ones ? !readmitted_nodes_.contains(node) : removed_nodes_.contains(node)) nodes.push_back(node);
   }
-  for (const NodeTag node : removed_nodes_) {
-    if (nodes.size() < kMaxExcludedCount) nodes.insert(node);
+  for (const auto& [node, removal_time] : removed_nodes_) {
+    if (is_named_by_key(node)) continue;
+    if (nodes.size() == kMaxExcludedCount) {
+      // The oldest exclusion has long had no valid key, whereas a new one may still have sessions that pass it one.
+      if (now - removal_time > kPreviousKeyLifetime + kSwitchDelay) continue;
+      nodes.erase(nodes.begin());
+    }
+    nodes.push_back(node);
   }
-  return {nodes.begin(), nodes.end()};
+  return nodes;
 }
 
 void KeyRing::exclude_node(NodeTag node, Duration delay, TimePoint now) {
-  removed_nodes_.insert(node);
+  removed_nodes_.try_emplace(node, now + delay);
   readmitted_nodes_.erase(node);
   replacement_delay_ = delay;
   if (!is_named_by_key(node)) replacement_time_ = std::min(replacement_time_, now + delay);
@@ -125,18 +131,16 @@ bool KeyRing::run_timeouts(TimePoint now) {
   const std::uint32_t next_epoch = std::max(2U, std::max(1U, newest.version.epoch) + (is_leader_ ? 2 : 1));
   if (now >= replacement_time_) {
     replacement_time_ = kNever;
-    std::vector<NodeTag> excluded_nodes = list_required_exclusions(/*keeps_foreign_ones=*/true);
+    std::vector<NodeTag> excluded_nodes = list_required_exclusions(/*keeps_foreign_ones=*/true, now);
     readmitted_nodes_.clear();
-    // A full list cannot name the removed peer, which the new key still leaves out wherever it is removed.
-    const bool is_full = excluded_nodes.size() == kMaxExcludedCount;
-    if (excluded_nodes != newest.key.excluded_nodes || is_full) {
+    if (excluded_nodes != newest.key.excluded_nodes) {
       draw_key(next_epoch, std::move(excluded_nodes), now);
       return true;
     }
   }
   if (now >= std::min(requested_rotation_time_, start_rotation_time_)) {
     requested_rotation_time_ = start_rotation_time_ = kNever;
-    draw_key(next_epoch, list_required_exclusions(/*keeps_foreign_ones=*/true), now);
+    draw_key(next_epoch, list_required_exclusions(/*keeps_foreign_ones=*/true, now), now);
     return true;
   }
   if (now < get_rotation_time()) return false;
@@ -146,7 +150,7 @@ bool KeyRing::run_timeouts(TimePoint now) {
     return false;
   }
   // An exclusion lasts as long as a node that has removed the peer is running, because that node restores it.
-  draw_key(next_epoch, list_required_exclusions(/*keeps_foreign_ones=*/false), now);
+  draw_key(next_epoch, list_required_exclusions(/*keeps_foreign_ones=*/false, now), now);
   return true;
 }
 

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <list>
+#include <map>
 #include <set>
 
 #include "base/identifiers.hpp"
@@ -31,10 +32,13 @@ struct KeyVersion {
 
 struct LinkKey {
   [[nodiscard]] KeyVersion compute_version() const;
+  [[nodiscard]] bool excludes_node(NodeTag node) const {
+    return std::ranges::find(excluded_nodes, node) != excluded_nodes.end();
+  }
 
   std::uint32_t epoch = 0;
   SecretKey secret;
-  std::vector<NodeTag> excluded_nodes;  // Sorted.
+  std::vector<NodeTag> excluded_nodes;  // The oldest exclusion is first.
 };
 
 class KeyRing {
@@ -81,10 +85,8 @@ class KeyRing {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
-  [[nodiscard]] bool is_named_by_key(NodeTag node) const {
-    return std::ranges::binary_search(get_newest().key.excluded_nodes, node);
-  }
-  [[nodiscard]] std::vector<NodeTag> list_required_exclusions(bool keeps_foreign_ones) const;
+  [[nodiscard]] bool is_named_by_key(NodeTag node) const { return get_newest().key.excludes_node(node); }
+  [[nodiscard]] std::vector<NodeTag> list_required_exclusions(bool keeps_foreign_ones, TimePoint now) const;
   [[nodiscard]] TimePoint get_rotation_time() const;
   void install_key(LinkKey key, TimePoint now);
   void draw_key(std::uint32_t epoch, std::vector<NodeTag> excluded_nodes, TimePoint now);
@@ -92,7 +94,7 @@ class KeyRing {
   RandomSource& random_;
   std::list<Entry> entries_;  // The oldest is first.
   std::list<Entry>::iterator send_key_;
-  std::set<NodeTag> removed_nodes_;
+  std::map<NodeTag, TimePoint> removed_nodes_;  // With the time at which a key was due to exclude each.
   std::set<NodeTag> readmitted_nodes_;
   bool is_leader_ = false;
   TimePoint switch_time_ = kNever;

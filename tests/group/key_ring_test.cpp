@@ -106,7 +106,12 @@ TEST_F(KeyRingTest, ExcludesMoreNodesThanAKeyCanName) {
   run_for(10s);
   EXPECT_TRUE(first_.is_excluded(kRemovedNode));
   EXPECT_EQ(first_.find_open_cipher(previous.id), nullptr);
+  exchange_keys();
+  EXPECT_TRUE(second_.is_excluded(kRemovedNode));
+  EXPECT_FALSE(second_.is_excluded(NodeTag{1000}));
+  EXPECT_TRUE(first_.is_excluded(NodeTag{1000}));
   first_.readmit_node(kRemovedNode, 0s, now_);
+  run_for(1s);
   EXPECT_FALSE(first_.is_excluded(kRemovedNode));
 }
 

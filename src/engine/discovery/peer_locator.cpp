@@ -63,6 +63,14 @@ void PeerLocator::hold_packet(const IpAddress& destination, ByteView packet, Tim
   }
 }
 
+void PeerLocator::release_resolved_packets(const IpAddress& destination) {
+  const auto entry = lookups_.find(destination);
+  if (entry == lookups_.end() || !entry->second.is_resolved) return;
+  for (const auto& [packet, ingress_time] : std::exchange(entry->second.packets, {})) {
+    release_packet_(packet, ingress_time);
+  }
+}
+
 bool PeerLocator::send_queries(const PeerQuery& query, bool is_urgent, bool is_first) {
   const TimePoint now = context_.node.now;
   // The search for further paths leaves half of the budget to the peers that have none.

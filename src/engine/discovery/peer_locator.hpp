@@ -20,6 +20,8 @@ class PeerLocator {
   void look_up_peer(const PeerQuery& query, std::function<void()> handle_end);
   // The same for the destination of a packet. A look-up holds only the newest packets.
   void hold_packet(const IpAddress& destination, ByteView packet, TimePoint ingress_time, bool is_command);
+  // Call before routing a packet to `destination`, which would otherwise overtake the held ones after an admission.
+  void release_resolved_packets(const IpAddress& destination);
   // Asks once for the endpoints of a known peer. Returns false if the budget is exhausted.
   bool send_queries(const PeerQuery& query, bool is_urgent, bool is_first = false);
   void handle_admission(const Member& member);

@@ -132,8 +132,7 @@ void GroupSessions::handle_hello(PeerId peer, const Hello& hello) {
     tree.groups = remote.groups;
   }
   // A peer that expects its removal could otherwise supply the key that is meant to exclude it.
-  if (!hello.key || state_.keys.is_excluded(session->edge.tag) ||
-      std::ranges::binary_search(hello.key->excluded_nodes, session->edge.tag)) {
+  if (!hello.key || state_.keys.is_excluded(session->edge.tag) || hello.key->excludes_node(session->edge.tag)) {
     return;
   }
   session->key = hello.key->compute_version();

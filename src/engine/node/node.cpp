@@ -331,6 +331,7 @@ void Node::handle_host_packet(ByteView packet, TimePoint ingress_time) {
 bool Node::look_up_destination(const PacketInfo& info, ByteView packet, TimePoint ingress_time) {
   const IpAddress& destination = info.key.destination;
   if (context_.shards.index != kPrimaryShard || destination.is_multicast()) return false;
+  discovery_->locator.release_resolved_packets(destination);
   const RouteTable::Route* route = routes_.find_route(destination);
   if (!may_be_stranger(destination, route)) return false;
   if (route == nullptr) {
