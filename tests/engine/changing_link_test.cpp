@@ -132,7 +132,7 @@ TEST_P(ChangingLinkTest, NoPacketIsLateAndNoClassStaysSilent) { ChangingLinkRun(
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangingLinkTest, make_seed_range(100), testing::PrintToStringParamName());
 // A silence behind a queue, a step behind a full buffer, a gap that spans broadcasts, and a barely slow path.
 INSTANTIATE_TEST_SUITE_P(PastFailures, ChangingLinkTest,
-                         testing::Values(137, 526, 555, 10450, 11068, 11162, 20226, 20434),
+                         testing::Values(137, 526, 555, 10450, 11068, 11162, 20226, 20434, 1000065),
                          testing::PrintToStringParamName());
 
 }  // namespace
