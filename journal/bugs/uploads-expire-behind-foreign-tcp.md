@@ -41,3 +41,20 @@ yield, which shows that the queue is Kestrel's own.
 
 The rule needs the receiver's load reports on a shared path, so it does not apply where the receiver uploads to further nodes. Senders to different receivers cannot count each other, and after a partition
 their needs can add up to more than the mesh.
+
+## Several senders
+
+The tester's second check had four senders with commands beside the TCP, and 9 to 13 of about 205 messages still expired. **Wrong guess:** that 15% of the mesh was too little. Doubling that share, or raising the
+factor of 1.3 to 1.8, changed nothing at all, because the rule never applied: the TCP delayed commands, so the receiver asked its senders to yield all the time. That request now ends the rule unless the
+receiver reports a light load.
+
+| 2 Mbit/s mesh, 5 new seeds | Expired before | After | Commands on time |
+| --- | --- | --- | --- |
+| Four senders beside the TCP (`bulk-many-behind-foreign-tcp`) | 11 | 0 | 97.99 → 98.07% |
+| No TCP, and the mesh falls to 900 kbit/s | 0 | 0 | 99.945 → 99.947% |
+| The same at 600 kbit/s | 0 | 0 | 99.87 → 99.82 ± 0.08% |
+
+## Open: a rise of the jitter (LOSS58)
+
+On a private link of 1 Mbit/s with voice, 100 ms of jitter expires 6 of about 375 messages on average, and 27 at worst (8 seeds). The store has admitted half a lifetime of the link. The required rate applies, and is above
+the link's, but the sender reaches only 220 to 780 kbit/s. What else limits it was not traced. The case is `uploads-expire-after-jitter-rise`.
