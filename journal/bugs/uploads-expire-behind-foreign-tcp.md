@@ -57,4 +57,5 @@ receiver reports a light load.
 ## Open: a rise of the jitter (LOSS58)
 
 On a private link of 1 Mbit/s with voice, 100 ms of jitter expires 6 of about 375 messages on average, and 27 at worst (8 seeds). The store has admitted half a lifetime of the link. The required rate applies, and is above
-the link's, but the sender reaches only 220 to 780 kbit/s. What else limits it was not traced. The case is `uploads-expire-after-jitter-rise`.
+the link's, but the sender reaches only 220 to 780 kbit/s. By reading, the limit is the modeled queue that protects the voice, of which a fifth is already missed. Admitting as little beside
+voice as beside commands was not built, and would not help if the voice starts later. The case is `uploads-expire-after-jitter-rise`.
