@@ -87,6 +87,19 @@ Every late run was traced to the frame that raised its deadline: 5 of 4,000 new 
 
 The fourth to sixth rows were built together, so their seeds are assigned by the traces. With all of them `timing-foreign-bursts` has 86.9%, against 86.0%.
 
+On seeds that no diagnosis used, the gain is much smaller. The second column also has the same day's changes to other components.
+
+| Runs with a late packet | Before | After |
+| --- | --- | --- |
+| `ChangingLinkTest`, 10,000 seeds from 2,000,000 | 8 | 5 |
+| The same: runs with a silent class | 14 | 7 |
+| `thin-mesh`, 64 draws; commands in the steady state | 2; 91.8% | 2; 92.5% |
+| The swinging uplink, 100 seeds, without the last fix below; late commands | 9; 357 | 6; 126 |
+| `RandomFaultTest`, the 1,000 seeds of the diagnosis | 5 | 7 |
+
+Each change reshuffles which seeds fail, so fixing the traced ones proves little. A version before the last fix was late in 8 of 6,000 other seeds. That fix: a path whose last sample was undelayed is private only if
+another path's undelayed frame is 320 ms later. Without any margin, a shared queue that began between the two was verified (seed 1000065). With no such rule, the probe of a slow standby cost another peer 1% of its commands.
+
 **Cost.** A link that dies behind a long queue fails over later, by up to that queue plus 0.7 s. On 60 draws each of `lone-link`, `link-pair`, `failover` and `overload`, commands and voice are unchanged. Video in `lone-link` fell from 80% to 75%,
 but 12 seeds each of three of its worst draws showed no difference. One draw of `overload` had two commands of 81 ms, on a link of 298 kbit/s whose jitter included its queue.
 
@@ -102,12 +115,13 @@ but 12 seeds each of three of its worst draws showed no difference. One draw of 
 
 - **Dips of a cellular link.** The generated traces fall under 20 kbit/s, and deliver in bursts 150 ms apart. Those are idle gaps by this rule, just as behind another program's TCP,
   whose queue counts as delay. The lab counts the link as fast throughout. Each rule that followed TCP's bursts better made more of these commands late.
-  Under about 32 kbit/s that is [a limit](bugs/long-path-or-own-queue.md). The three seeds that are still late were not traced to show that they are within it.
+  Under about 32 kbit/s that is [a limit](bugs/long-path-or-own-queue.md). The seeds that are still late were not traced to show that they are within it.
+- **A private path** is inferred from an earlier frame of another path, and that path can fill the queue afterward (probably seed 1000044).
 - **Steps and jitter see only the path's own frames.** They are the evidence that is not by construction. A busy time in every frame of a shared link would close that, for 5 bytes a frame.
 - **The frames of nodes that the sender does not hear** are in no busy time. The budget's guess that the link is contended still guards against them.
 - **A queue that has stood since a path's first frame** is that path's lowest delay (WRONG10), on a link of three nodes or more, and in the round trip's other direction (seed 452 of `RandomFaultTest`).
 - A hub's queue for one peer on a full Wi-Fi mesh can be silent for 6 s. That counts as an outage, and a satellite then sets the deadline. A keyframe's allowance makes video a few milliseconds late (seed 3343).
-- In about 1 seed of 1,000, video has not recovered 5 s after the rate has.
+- In about 1 seed of 1,000, [a class has not recovered](bugs/class-silent-after-rate-returns.md) 5 s after the rate has.
 - `DrainRateEstimator` and the detectors of outages, queue growth and shared queues remain. They serve the marks and the pause, and their removal was not tried.
 
 ## Wrong guesses
