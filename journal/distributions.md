@@ -37,6 +37,9 @@ A scenario that missed a target used to run with its bounds removed, so five of 
 floor. Taking the worst of CI's own seeds would fail at the next change to the engine, which redraws every run, so a floor lies two
 standard deviations beyond the worst of ten seeds. Floors are in one file beside the tests, and the scenarios keep their targets.
 
+The last survey of ten seeds removed the floors whose bound held on all of them, and moved the others only toward their bounds. Of the 36 that remain, about a third miss their bound on only one to three seeds of ten.
+No bound was lowered. That of the commands in `video-intra-refresh` is beyond physics, but they also miss the 98% that arithmetic allows.
+
 ## The checker's blind spot
 
 It counted a link as fast only if it worked both ways, so on a one-way link it accepted a command of up to 1.5 s. It now judges by the
