@@ -50,8 +50,8 @@ Duration DeadlinePolicy::get_max_reference(Duration verified_delay, Duration max
 Duration DeadlinePolicy::adjust_route_reference(Duration reference, const IdleRouteDelay& route) const {
   const Duration slack = deadline_ - get_repair_window() - route.one_way_delay;
   if (slack > route.max_error) return std::max(reference, route.raw_delay + slack - route.max_error);
-  // A long route that is barely slow may have a shortcut, or hops that were measured behind short queues.
-  const bool may_be_fast = route.relay_count > 2 && slack < 0us && -slack < get_repair_window() * 3 / 4;
+  // A route of several relays that is barely slow may have a shortcut, or hops that were measured behind short queues.
+  const bool may_be_fast = route.relay_count > 1 && slack < 0us && -slack < get_repair_window() * 3 / 4;
   return may_be_fast ? std::min(reference, route.raw_delay + slack) : reference;
 }
 

@@ -49,6 +49,7 @@ TEST(DeadlinePolicyTest, ARouteKeepsOnlyTheErrorOfItsHopsInReserve) {
 
 TEST(DeadlinePolicyTest, ALongRouteThatIsBarelySlowKeepsTheDeadline) {
   EXPECT_EQ(compute_route_limit(70ms, 30ms, 5), 80ms);
+  EXPECT_EQ(compute_route_limit(70ms, 58ms, 2), 80ms);
   EXPECT_EQ(compute_route_limit(70ms, 70ms, 1), 90ms);
   EXPECT_EQ(compute_route_limit(90ms, 30ms, 5), 110ms);
 }

@@ -162,10 +162,18 @@ bool RouteSet::is_usable(const Route& route) const {
 // True once the route's delay is known to be too long for a real-time class that has traffic.
 bool RouteSet::is_slow(const Route& route) const {
   const PeerPath* path = peer_.find_path(*route.link);
-  for (std::size_t index = 0; index < kRealTimeClassCount && path != nullptr; ++index) {
+  if (path == nullptr) return false;
+  const ConnectionState& state = peer_.get_connection()->get_state();
+  // With its jitter, a route that is barely fast by its round trip extends the deadline, so the search must go on.
+  Duration verified_delay{};
+  for (const auto& inbound : state.inbound_paths) {
+    if (inbound && inbound->reverse == path && inbound->route_delay)
+      verified_delay = inbound->route_delay->one_way_delay;
+  }
+  for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
     const auto traffic_class = static_cast<TrafficClass>(index);
     if (has_offer(traffic_class, kTrafficLifetime) &&
-        !peer_.get_connection()->get_state().is_fast(*path, traffic_class)) {
+        (!state.is_fast(*path, traffic_class) || verified_delay > node_.get_class(traffic_class).deadline * 3 / 4)) {
       return true;
     }
   }
