@@ -249,9 +249,6 @@ void FrameWriter::flush_frame(PeerPath& path, const Endpoint* destination) {
     path.link.idle_jitter.mark_loaded();
   }
   if (frame.urgency && frame.sent.has_lower_tier()) ++path.link.statistics.load_frame_count;
-  if (frame.sent.tier == Tier::kVideo && path.link.is_relayed()) {
-    state_.route_video_limit.add_frame(wire_size, state_.get_now());
-  }
   if (frame.sent.tier == Tier::kElastic) {
     path.link.charge_elastic_frame(wire_size);
     if (Link& first_link = path.link.get_first_hop_link(); &first_link != &path.link) {
