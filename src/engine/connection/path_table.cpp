@@ -4,6 +4,7 @@ namespace kestrel {
 namespace {
 
 constexpr Duration kChallengeInterval = 40ms;
+constexpr int kMaxChallengeRetryCount = 2;
 constexpr Duration kReplaceableOutage = 30s;
 // Two ends that follow each other at once could swap ports forever. A random delay lets one of them lead.
 constexpr Duration kMaxSettleDuration = 1s;
@@ -98,6 +99,7 @@ void PathTable::handle_source(std::uint8_t inbound_id, Link& link, const Endpoin
     *challenge = {&link, source, inbound_id, state_.node.random.draw_integer()};
   }
   challenge->is_due = true;
+  challenge->remaining_retry_count = kMaxChallengeRetryCount;
 }
 
 // One local link can have several paths, for a peer with several uplinks. Each belongs to one of the peer's path ids.
@@ -167,7 +169,18 @@ void PathTable::send_challenges() {
     }
   }
   for (Challenge& challenge : challenges_) {
-    if (!std::exchange(challenge.is_due, false) || challenge.link == nullptr) continue;
+    if (challenge.link == nullptr) continue;
+    // The acknowledgements beside a challenge revive the peer's path. If its response is lost, an idle peer on a
+    // metered link sends no further frame for a long time.
+    const PeerPath* reverse = state_.inbound_paths[challenge.inbound_id]->reverse;
+    if (!challenge.is_due && challenge.remaining_retry_count > 0 && reverse != nullptr && !reverse->is_alive()) {
+      const TimePoint retry_time = challenge.send_time + reverse->model.get_feedback_delay() + kChallengeInterval;
+      challenge.is_due = retry_time <= state_.get_now();
+      challenge.remaining_retry_count -= challenge.is_due ? 1 : 0;
+      state_.schedule_wakeup(std::max(retry_time, state_.get_now() + kChallengeInterval));
+    }
+    if (!std::exchange(challenge.is_due, false)) continue;
+    state_.schedule_wakeup(state_.get_now() + kChallengeInterval);
     PeerPath* path = find_path_to_move(challenge);
     if (path == nullptr) continue;
     // The new path is reserved for this inbound path. It has no endpoint yet, so nothing else is sent on it.

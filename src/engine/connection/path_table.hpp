@@ -38,6 +38,7 @@ class PathTable {
     std::uint64_t token = 0;
     TimePoint send_time = kDistantPast;
     bool is_due = true;
+    int remaining_retry_count = 0;
   };
 
   PeerPath* find_path_to_move(const Challenge& challenge);
