@@ -167,8 +167,9 @@ bool RouteSet::is_slow(const Route& route) const {
   // With its jitter, a route that is barely fast by its round trip extends the deadline, so the search must go on.
   Duration verified_delay{};
   for (const auto& inbound : state.inbound_paths) {
-    if (inbound && inbound->reverse == path && inbound->route_delay)
+    if (inbound && inbound->reverse == path && inbound->route_delay) {
       verified_delay = inbound->route_delay->one_way_delay;
+    }
   }
   for (std::size_t index = 0; index < kRealTimeClassCount; ++index) {
     const auto traffic_class = static_cast<TrafficClass>(index);
