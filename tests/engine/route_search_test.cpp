@@ -45,6 +45,21 @@ TEST(RouteSearchTest, KeepsSearchingWhileItsRoutesAreSlow) {
   }
 }
 
+// Nodes 2 and 3 each join nodes 0 and 1 in 64 ms, and the chain of nodes 4 to 6 does so in 20 ms.
+TEST(RouteSearchTest, KeepsSearchingWhileItsRoutesAreBarelySlow) {
+  FieldNetwork network(7);
+  network.get_delay = [](const Datagram& datagram) -> std::optional<Duration> {
+    const auto [low, high] = std::minmax(datagram.source, datagram.destination);
+    if (datagram.link == 1) return delay_if(low < 2 && (high == 2 || high == 3), 32ms);
+    return delay_if((low == 0 && high == 4) || (low >= 4 && high == low + 1) || (low == 1 && high == 6), 5ms);
+  };
+  network.start_nodes();
+  network.run_for(5s);
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 25);
+  network.send_stream(0, FieldNetwork::get_address(1), kCommandPort, 50);
+  network.expect_arrivals(1, 50, 40ms);
+}
+
 // Nodes 0 and 1 hear only node 2, on a metered link that returns after `outage`.
 TEST(RouteSearchTest, ABacklogFindsARouteWithMeteredHops) {
   for (const Duration outage : {0s, 10s, 100s}) {
