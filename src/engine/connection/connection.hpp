@@ -82,7 +82,6 @@ class Connection final : private FrameWriter::Piggyback {
 
  private:
   void extend_frame(PeerPath& path) override;
-  void bound_clock_by_handshake(const FrameHeader& header, TimePoint receive_time);
   void handle_ack(const AckRecord& ack, const FrameHeader& header, TimePoint receive_time);
   void log_command_warning();
 
