@@ -76,6 +76,43 @@ A command took 45 to 55 ms over two hops whose idle delay is 11 ms, so the longe
 
 Where relayed commands alone exceed a thin mesh (`relayed-commands-exceed-shared-mesh`), 21% are on time instead of 33%, and uploads get a third more. The other two overloads of a thin mesh gained.
 
+## Uploads yield to the hops' queues
+
+Ten uploads on a moving mesh (`relay-mesh-uploads`) cost 14% of the commands. Nearly all of those arrived and were discarded. Each mesh hop added 5 to 8 ms on average, to the uploads' frames too, and a route with a cellular hop has 17 ms for all its queues.
+The uploads did not yield, probably because their controllers had measured that queue as jitter.
+
+A hop knows its idle delay. On a mesh of six or more nodes it now marks a frame that has waited for over 3 ms, the acknowledgement returns the mark, and the origin lowers a limit on its elastic traffic (`RouteLoadLimit`), to 32 kbit/s at least.
+
+| Signal, on 2 to 4 tuning seeds | Commands on time | Worst pair | Uploads, Mbit/s |
+| --- | --- | --- | --- |
+| None | 90.3% | 73% | 10.0 |
+| The link's median queue exceeds 4 ms | 93.5% | 78% | 8.3 |
+| The frame's wait exceeds 4 ms, and that median is not 0 | 97.0% | 90% | 8.4 |
+| The mean wait of the link's small frames exceeds 2 ms | 99.65% | 98.8% | 5.7 |
+| The frame's wait exceeds 4 ms | 99.4% | 97.8% | 5.7 |
+| It exceeds 3 ms, with a lower minimum rate (chosen) | 99.9% | 99.75% | 4.7 |
+
+The median fails because it allows a large frame the transfer time of a very slow link. The second and fourth rows are from other builds than the rest.
+
+Video had a fault of its own. Beside a second route it took a shard that only waited for lost, and its repairs exceeded its source. A live costly route now needs a report of the loss. That alone took commands from 92.9% to 97.0% on four tuning seeds of "video" below.
+
+| Eight fresh seeds, e72022e9 and after | Commands on time | Worst pair | Longest blackout, ms | Frames | Uploads, kbit/s |
+| --- | --- | --- | --- | --- | --- |
+| Uploads | 86.2%; 99.90% | 68%; 99.6% | 675; 0 | | 10,200; 5,000 |
+| Video of 2.5 Mbit/s over four hops, groups and logs | 89.5%; 91.7% | 77%; 83% | 460; 300 | 78%; 87% | 370; 250 |
+| Groups and eight command streams | 86.5%; 89.3% | 76%; 79% | 910; 770 | | |
+
+"After" includes the fewer small frames on Wi-Fi. In the last two rows only the loss of uploads exceeds the noise. Two of the eight seeds had uploads below the scenario's bound of 2 Mbit/s.
+
+**Cost.** Uploads halve, also on a mesh without commands: a relay beside the commands' route does not know of them. On a mesh that other traffic keeps full, relayed uploads stay at the minimum rate.
+
+| Dropped | Result |
+| --- | --- |
+| Video's peak rate follows the marks too (the commit "Lower relayed video's peak rate behind a queue on its mesh hops") | Commands 98.7% instead of 91.7%, and frames 30% instead of 87%. Without the video that mesh delivers 99.8%. |
+| Video paced at 2.2 to 3 times its mean rate | Within the noise |
+| One copy of a command for each route, or never counting the prior of the loss | No gain |
+| A congested link forwards a search without a route to any depth | With 66 nodes on one full channel, the longest blackout of distant nodes fell from 18 to 7 s, but their late commands rose from 7 to 51. |
+
 ## What remains
 
 A post's death costs each pair that sends to it about eight commands. Most other misses are on routes of a cellular hop and three or more mesh hops, which tolerate a queue of only 20 ms, while a keyframe of 46 kB takes 50 ms of the channel on four hops.

@@ -21,6 +21,15 @@ late by under 40 ms, on routes whose jitter had been measured behind the queue. 
 
 **Fixed so far.** [The hops verify a route's delay](../hop-delays.md), so their queues extend no deadline, and [video takes one route](../route-airtime.md).
 
-**Left.** Groups need [forwarding without pairwise copies](../tree.md). A slow path still extends the deadline while the search for a fast route goes on.
+[Uploads yield to the hops' queues](../route-airtime.md#uploads-yield-to-the-hops-queues). Two further causes of late commands were traced:
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A vehicle lost all direct links. The route found 0.2 s later got the grace period of a returning path, so the waiting packets had the satellite's deadline and arrived up to 475 ms old. Found by an independent tester (a model). | A route that is first heard within 3 s of the failure of the quick direct paths has no grace period. The oldest command is now 72 ms old, and the blackout about 40 ms longer. | `relay-all-links-fail` |
+| A detour over two cellular links took 68 ms with its jitter. It counted as fast by its round trip, which ended the search, and it delivered commands of 81 to 85 ms. | The search goes on while the hops' sum exceeds three quarters of the deadline. A barely slow route keeps the deadline from two relays on, not three. | `KeepsSearchingWhileItsRoutesAreBarelySlow` |
+
+Denying every route its grace period was wrong. When the mesh returned, it discarded the 13 commands that were on their way over the satellite (`relay-detour`).
+
+**Left.** A slow path still extends the deadline while the search for a fast route goes on. That is no limit, because a flood could find the route in time. Video, groups and the routes' own frames can still fill a mesh.
 
 **Test.** The case `overload-groups-on-multihop-mesh` is expected to fail.

@@ -15,4 +15,10 @@ in a larger fleet a pin would not connect most pairs in time. It would also take
 trips. Among 150 nodes with certificates, the case delivers 93.8% of its 3 s of commands, and 92% on the worst pair (one seed). Data in the initiation would save the handshake,
 but the receiver could neither refuse a replay nor bound the packet's age.
 
+The responder waits a further round trip for an acknowledgement, since it has no bound on the clocks. But the initiator can send no frame before the response has arrived, which gives one.
+With that (the commit "Bound the responder's clock by the handshake"), the case delivered 94.9%, and 93.3% on the worst pair. On a mesh of 5 ms it misses 2 of 6,000 commands, with or without the change (one seed each).
+It was removed, because one seed each of `load-sweep` and `allocator-partition` then missed a bound. That may have been chance; their distributions were not compared.
+
+The case cannot pass without earlier state. The sender learns the peer's key after 60 ms at best, and the first command then needs 30 ms more. An answer that carried the certificate would save one of the three round trips, and was not built.
+
 **Cases.** `command-to-idle-peer`, `command-to-unknown-peer`. The route through two unconnected relays is known from the design, and has no case.
