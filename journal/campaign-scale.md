@@ -122,6 +122,20 @@ Each row is one change alone, on divisions B and F with groups only, on one seed
   other routes to it for 3 s, if another post answers. On eight seeds of 72 nodes, the changes of gateways fell from 109 to 39, and the longest route from 7 sessions to 4. Voice stayed at 98.5 to 98.7%. Late packets showed on neither side, so their end is not proved.
 - **Fewer forwarders,** by a parent's score that grows with the logarithm of its children, gave 11 in place of 16 in division F. Voice fell from 95.8% to 93.5% there, and did not change in division A (four seeds each). It was not kept.
 
+On six seeds of division F with all classes, voice went from 51 to 89% (mean 78%) to 76 to 97% (mean 89%), and commands stayed at 87%. An intermediate build had 98 to 99% on three of them. Guided searches for uploads,
+more copies among few forwarders and other changes of routes came in between, and which of them cost that was not separated.
+
+A node of division H (71 nodes, positions only, 20 s) while other divisions join the fleet. Memory is the simulator's peak divided by all nodes.
+
+| Nodes | Frames a second | Control, kbit/s | With positions, kbit/s | Sessions | MiB |
+| --- | --- | --- | --- | --- | --- |
+| 121, with `[[peer]]` lists | 11.5 | 6.7 | 34 | 26 | 3.0 |
+| 298 | 11.9 | 7.1 | 40 | 29 | 3.9 |
+| 1,000 | 11.0 | 6.4 | 42 | 30 | 8.5 |
+| 121, with certificates | 13.8 | 8.6 | 33 | 23 | 3.9 |
+| 298 | 12.9 | 7.8 | 37 | 26 | 4.0 |
+| 1,000 | 15.5 | 10.0 | 51 | 29 | 4.5 |
+
 ## Wrong guesses
 
 - A beacon's report of its sender's video and bulk was to tell the neighbors that a queue is not theirs. It turned off their budgets while the video did not yield. The commit "Batch forwarded voice, and tell neighbors of elastic traffic" has it.

@@ -9,6 +9,8 @@ its start. The satellite could carry all of it within `max_deadline_ms`.
 
 **With [the trees](../group-tree.md),** 2 of 800 seeds fail, which is more often. In both, the member has just lost its cellular link, and the talker's own is down or has a downlink of 500 ms.
 
+Later, 15 of 3,000 seeds had a blackout, and 2 also late packets. On the 2,000 seeds that hold all of those, a build from before the changes for [the whole campaign](../campaign-scale.md#the-whole-campaign) and for routes had 6 and 3. The rise was not traced.
+
 **Test.** The case `group-member-blackout-on-satellite` runs the failing seeds. A change to the engine can move the failure to other seeds, so judge a fix on thousands:
 
     KESTREL_SEED_COUNT=3000 build/release/bin/engine_test --gtest_filter='Seeds/GroupAsymmetryTest.*'

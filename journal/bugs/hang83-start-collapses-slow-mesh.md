@@ -16,3 +16,4 @@ The relay and `air-` scenarios showed no difference on 30 seeds, and `air-fairne
 **Tests.** `GroupOverloadTest.MembersThatStartTogetherLeaveRoomForCommands`. The case `network-members-start-on-slow-mesh` shows what is open.
 
 **With [the trees](../group-tree.md),** the case loses 2.1% of the commands on one of 12 fresh seeds, and passes on the others.
+On 40 further seeds, 5 lose over 1% and 2 have late commands; the worst delivers 62%. Before the changes for large campaigns, 4 failed, one with late commands, and the worst delivered 98%.

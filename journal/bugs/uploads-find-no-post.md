@@ -1,6 +1,6 @@
 # Uploads from deep in a busy mesh reached no post (HANG108)
 
-**Found** as `bulk.lost_count` in 7 of 10 simulated runs of one division. The messages were still stored when the drain gave up, 60 to 95 s after the traffic had ended.
+**Open, but rarer. Found** as `bulk.lost_count` in 7 of 10 simulated runs of one division. The messages were still stored when the drain gave up, 60 to 95 s after the traffic had ended.
 
 | Cause | Fix |
 | --- | --- |
@@ -8,5 +8,8 @@
 | A route with 66% loss to a destroyed post stayed alive for 75 s, because it needed many unanswered pings at an idle route's pace. | While messages wait, a route with an unanswered frame is pinged each second. |
 
 On three seeds, the first fix alone left messages on two, the second alone on two, and both on none. Guiding the searches of commands too gained no command, so they are unchanged.
+
+**Left.** With all classes, 3 of 6 seeds left messages before and none after. A build with both fixes, from just before other changes of routes, left 13 on one run, which was not traced.
+`campaign-division-is-full` is that scenario. It fails on each seed for [its other bounds](campaign-misses-its-targets.md), and shows this fault only on some.
 
 **Test.** The case `campaign-uploads-find-no-post` left 10 messages before. It takes a minute, and no gating test shows the fault: a static mesh of 70 nodes with six talkers did not.
