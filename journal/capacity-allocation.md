@@ -214,7 +214,7 @@ Main effects in points of decodable frames, from three paired factorial designs 
 A price on a nearly full path had [failed before](video-shedding.md#tried-and-removed), when no allocator said whether the mesh had room.
 
 On 16 fresh seeds of the whole main job with node queues, the mean was then 97.6%, the median 97.4% and the worst 95.0%. On three of them the worst stream was just under 88%. Real daemons decoded 93.8, 96.7 and 97.7%
-in three runs, on a mesh [without a subnet](wifi-uploads.md#a-mesh-without-a-subnet), whose lease starts late. `fleet-no-lte` (44.1%) and the load sweep (21.1 Mbit/s) did not change measurably.
+in three runs, on a mesh [without a subnet](wifi-uploads.md#a-mesh-without-a-subnet), whose lease starts late. Simulated that way, 14 fresh seeds gave a mean of 96.5%, a median of 96.1% and 94.2% at worst, and five missed a bound. `fleet-no-lte` (44.1%) and the load sweep (21.1 Mbit/s) did not change measurably.
 
 *Rejected:* giving a stream whose priority displaces others the parity of a focused one. The chosen stream of `video-priority` fell from about 92 to 82% (6 seeds).
 *No gain:* a steady deviation of 0.14 where the queues are not separate, to start a lease sooner.
