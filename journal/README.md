@@ -120,5 +120,5 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [baseline.md](baseline.md) | The results of the commits that later work is measured against. |
 | [audit.md](audit.md) | The promises, checked from outside. |
 | [promise-exceptions.md](promise-exceptions.md) | What became of each exception in the first release's manual. |
-| [upgrade.md](upgrade.md) | A running fleet of the first release, upgraded with a backlog. |
+| [upgrade.md](upgrade.md) | Running fleets of earlier releases, upgraded with a backlog. |
 | [dependency-review.md](dependency-review.md) | The code, read against the documentation of its dependencies. |

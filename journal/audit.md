@@ -505,6 +505,54 @@ The audit had three errors of its own. It expected a guest to join a scout whose
 | `GroupTrafficReachesMembersWithoutConnections`, the two tests of replays, and `VoiceCrossesFiveHopsOfNodesThatAreNoMembers` | Weaker, because each ignores the loss of a stream's first packets. The first now checks the first `default` packets, but not the first commands. |
 | `CapacityAllocatorTest.CountsElasticTrafficToOtherNodes` | As strict, by reading. No mutation was run. |
 
+## Five records on reserved CPUs
+
+An independent tester (a model) recorded the default fleet of 64 daemons as the code changed: 140 s and 167 faults each, on 12 reserved CPUs that were 29 to 46% idle on average.
+Each has its own seed, so the columns differ by chance too. The daemons of the first had no real-time priority. **No record passed.** None lost a confirmed message or file, or repeated one without a mark.
+
+| Code, seed | e72022e, 9101 | 0f9a235, 9106 | de7ac70, 9108 | 0527180, 9109 | 9e82263, 9110 |
+| --- | --- | --- | --- | --- | --- |
+| Messages confirmed | 51,303 | 53,664 | 47,946 | 45,839 | 50,960 |
+| Late packets | 1,760 | 1,269 | 1,459 | 1,019 | 521 |
+| Blackouts | 1,202 | 983 | 1,195 | 945 | 1,091 |
+| Gaps of commands over 500 ms | 36 | 45 | 48 | 39 | 43 |
+| Commands missed on a fast link | 1.9% | 1.1% | 1.4% | 1.3% | 1.1% |
+| The same with only the mesh | 9.2% | 5.7% | 6.4% | 7.0% | 4.7% |
+| Commands missed on a route | 78% | 73% | 76% | 81% | 73% |
+| Group voice missed on a fast link | 32% | 16% | 21% | 22% | 20% |
+
+A sixth record, of 90111ad without real-time priority, had 919 late packets and misses like the first's.
+
+- **Most misses have one cause:** [routes fill the mesh](bugs/routes-fill-the-audited-mesh.md). The simulator shows the same failures, so the host does not explain them.
+- **Most late packets** are the post's voice to a vehicle whose LTE has stalled, up to 800 ms old. The mesh is alive but the post's queue on it is long (WRONG133). The last record has 402 of them, and 67 commands to scouts (WRONG125).
+- Commands and voice that were sent as a node lost all direct links arrived 0.5 s old, over the route that was then found. That was fixed before the last record.
+- In the last record, a revocation during the post's death took up to 11.7 s to take effect. One `kestrel send` failed for lack of a daemon, although it had started 1.1 s before that daemon's kill. It was not traced, and the CPUs were briefly saturated in that run.
+
+Longer records of small fleets, on shared CPUs, found what 140 s cannot:
+
+| Record | Found | State |
+| --- | --- | --- |
+| 12 daemons, 20 minutes, 91,037 messages | [Groups ignore a revocation after 64 exclusions](bugs/revocation-ignored-after-many-removals.md): 2,493 packets | The first fix left 391 packets in 121 revocations, and the second 2 |
+| `--overlap`, 7 daemons, 7 minutes | A read error while a peer joined aborted the daemon | Fixed |
+| 12 daemons, 121 revocations in 330 s | A guest's packet overtook three that waited for a look-up | Fixed by reading. A case on real daemons did not reproduce it in 60 trials. |
+| The same after those fixes | [A restored sender reorders its uploads to the role](bugs/role-restored-sender-reorders.md) | WRONG141 |
+
+The 2 packets were a revoked guest's positions, which a member delivered in the first 1.1 s after its own partition had ended, when its status already showed the revocation. That has no case.
+
+The audit had one error. It expected a joining guest to exchange packets with another guest that was revoked at the time.
+Checking 12 joined copies of the first record, about as much as 30 minutes give, took 310 s of CPU time and 1.3 GB of disk.
+
+### Second readings
+
+| Item | Verdict |
+| --- | --- |
+| The closing of LOSS38 | Too wide: [messages expired behind foreign TCP](bugs/uploads-expire-behind-foreign-tcp.md). None expired behind a policer. |
+| The engine's checker judges a link by its lowest rate since 1 s before a packet | Accepted. With no look-back, and a window that ends 80 ms after the packet, `ChangingLinkTest` fails on the same 7 of 1,000 seeds. |
+| [A long path cannot be told from a queue](bugs/long-path-or-own-queue.md) | Accepted for one UDP link at or below the probe's own load, about 32 kbit/s. The claim of 64 kbit/s was refused, and the counter had to include the margin of the write. |
+
+The steps of the first guide and of the membership page worked in network namespaces: a post, a drone behind NAT, two joins and a revocation. Five unclear points were reported.
+The package and systemd were not part of that test.
+
 ## Exceptions to the requirements
 
 The requirements allow a fade longer than the deadline, a partition longer than the lifetime, a link's capacity, data already sent when a rate

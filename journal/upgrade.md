@@ -55,12 +55,13 @@ The daemons were replaced 2 s apart, every third after SIGKILL. All were restart
 | Three engines | The new `kestrel fleet`, before the restarts | 4,681 of 4,681 | 360 of 360 |
 | The post | Edited by hand | 4,809 of 4,809 | 360 of 360 |
 | Three engines | `certificates = false` | 4,706 of 4,706 | 360 of 360 |
+| The post, to 0527180 | The new `kestrel fleet`, then a reload | 4,904 of 4,904 | 360 of 360 |
 
 - No message was marked as a possible repeat or as following a gap. The expired ones arrived after `kestrel bulk retry`, and a repeated key of a message in each state got its first id.
 - The old configurations passed `kestrel check` unchanged, and about 20 documented command lines succeeded. About 500 JSON fields, metric names and command options all remain.
 - The tests of ba2e32f for its recipes, ping, TCP, video, the outbox, `kestrel send` and a MAVLink session pass unchanged with the new programs.
 
-Two things were wrong:
+Two things were wrong in e72022e, and are fixed in the last run:
 
-- **The running `kestrel send` never ended**, in all four runs. The file protocol had changed under the same version number, and the old command waited for the peer. Run again, it delivered the file once. The changelog now has that step.
+- **The running `kestrel send` never ended**, in the first four runs. The file protocol had changed under the same version number, and the old command waited for the peer. Run again, it delivered the file once. It now exits with an error, and the changelog has that step.
 - With certificates, `kestrel fleet` warned that group members who are not peers do not hear each other, although they did.
