@@ -216,6 +216,8 @@ class WireguardGo:
             for host, other in (hosts, hosts[::-1]):
                 # Kestrel's device outlives its daemon, and has the same address and route.
                 subprocess.run(host.build_command("ip", "link", "delete", "kestrel0"), capture_output=True, check=False)
+                # So does its packet filter, which drops the overlay's addresses on any other device.
+                host.run_command("nft", "flush", "ruleset")
                 device = f"wg{host.number}"
                 socket_path = Path(f"/run/wireguard/{device}.sock")
                 socket_path.unlink(missing_ok=True)
