@@ -136,6 +136,23 @@ A node of division H (71 nodes, positions only, 20 s) while other divisions join
 | 298 | 12.9 | 7.8 | 37 | 26 | 4.0 |
 | 1,000 | 15.5 | 10.0 | 51 | 29 | 4.5 |
 
+## The merged code
+
+One run each of 31abe67, on seed 1. Voice and the worst pair are worse than on the intermediate build above, which lacked the later changes to groups, routes, deadlines and Wi-Fi's
+turns. Which of them costs it was not traced, and one seed cannot separate that from noise for the worst pair. Each change had been judged on smaller fleets, because a run takes 20 minutes.
+
+| | e72022e, listed | 31abe67, listed | 31abe67, certificates |
+| --- | --- | --- | --- |
+| Commands, and the worst pair | 86.8%, 40% | 87.8%, 25% | 87.6%, 41% |
+| Voice, and the worst listener | 77%, 55% | 84%, 52% | 84%, 57% |
+| Longest blackout of commands, and of voice, s | 6.9, 5.3 | 4.6, 12.3 | 7.9, 13.5 |
+| Oldest local and remote position, s | 34, 51 | 24, 78 | 14, 78 |
+| Uploads, Mbit/s | 5.4 | 4.9 | 4.1 |
+| Late packets | 24 | 0 | 6 |
+
+With real daemons, 120 nodes ran, and 180 exceeded the host's limit of 20,000 file descriptors: the lab opens a socket for each pair of position sender and listener.
+No cluster was used. The 120 real daemons already miss the targets, as the simulation does, so whether 1,000 would meet them was not an open question.
+
 ## Wrong guesses
 
 - A beacon's report of its sender's video and bulk was to tell the neighbors that a queue is not theirs. It turned off their budgets while the video did not yield. The commit "Batch forwarded voice, and tell neighbors of elastic traffic" has it.

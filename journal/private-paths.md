@@ -155,3 +155,8 @@ bound on average and 0.78 at worst, and TCP 0.88 and 0.68. `wander-bursty-uplink
   what was delivered, which for video alone is the stream's own rate, so such a drain never ended.
 - Beside video on two such links, an upload gets about 0.4 of the spare capacity.
 - The usable rate trades frames for bytes. On the generated links, a rise in 20 s instead of 10 s gave 0.92 of the ideal frames instead of 0.90, and 0.57 of the useful rate instead of 0.59.
+
+## The recorded links on 31abe67
+
+Two fresh seeds, with no safety violation in 100 runs. Uploads get 0.95 of their bound on average and 0.76 at worst, and TCP 0.88 and 0.66. Four of the thirteen rows miss their target:
+the worst freeze beyond an ideal sender's is 3.0 s on one link, 2.4 s on two (target 2) and 4.0 s with an adaptive encoder (3), and the worst upload beside video gets 0.42 (0.5).

@@ -1,7 +1,7 @@
 # Shards
 
 One data-plane thread saturates at 1,000 peers and 40 streams: it used 0.92 to 0.93 cores at 9ef4fe4, and its link writer 0.8.
-[Benchmarks](../docs/benchmarks.md#a-gateway-with-1000-peers) has the runs.
+[Benchmarks](earlier-figures.md#performance) has the runs.
 
 ## Roofline
 
@@ -39,7 +39,7 @@ An initiation does not name its sender in the clear, so it usually costs a sixth
 
 ## Overload
 
-A saturated gateway missed a quarter of its commands and broke every stream. [Results](../docs/results.md#performance) has the outcome.
+A saturated gateway missed a quarter of its commands and broke every stream. [Results](earlier-figures.md#performance) has the outcome.
 A slow CPU was emulated by a busy wait for each received message.
 
 - **The timer deferral held commands.** They leave from timers, which a backlog postponed by up to 20 ms, and the deadline rule leaves

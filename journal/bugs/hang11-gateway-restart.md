@@ -6,7 +6,7 @@
 
 | Real daemons, 200 streams | First command after a restart, last peer |
 | --- | --- |
-| 1,000 peers, a gateway with 3 cores ([results](../../docs/results.md#performance), 2649b29) | 1.2 to 1.3 s |
+| 1,000 peers, a gateway with 3 cores ([results](../earlier-figures.md#performance), 2649b29) | 1.2 to 1.3 s |
 | The same with 1 core | 4.7 s |
 | 200 peers, a gateway with 1 core, three restarts | 4.0 s at most, and 0.86 s for the median peer |
 
