@@ -120,12 +120,25 @@ Result<int> purge_messages(CommandContext& context, BulkOptions options) {
 }
 
 Result<int> redirect_messages(CommandContext& context, const BulkOptions& options) {
-  const std::string target = format_target("/v1/bulk/redirect", {{"from", options.peer}, {"to", options.target_peer}});
-  return context.get_client().request_json("POST", target, kStoreTimeout).map([&](const Json& reply) {
-    context.print_result(reply, fmt::format("{} redirected; `kestrel bulk retry` sends those that have expired",
-                                            format_count(reply.at("count"), "message")));
-    return 0;
-  });
+  const auto request_redirect = [&](const char* path) {
+    const std::string target = format_target(path, {{"from", options.peer}, {"to", options.target_peer}});
+    return context.get_client().send_request({"POST", target}, kStoreTimeout);
+  };
+  const Result<HttpResponse> response = request_redirect("/v1/bulk/redirect");
+  const Result<Json> messages = response.and_then(parse_json_response);
+  // The store does not know a peer for which only files wait.
+  if (!messages && (!response || response->status != 404)) return tl::unexpected(messages.error());
+  const Result<Json> files = request_redirect("/v1/files/redirect").and_then(parse_json_response);
+  if (!files && messages)
+    return make_error("the messages are redirected, but not the files: {}", files.error().message);
+  if (!files) return tl::unexpected(files.error());
+  if (!messages && files->at("count") == 0) return tl::unexpected(messages.error());
+  const Json message_count = messages ? messages->at("count") : Json(0);
+  context.print_result({{"count", message_count}, {"file_count", files->at("count")}},
+                       fmt::format("{}{} redirected; `kestrel bulk retry` sends the messages that have expired",
+                                   format_count(message_count, "message"),
+                                   files->at("count") == 0 ? "" : " and " + format_count(files->at("count"), "file")));
+  return 0;
 }
 
 CLI::App* add_filtered_command(CLI::App& parent, const std::string& name, const std::string& description,
@@ -157,11 +170,12 @@ CommandAction define_bulk_command(CLI::App& command) {
   purge->add_flag("--force", options->is_forced, "Allow the deletion of messages that have not expired");
   purge->add_flag("--lost", options->clears_lost_count, "Only clear the count of lost messages, and delete nothing")
       ->excludes("PEER", "STREAM", "--id", "--state", "--inbox", "--force");
-  CLI::App* redirect = command.add_subcommand("redirect", "Give the messages for a removed peer to another peer");
+  CLI::App* redirect =
+      command.add_subcommand("redirect", "Give the messages and files for a removed peer to another peer");
   redirect->add_option("FROM", options->peer, "A peer that is no longer configured")
       ->type_name("BULK_PEER")
       ->required();
-  redirect->add_option("TO", options->target_peer, "The peer that gets its messages")->type_name("PEER")->required();
+  redirect->add_option("TO", options->target_peer, "The peer that gets them")->type_name("PEER")->required();
   command.require_subcommand(1);
   return [options, retry, purge, redirect](CommandContext& context) {
     if (redirect->parsed()) return redirect_messages(context, *options);

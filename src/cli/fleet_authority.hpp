@@ -22,7 +22,8 @@ class FleetAuthority {
   // Returns the text of the certificate, the authority and the policy by path. Keeps a certificate that has `fields`.
   // Call after revoke_keys.
   Result<std::map<std::filesystem::path, std::string>> make_node_files(const std::filesystem::path& node_directory,
-                                                                       const Certificate& fields);
+                                                                       Certificate fields,
+                                                                       std::optional<bool> is_spare);
   Result<> save_files();
   // Returns the policy's file if this run has revoked a key.
   [[nodiscard]] std::optional<std::filesystem::path> find_new_policy() const;

@@ -71,6 +71,18 @@ class FleetOutput {
     return *public_key;
   }
 
+  // Call after get_public_key for every node.
+  std::optional<std::vector<Key>> select_replaced_keys(const Member& member, std::optional<bool> is_spare) {
+    std::optional<std::vector<Key>> keys = authority_.select_replaced_keys(member, is_spare, listed_keys_);
+    if (!is_spare && keys && keys->empty() && authority_.takes_vacated_name(member, listed_keys_)) {
+      succession_warnings_.push_back(
+          fmt::format("{:?} gets no data that waits for the removed node of that name; if it replaces that node, set "
+                      "spare = true for one run",
+                      member.name));
+    }
+    return keys;
+  }
+
   // Call after revoke_removed_nodes, and before add_config.
   Result<> add_certificates(const GeneratedFleet& fleet) {
     if (auto result = authority_.revoke_keys(revoked_keys_, listed_keys_); !result) return result;
@@ -140,7 +152,8 @@ class FleetOutput {
     return {};
   }
 
-  void print_summary(const CommandContext& context, const std::vector<std::string>& warnings) const {
+  void print_summary(const CommandContext& context, std::vector<std::string> warnings) const {
+    std::ranges::copy(succession_warnings_, std::back_inserter(warnings));
     std::string text = fmt::format("{} in {:?}", format_count(names_.size(), "node"), directory_.string());
     const auto add_line = [&](std::string_view label, const std::vector<std::string>& names) {
       if (!names.empty()) text += fmt::format("\n{}: {}", label, escape_text(format_names(names, names.size())));
@@ -207,6 +220,7 @@ class FleetOutput {
   std::set<std::string> rekeyed_;  // A file beside their configuration has changed.
   std::vector<std::string> changed_;
   std::vector<std::string> removed_;
+  std::vector<std::string> succession_warnings_;
 };
 
 Result<int> write_fleet(const CommandContext& context, const filesystem::path& fleet_path,
@@ -216,7 +230,8 @@ Result<int> write_fleet(const CommandContext& context, const filesystem::path& f
   FleetAuthority authority(directory, authority_directory);
   if (const Result<> result = authority.open_directory(); !result) return tl::unexpected(result.error());
   FleetOutput output(directory, std::move(*revoked_keys), authority);
-  auto fleet = generate_fleet(fleet_path, std::bind_front(&FleetOutput::get_public_key, &output));
+  auto fleet = generate_fleet(fleet_path, std::bind_front(&FleetOutput::get_public_key, &output),
+                              std::bind_front(&FleetOutput::select_replaced_keys, &output));
   if (!fleet) return tl::unexpected(fleet.error());
   for (const NodeConfigText& config : fleet->configs) output.add_node(config);
   Result<> result = output.revoke_removed_nodes();

@@ -53,9 +53,11 @@ struct FleetNode {
   std::vector<IpPrefix> served_prefixes;
   std::vector<std::string> peer_patterns;  // As in Certificate.
   std::optional<Key> listed_key;
+  std::optional<bool> is_spare;
   bool has_lan = false;
   std::set<std::size_t> peer_indexes;
   Key public_key{};
+  std::optional<std::vector<Key>> replaced_keys;
   std::optional<Role> role;
 };
 
@@ -127,6 +129,7 @@ class FleetReader {
       std::ranges::copy(read_networks(item), std::back_inserter(node.served_prefixes));
     }
     if (const auto entry = node.entries.extract("public_key")) node.listed_key = read_listed_key(entry.mapped());
+    if (const auto entry = node.entries.extract("spare")) node.is_spare = entry.mapped().get_boolean();
     for (const TomlValue& item : take_items(node.entries, "links")) node.links.push_back(read_link(item));
     return node;
   }
@@ -257,6 +260,10 @@ void write_peer(ConfigWriter& writer, const std::set<std::string_view>& link_nam
   }
   writer.write_lines(peer.line, "]");
   if (peer.role) writer.write_lines(peer.line, fmt::format("role = \"{}\"", get_role_name(*peer.role)));
+  if (!peer.replaced_keys) return;
+  std::vector<std::string> keys;
+  for (const Key& key : *peer.replaced_keys) keys.push_back(quote_toml_string(encode_key(key)));
+  writer.write_lines(peer.line, fmt::format("replaced_keys = [{}]", fmt::join(keys, ", ")));
 }
 
 // With these, the node finds a post's spare, whose key its [[peer]] table lacks.
@@ -323,7 +330,8 @@ bool is_fleet_file(const std::filesystem::path& path) {
   return node != nullptr && node->is_array();
 }
 
-Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key) {
+Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key,
+                                      const ReplacedKeySource& get_replaced_keys) {
   auto document = TomlDocument::load(path);
   if (!document) return tl::unexpected(document.error());
   const TomlTable root(document->get_root(), {"defaults", "link", "node", "rule", "class", "bulk", "certificates"});
@@ -350,6 +358,9 @@ Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const P
     if (!key) return tl::unexpected(key.error());
     node.public_key = *key;
   }
+  for (FleetNode& node : nodes) {
+    if (get_replaced_keys) node.replaced_keys = get_replaced_keys({node.name, node.public_key}, node.is_spare);
+  }
 
   std::vector<NodeConfigText> configs;
   TopologyChecker checker;
@@ -362,7 +373,9 @@ Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const P
         });
     if (!config) return make_error("{}\nin the configuration of node {:?}", config.error().message, node.name);
     const Member member{node.name, node.public_key, node.served_prefixes, node.role.value_or(Role::kCrew)};
-    configs.push_back({node.name, std::move(writer.text), {.member = member, .peer_patterns = node.peer_patterns}});
+    configs.push_back({node.name,
+                       std::move(writer.text),
+                       {.member = member, .peer_patterns = node.peer_patterns, .replaced_keys = node.replaced_keys}});
     if (has_certificates) config->engine.certificate = configs.back().certificate_fields;
     checker.add_node(*config, node.public_key);
   }

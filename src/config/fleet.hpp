@@ -32,7 +32,13 @@ bool is_fleet_file(const std::filesystem::path& path);
 // `listed_key` is the node's public_key in the fleet file.
 using PublicKeySource = std::function<Result<Key>(const std::string& name, const std::optional<Key>& listed_key)>;
 
-// Calls `get_public_key` once for each node. Errors name lines of the fleet file.
-Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key);
+// Returns Certificate::replaced_keys. `is_spare` is the node's `spare` in the fleet file.
+using ReplacedKeySource =
+    std::function<std::optional<std::vector<Key>>(const Member& member, std::optional<bool> is_spare)>;
+
+// Calls `get_public_key` once for each node, and then `get_replaced_keys` if it is set. Errors name lines of the fleet
+// file.
+Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key,
+                                      const ReplacedKeySource& get_replaced_keys = {});
 
 }  // namespace kestrel

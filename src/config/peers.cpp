@@ -38,7 +38,7 @@ class PeerReader {
   }
 
   void read_peer(const TomlValue& value) {
-    const TomlTable table(value, {"name", "public_key", "allowed_ips", "paths", "role"});
+    const TomlTable table(value, {"name", "public_key", "allowed_ips", "paths", "role", "replaced_keys"});
     PeerSettings& peer = config_.engine.peers.emplace_back();
     const TomlValue name = table.require_value("name", "\"post-1\"");
     if (const auto text = read_name(name)) {
@@ -47,6 +47,7 @@ class PeerReader {
       if (*text == config_.engine.name) name.report_error("{:?} is this node's own name; remove this peer", *text);
     }
     read_public_key(table.require_value("public_key", "\"...\", from `kestrel pubkey` on the peer"), peer);
+    read_replaced_keys(table.find_value("replaced_keys"), peer);
     peer.role = read_role(table.find_value("role"));
     const TomlValue allowed_ips = table.require_value("allowed_ips", "[\"10.99.0.1/32\"]");
     peer.allowed_ips = read_networks(allowed_ips);
@@ -80,6 +81,19 @@ class PeerReader {
       if (is_subnet && std::ranges::any_of(peer.allowed_ips, covers_network) &&
           std::ranges::none_of(peer.allowed_ips, is_inside_network)) {
         value.report_error("covers other nodes, which would get this peer's role; add the peer's own overlay address");
+      }
+    }
+  }
+
+  void read_replaced_keys(const TomlValue& value, const PeerSettings& peer) {
+    if (value.get_node() == nullptr) return;
+    std::vector<Key>& keys = config_.bulk.replaced_keys[peer.public_key];
+    for (const TomlValue& item : value.list_items()) {
+      const auto text = item.get_string();
+      if (const auto key = text ? decode_key(*text) : std::nullopt) {
+        keys.push_back(*key);
+      } else if (text) {
+        item.report_error("is not 44 base64 characters; copy the public key that this name had before");
       }
     }
   }

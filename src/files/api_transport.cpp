@@ -60,14 +60,16 @@ void add_file_routes(FileChannel& channel, Router& router, const std::shared_ptr
         request.exchange->send_response(result ? HttpResponse{204} : make_bulk_error_response(result.error()));
       },
       BodyUse::kAccepted);
-  router.add_route("GET", "/v1/peers/{peer}/file-session?key&timeout_ms",
-                   [&channel, task_queue](const RouteRequest& request) {
-                     const Duration timeout = request.get_milliseconds("timeout_ms", 0s, 0s);
-                     Session& session = open_session(channel, task_queue, request);
-                     session.waiting_exchange = request.exchange;
-                     if (session.has_changed || timeout == 0s) return session.send_state();
-                     request.exchange->set_timeout(timeout, [&session] { session.send_state(); });
-                   });
+  router.add_route(
+      "GET", "/v1/peers/{peer}/file-session?key&timeout_ms&blocked_key",
+      [&channel, task_queue](const RouteRequest& request) {
+        const Duration timeout = request.get_milliseconds("timeout_ms", 0s, 0s);
+        Session& session = open_session(channel, task_queue, request);
+        session.transport->set_blocked_carrier(decode_key(request.get_text("blocked_key")).value_or(Key{}));
+        session.waiting_exchange = request.exchange;
+        if (session.has_changed || timeout == 0s) return session.send_state();
+        request.exchange->set_timeout(timeout, [&session] { session.send_state(); });
+      });
 }
 
 ApiTransport::ApiTransport(ApiClient& client, const std::string& peer)
@@ -90,10 +92,10 @@ void ApiTransport::wait_for_change(Duration timeout) {
 
 BulkResult<TransportState> ApiTransport::fetch_state(Duration timeout) {
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
-  const Result<HttpResponse> response = client_.send_request(
-      {"GET",
-       fmt::format("{}?timeout_ms={}{}{}", target_, timeout_ms, key_parameter_.empty() ? "" : "&", key_parameter_)},
-      timeout + ApiClient::kDefaultTimeout);
+  std::string target = fmt::format("{}?timeout_ms={}", target_, timeout_ms);
+  if (!key_parameter_.empty()) target += "&" + key_parameter_;
+  if (blocked_key_ != Key{}) target += "&blocked_key=" + encode_url_component(encode_key(blocked_key_));
+  const Result<HttpResponse> response = client_.send_request({"GET", target}, timeout + ApiClient::kDefaultTimeout);
   if (!response) return tl::unexpected(describe_absent_daemon(response.error()));
   if (response->status / 100 != 2) {
     return tl::unexpected(BulkError{get_error_code(response->status), parse_json_response(*response).error().message});

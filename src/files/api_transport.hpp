@@ -16,6 +16,7 @@ class ApiTransport final : public FileTransport {
 
   BulkResult<> post_request(Bytes payload) override;
   BulkResult<TransportState> take_state() override;
+  void set_blocked_carrier(const Key& key) override { blocked_key_ = key; }
   // Returns early if the state has changed since the last take_state, which must follow before a post.
   void wait_for_change(Duration timeout);
 
@@ -24,6 +25,7 @@ class ApiTransport final : public FileTransport {
 
   ApiClient& client_;
   std::string target_;
+  Key blocked_key_{};
   std::string key_parameter_;  // From the first state, so that a restarted daemon serves only the same peer.
   std::optional<BulkResult<TransportState>> state_;  // Fetched, and not yet taken.
 };

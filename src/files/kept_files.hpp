@@ -49,6 +49,9 @@ class KeptFiles {
   // must not be deleted.
   std::map<std::string, FileError> keep_files(const std::string& peer, std::span<const ReleasedFile> files,
                                               bool are_guarded = false);
+  // Moves the files that were sent to `source` and have no owner into the directory of `target`, as possible repeats.
+  // Returns their number. Throws FileError.
+  std::uint64_t redirect_files(const std::string& source, const std::string& target);
   // Returns when to call it again.
   TimePoint run_step();
   // Returns to the outbox the files that a writer has changed and closed.

@@ -19,9 +19,9 @@ class FileReceiver {
   // A file waits for `size` bytes on `device`.
   using SpaceRequester = std::function<void(dev_t device, std::uint64_t size)>;
 
-  // Creates the directory only when a request arrives.
+  // Creates the directory only when a request arrives. `counter_path` is the path of a RollbackDetector.
   explicit FileReceiver(std::filesystem::path inbox_directory, std::stop_token stop_token = {},
-                        SpaceRequester request_space = {});
+                        SpaceRequester request_space = {}, std::string counter_path = {});
   ~FileReceiver();
 
   // A peer's ledger entries and unfinished files follow its public key to a new name.
@@ -41,6 +41,7 @@ class FileReceiver {
   std::filesystem::path inbox_directory_;
   std::stop_token stop_token_;
   SpaceRequester request_space_;
+  std::string counter_path_;
   std::vector<BulkPeer> peers_;
   std::unique_ptr<OpenInbox> inbox_;
 };

@@ -31,6 +31,11 @@ void add_repeat_mark(const FileDescriptor& directory, const struct stat& status)
   create_mark(directory, format_repeat_name(get_file_version(status)));
 }
 
+void add_repeat_mark(const FileDescriptor& directory, const struct stat& status, SyncBatch& sync_batch) {
+  open_entry(directory, format_repeat_name(get_file_version(status)), O_RDONLY | O_CREAT);
+  sync_batch.add_file(directory);
+}
+
 bool has_repeat_mark(const FileDescriptor& directory, const FileVersion& version) {
   return find_entry(directory, format_repeat_name(version)).has_value();
 }

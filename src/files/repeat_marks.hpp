@@ -11,6 +11,8 @@ namespace kestrel {
 
 // Marks the file with this status as a possible repeat, under any name below `directory`. Throws FileError.
 void add_repeat_mark(const FileDescriptor& directory, const struct stat& status);
+// The same, but the mark is durable only after the sync of `sync_batch`.
+void add_repeat_mark(const FileDescriptor& directory, const struct stat& status, SyncBatch& sync_batch);
 // Throws FileError.
 bool has_repeat_mark(const FileDescriptor& directory, const FileVersion& version);
 // Deletes the marks of all files. Throws FileError.

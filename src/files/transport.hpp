@@ -14,6 +14,8 @@ class FileTransport {
   virtual BulkResult<> post_request(Bytes payload) = 0;
   // Does not wait.
   virtual BulkResult<TransportState> take_state() = 0;
+  // The post with `key` has deferred a file for the role for too long. A zero key withdraws that.
+  virtual void set_blocked_carrier(const Key& /*key*/) {}
   // Changes when the peer may have restarted. A transport that cannot tell returns 0.
   [[nodiscard]] virtual std::uint64_t get_channel_generation() const { return 0; }
 };

@@ -20,6 +20,7 @@ struct FileSettings {
   std::filesystem::path outbox_directory;  // Empty: there is no outbox.
   std::set<std::string> peers;
   Duration keep_duration = kDefaultKeepDuration;  // Of the files that the outbox has sent.
+  std::string counter_path;                       // Of the inbox's RollbackDetector.
 };
 
 // Called on the workers' threads.
