@@ -1,6 +1,8 @@
 // Keeps the totals of the metered links in the state directory.
 #pragma once
 
+#include <random>
+
 #include "daemon/state_file.hpp"
 #include "fleet/metered_usage.hpp"
 
@@ -10,7 +12,7 @@ namespace kestrel {
 class UsageFile {
  public:
   explicit UsageFile(const std::filesystem::path& state_directory)
-      : file_(state_directory / "usage", "after a restart, the totals of the metered links will be too low") {}
+      : file_(state_directory / "usage", "after a restart, the totals of the metered links will be too low", 0us) {}
 
   void start();
   // Writes the last changes first.
@@ -19,6 +21,7 @@ class UsageFile {
   LinkUsages add_sample(const std::vector<LinkStatus>& links, TimePoint now);
 
  private:
+  const std::string run_line_ = fmt::format("run {}\n", std::random_device()());  // The file's first line.
   std::mutex mutex_;
   std::optional<MeteredUsage> usage_;
   StateFile file_;

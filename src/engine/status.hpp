@@ -178,6 +178,7 @@ struct LinkStatus {
   std::uint64_t sent_frame_count = 0;
   std::uint64_t load_frame_count = 0;  // Those of them with video, default or bulk data.
   Allowance allowance;
+  LinkId id{};  // The counters belong to it. A rename keeps it, and a link that replaces another has a new one.
 };
 
 struct EngineStatus {

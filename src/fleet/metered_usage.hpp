@@ -4,6 +4,7 @@
 #include <chrono>
 #include <map>
 
+#include "fleet/billing_account.hpp"
 #include "fleet/link_health.hpp"
 
 namespace kestrel {
@@ -21,20 +22,8 @@ class MeteredUsage {
   std::string take_text(TimePoint now);
 
  private:
-  struct Period {
-    std::chrono::sys_days last_day;  // The latest date on which it was counted.
-    std::uint64_t bytes = 0;
-  };
-
-  struct Account {
-    void set_date(std::chrono::sys_days today, unsigned reset_day);
-
-    Period current;
-    Period previous;  // Its last_day is 0 if there is none.
-  };
-
-  std::map<std::string, Account> accounts_;
-  std::map<std::string, std::uint64_t> engine_totals_;  // Of all links, at the last sample.
+  std::map<std::string, BillingAccount> accounts_;
+  std::map<LinkId, std::uint64_t> engine_totals_;  // Of all links, at the last sample.
   std::uint64_t unsaved_bytes_ = 0;
   bool has_changes_ = false;
   bool has_large_changes_ = false;

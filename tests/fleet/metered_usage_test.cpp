@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace kestrel {
 namespace {
 
@@ -62,6 +64,63 @@ TEST_F(MeteredUsageTest, WrongClockAndNewResetDayLoseNoBytes) {
   EXPECT_EQ(add_bytes(0, 2027y / 2 / 21).used_bytes, 0);
 }
 
+TEST_F(MeteredUsageTest, ClockThatIsSetBackIntoTheLastPeriodChangesNoTotal) {
+  add_bytes(900, 2027y / 2 / 14);
+  add_bytes(200, 2027y / 2 / 20);
+  EXPECT_EQ(add_bytes(2, 2027y / 2 / 1).used_bytes, 202);
+  EXPECT_EQ(add_bytes(2, 2027y / 2 / 20).used_bytes, 204);
+}
+
+TEST_F(MeteredUsageTest, TotalResetsAfterAFirstStartInTheFuture) {
+  add_bytes(2, 2037y / 1 / 1);
+  EXPECT_EQ(add_bytes(400, 2027y / 1 / 20).reset_date, sys_days(2027y / 2 / 15));
+  EXPECT_EQ(add_bytes(10, 2027y / 2 / 15).used_bytes, 10);
+}
+
+// Each start has the same wrong date, or a random one in another year, until the clock is corrected.
+TEST_F(MeteredUsageTest, RandomWrongDatesAtStartsKeepEachPeriodsTotal) {
+  using std::chrono::days;
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    const auto draw_wrong_date = [&] {
+      return sys_days(random() % 2 == 0 ? 1990y / 1 / 1 : 2040y / 1 / 1) + days(random() % 9000);
+    };
+    const sys_days fixed_date = draw_wrong_date();
+    const unsigned reset_day = links[0].allowance.reset_day = 1 + random() % 31;
+    usage = MeteredUsage("");
+    restart_daemon();
+    sys_days today = 2027y / 1 / 1;
+    std::uint64_t expected_bytes = 0;
+    for (int step = 0; step < 200; ++step) {
+      const sys_days reset_date = get_next_reset(today, reset_day);
+      today += days(random() % 20 == 0 ? random() % 70 : random() % 3);
+      if (today >= reset_date) expected_bytes = 0;
+      if (random() % 2 == 0) {
+        restart_daemon();
+        add_bytes(0, seed % 2 == 0 ? fixed_date : draw_wrong_date());
+      }
+      const std::uint64_t size = 2 * (random() % 100);
+      expected_bytes += size;
+      ASSERT_EQ(add_bytes(size, today).used_bytes, expected_bytes) << "seed=" << seed << " step=" << step;
+    }
+  }
+}
+
+TEST_F(MeteredUsageTest, RenamedLinkIsChargedOnlyItsNewBytes) {
+  links[0].name = "former name";
+  links[0].received_bytes = 5000;
+  usage.add_sample(links, 2027y / 1 / 20);
+  links[0].name = "my lte";
+  EXPECT_EQ(add_bytes(100, 2027y / 1 / 20).used_bytes, 100);
+  links[0] = {.name = "my lte", .is_metered = true, .received_bytes = 9000, .allowance = {1000, 15}, .id = LinkId{1}};
+  EXPECT_EQ(add_bytes(0, 2027y / 1 / 20).used_bytes, 9100);
+}
+
+TEST_F(MeteredUsageTest, BothPeriodsOfTheFormerFormatAreKept) {
+  usage = MeteredUsage("28000 30 20838 500 my lte\n");
+  EXPECT_EQ(add_bytes(0, 2027y / 1 / 21).used_bytes, 530);
+}
+
 TEST_F(MeteredUsageTest, LinkCountsOnlyWhileItIsMetered) {
   links[0].is_metered = false;
   links[0].received_bytes = 5000;
@@ -79,7 +138,7 @@ TEST_F(MeteredUsageTest, LargeChangeIsSavedSoonerThanASmallOne) {
   EXPECT_FALSE(usage.is_save_due(start_time + 59s));
   EXPECT_TRUE(usage.is_save_due(start_time + 60s));
   add_bytes(20, 2027y / 1 / 20);
-  EXPECT_TRUE(usage.is_save_due(start_time + 2s));
+  EXPECT_TRUE(usage.is_save_due(start_time + 1s));
 }
 
 TEST_F(MeteredUsageTest, DamagedLineCostsOnlyItself) {

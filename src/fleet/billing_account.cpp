@@ -1,0 +1,53 @@
+#include "fleet/billing_account.hpp"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+using std::chrono::days;
+using std::chrono::sys_days;
+
+constexpr std::size_t kMaxPeriodCount = 8;
+
+// A wrong clock passes midnight at another time than a correct one, so it may count one day more.
+bool is_continued_on(const BillingPeriod& period, sys_days today) {
+  return today >= period.last_day && period.later_day_count <= std::uint64_t((today - period.last_day).count()) + 1;
+}
+
+}  // namespace
+
+sys_days get_next_reset(sys_days day, unsigned reset_day) {
+  const std::chrono::year_month_day date(day);
+  const auto get_reset = [&](std::chrono::year_month month) {
+    return sys_days(month / std::min(std::chrono::day(reset_day), (month / std::chrono::last).day()));
+  };
+  const std::chrono::year_month month = date.year() / date.month();
+  return get_reset(month) > day ? get_reset(month) : get_reset(month + std::chrono::months(1));
+}
+
+void BillingAccount::add_bytes(std::uint64_t bytes, sys_days today, unsigned reset_day) {
+  const auto is_todays_period = [&](const BillingPeriod& period) {
+    return get_next_reset(period.last_day, reset_day) == get_next_reset(today, reset_day);
+  };
+  BillingPeriod current = periods.empty() ? BillingPeriod{today, today} : periods.back();
+  if (is_todays_period(current)) {
+    for (BillingPeriod& period : periods) period.later_day_count += std::max(today - current.last_day, days(0)).count();
+  } else if (const auto period = std::ranges::find_if(periods, is_todays_period);
+             period != periods.end() && is_continued_on(*period, today)) {
+    current = *period;
+  } else if (today >= get_next_reset(current.earliest_day, reset_day)) {
+    current = {.earliest_day = today, .previous_bytes = current.bytes};
+  }
+  current.last_day = today;
+  current.later_day_count = 0;
+  std::erase_if(periods, is_todays_period);
+  if (periods.size() >= kMaxPeriodCount) periods.erase(periods.begin());
+  periods.push_back(current);
+  for (BillingPeriod& period : periods) {
+    period.bytes += bytes;
+    period.earliest_day = std::min(period.earliest_day, today);
+  }
+}
+
+}  // namespace kestrel
