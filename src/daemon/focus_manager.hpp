@@ -26,6 +26,7 @@ class FocusManager {
 
   DataPlane& data_plane_;
   FleetBackend& fleet_;
+  const std::string boot_id_;
   StateFile file_;
   std::optional<VideoFocus> logged_focus_;  // While it is in force.
 };

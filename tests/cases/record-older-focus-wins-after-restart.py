@@ -7,7 +7,8 @@ While post-2 is out of range, post-1 sets the focus twice. post-2 then sets it o
 
 import time
 
-from lib_certified_record import IS_CONTROL, Fleet, run_test
+from lib.harness import run_test
+from lib_certified_record import IS_CONTROL, Fleet
 
 
 def check_focus():

@@ -41,7 +41,7 @@ void TestHost::start_engine() {
                                             static_cast<ChannelHandler*>(this), random_, get_time());
   attach_engine();
   if (const std::optional<FocusMessage> stored = parse_focus_message(stored_focus, get_time())) {
-    engine_->restore_video_focus(stored->focus, get_time());
+    engine_->restore_video_focus(stored->focus, /*is_same_boot=*/false, get_time());
   }
 }
 

@@ -165,6 +165,37 @@ TEST_F(VideoFocusTest, TheLaterChoiceWinsAfterAPartition) {
   EXPECT_EQ(get_focus(kPost).value().node_name, get_node_name(kOtherDrone));
 }
 
+// The stored focus is read before the partition ends, or after it.
+TEST_F(VideoFocusTest, OnlyTheLaterChoiceWinsAfterItsIssuerRestarts) {
+  for (const bool is_later : {true, false}) {
+    for (const Duration read_delay : {0s, 5s}) {
+      create_network();
+      isolate_node(kPilot);
+      const auto set_post_focus = [&] {
+        for (int count = 0; count < 3; ++count) set_focus(kPost, kDrone);
+        network->run_for(3s);
+      };
+      if (is_later) set_post_focus();
+      set_focus(kPilot, kOtherDrone);
+      TestHost& pilot = get_host(kPilot);
+      const Bytes stored_focus = std::exchange(pilot.stored_focus, {});
+      const Duration save_time = network->get_time();
+      pilot.stop_engine();
+      network->run_for(3s);
+      if (!is_later) set_post_focus();
+      pilot.start_engine();
+      isolate_node(std::nullopt);
+      network->run_for(read_delay);
+      pilot.submit_input([&](ShardedEngine& engine, TimePoint now) {
+        const auto message = parse_focus_message(stored_focus, now - (network->get_time() - save_time));
+        engine.restore_video_focus(message.value().focus, /*is_same_boot=*/true, now);
+      });
+      network->run_for(10s);
+      EXPECT_EQ(list_focused_nodes(), Nodes{is_later ? kOtherDrone : kDrone}) << read_delay.count();
+    }
+  }
+}
+
 TEST_F(VideoFocusTest, AMessageThatWaitedDoesNotPassForALaterChoice) {
   create_network();
   network->media[0].loss = 0;

@@ -45,9 +45,11 @@ bool FocusService::merge_replica(const Replica& replica) {
       state.attempt_count = 0;
     }
   } else if (replica.focus.version == focus.version &&
-             (replica.focus.issue_time < focus.issue_time || replica.state > replica_.state)) {
+             (replica.focus.issue_time < focus.issue_time || replica.state > replica_.state ||
+              (replica.is_own && !replica_.is_own))) {
     // The time for which a node was stopped is missing from its age.
     focus.issue_time = std::min(focus.issue_time, replica.focus.issue_time);
+    replica_.is_own |= replica.is_own;
     replica_.state = std::max(replica_.state, replica.state);
   } else {
     return false;
@@ -111,16 +113,28 @@ void FocusService::handle_message(Peer& peer, const Delivery& delivery) {
   schedule_peer(peer);
 }
 
+// This node may have issued its focus without knowing an earlier one, after a partition or with an empty disk.
+bool FocusService::reissue_focus(VideoFocus own_focus, const VideoFocus& other) {
+  if (other.version <= own_focus.version || other.issue_time >= own_focus.issue_time ||
+      other.version.counter - own_focus.version.counter >= kMaxCounterStep) {
+    return false;
+  }
+  own_focus.version.counter = other.version.counter + 1;
+  update_replica({own_focus, /*is_own=*/true});
+  return true;
+}
+
 void FocusService::merge_focus(const VideoFocus& focus, bool is_trusted) {
-  const VideoFocus& current = replica_.focus;
-  // This node issued its focus without knowing an earlier one, after a partition or with an empty disk.
-  if (replica_.is_own && focus.version > current.version && focus.issue_time < current.issue_time &&
-      focus.version.counter - current.version.counter < kMaxCounterStep) {
-    Replica replica{current, true};
-    replica.focus.version.counter = focus.version.counter + 1;
-    update_replica(replica);
-  } else if (is_trusted) {
-    update_replica({focus});
+  if (replica_.is_own && reissue_focus(replica_.focus, focus)) return;
+  if (is_trusted) update_replica({focus});
+}
+
+// A peer's focus can arrive before the stored one has been read.
+void FocusService::restore_focus(const VideoFocus& focus, bool is_same_boot) {
+  if (replica_.is_own || !is_same_boot || focus.issuer_name != node_.settings.name) {
+    merge_focus(focus, /*is_trusted=*/true);
+  } else if (!reissue_focus(focus, replica_.focus)) {
+    update_replica({focus, /*is_own=*/true});
   }
 }
 

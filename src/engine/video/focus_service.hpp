@@ -12,7 +12,7 @@ class FocusService {
 
   // See Engine::set_video_focus and Engine::restore_video_focus.
   FocusOutcome set_focus(const std::string& node_name, Duration duration);
-  void restore_focus(const VideoFocus& focus) { merge_focus(focus, /*is_trusted=*/true); }
+  void restore_focus(const VideoFocus& focus, bool is_same_boot);
   // Call after the settings and the peers have changed.
   void update_peers();
   // Call when a connection starts or ends.
@@ -25,7 +25,7 @@ class FocusService {
   // What the shards of a node have in common.
   struct Replica {
     VideoFocus focus;
-    bool is_own = false;  // This run issued it, so its issue_time is exact.
+    bool is_own = false;  // This node issued it since its boot, so its issue_time is exact.
     FocusState state = FocusState::kPending;
   };
 
@@ -41,6 +41,8 @@ class FocusService {
   // Both keep the newer replica. The first also passes a change to the other shards.
   void update_replica(const Replica& replica);
   bool merge_replica(const Replica& replica);
+  // Returns true if `own_focus` was issued after `other`, which has a higher version, and gives it a higher one still.
+  bool reissue_focus(VideoFocus own_focus, const VideoFocus& other);
   void merge_focus(const VideoFocus& focus, bool is_trusted);
   [[nodiscard]] bool is_active() const { return node_.now < replica_.focus.get_end_time(); }
   // True if the peer is focused or acts on an older focus, and so is worth a handshake.
