@@ -7,7 +7,6 @@ namespace {
 
 // A problem's message changes as more is known, but one with a changing text must not fill the log.
 constexpr std::size_t kMaxMessageCount = 6;
-constexpr Duration kMinClockStep = 2s;
 
 class EventBatch {
  public:

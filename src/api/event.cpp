@@ -8,6 +8,11 @@ constexpr std::uint64_t kMaxTimeMs = 253'402'300'799'999;
 
 bool is_name_list(const Json& value) { return value.is_array() && std::ranges::all_of(value, &Json::is_string); }
 
+bool is_backdated(std::string_view kind) {
+  return kind == kEventKindNames[to_index(EventKind::kRaised)] ||
+         kind == kEventKindNames[to_index(EventKind::kCleared)];
+}
+
 }  // namespace
 
 EventLine encode_event(const Event& event) {
@@ -19,7 +24,8 @@ EventLine encode_event(const Event& event) {
                        {"message", event.message},
                        {"peers", event.peers},
                        {"links", event.links},
-                       {"duration_ms", event.duration ? Json(*event.duration / 1ms) : Json()}})};
+                       {"duration_ms", event.duration ? Json(*event.duration / 1ms) : Json()}}),
+          is_backdated(kEventKindNames[to_index(event.kind)])};
 }
 
 std::optional<EventLine> parse_event_line(std::string_view text) {
@@ -33,7 +39,8 @@ std::optional<EventLine> parse_event_line(std::string_view text) {
       !is_name_list(value["links"])) {
     return std::nullopt;
   }
-  return EventLine{EventTime(value["time_ms"].get<std::int64_t>() * 1ms), format_json(value)};
+  return EventLine{EventTime(value["time_ms"].get<std::int64_t>() * 1ms), format_json(value),
+                   is_backdated(value["kind"].get<std::string>())};
 }
 
 }  // namespace kestrel

@@ -17,6 +17,9 @@ inline EventTime read_event_time() { return std::chrono::floor<EventTime::durati
 enum class EventKind : std::uint8_t { kRaised, kCleared, kAction, kDaemon };
 inline constexpr std::array<std::string_view, 4> kEventKindNames = {"raised", "cleared", "action", "daemon"};
 
+// A smaller difference between the wall clock and the monotonic clock is no step.
+inline constexpr Duration kMinClockStep = 2s;
+
 struct Event {
   EventTime time;
   EventKind kind = EventKind::kDaemon;
@@ -32,6 +35,7 @@ struct Event {
 struct EventLine {
   EventTime time;
   std::string text;
+  bool is_backdated = false;  // An alert is added when it is detected, with the earlier time of its start or end.
 };
 
 EventLine encode_event(const Event& event);

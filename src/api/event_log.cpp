@@ -21,6 +21,25 @@ auto run_unlocked(std::unique_lock<std::mutex>& lock, Operation operation) {
   return result;
 }
 
+// Sorts by time, but not across a line that shows that the wall clock was set back.
+std::vector<const EventLine*> sort_lines(const std::deque<EventLine>& lines) {
+  std::vector<const EventLine*> sorted_lines;
+  std::ptrdiff_t start_index = 0;
+  EventTime max_time;
+  const auto sort_remainder = [&] {
+    std::ranges::stable_sort(sorted_lines.begin() + start_index, sorted_lines.end(), {}, &EventLine::time);
+    start_index = std::ssize(sorted_lines);
+  };
+  for (const EventLine& line : lines) {
+    const bool follows_step = !line.is_backdated && max_time - line.time >= kMinClockStep;
+    if (follows_step) sort_remainder();
+    max_time = follows_step ? line.time : std::max(max_time, line.time);
+    sorted_lines.push_back(&line);
+  }
+  sort_remainder();
+  return sorted_lines;
+}
+
 }  // namespace
 
 EventLog::EventLog(EventLogSettings settings)
@@ -54,12 +73,10 @@ std::uint64_t EventLog::get_revision() const {
 std::string EventLog::format_events(EventTime start_time, std::size_t max_count) const {
   const std::lock_guard lock(state_->mutex);
   std::vector<const EventLine*> lines;
-  for (auto line = state_->lines.rbegin(); line != state_->lines.rend() && lines.size() < max_count; ++line) {
-    if (line->time >= start_time) lines.push_back(&*line);
+  for (const EventLine* line : sort_lines(state_->lines)) {
+    if (line->time >= start_time) lines.push_back(line);
   }
-  // An outage is added when it is detected, with the earlier time of its start.
-  std::ranges::reverse(lines);
-  std::ranges::stable_sort(lines, {}, &EventLine::time);
+  lines.erase(lines.begin(), lines.end() - static_cast<std::ptrdiff_t>(std::min(lines.size(), max_count)));
   const std::string& error = state_->storage_error;
   std::string text = format_json({{"time_ms", read_event_time().time_since_epoch().count()},
                                   {"storage_error", error.empty() ? Json() : Json(error)},

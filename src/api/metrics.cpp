@@ -341,7 +341,7 @@ std::string format_metrics(const Snapshot& snapshot) {
   writer.add_sample({{"node", snapshot.engine.name}, {"version", KESTREL_VERSION}}, 1);
   writer.add_scalar("uptime_seconds", "Time since the daemon started.", snapshot.uptime);
   writer.add_scalar("daemon_problems", "Refused reloads, keys that need a restart, and an unavailable dashboard.",
-                    snapshot.daemon.problems.size());
+                    std::ranges::count(snapshot.daemon.problems, Topic::kDaemon, &Problem::topic));
   write_classes(writer, snapshot.engine);
   write_links(writer, snapshot.engine.links);
   write_link_usages(writer, snapshot.fleet->link_usages);

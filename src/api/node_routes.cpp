@@ -116,7 +116,6 @@ void NodeRoutes::handle_status(EngineStatus status) {
   if (bulk_) snapshot.bulk = bulk_->get_status();
   snapshot.daemon = fleet_.get_daemon_status();
   if (list_problems_) std::ranges::move(list_problems_(), std::back_inserter(snapshot.daemon.problems));
-  if (dashboard_problem_) snapshot.daemon.problems.push_back(*dashboard_problem_);
   snapshot.event_revision = fleet_.get_event_log().get_revision();
   snapshot.uptime = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time_);
   const auto answer_requests = [&](WaitList& wait_list, std::string_view content_type, auto format_snapshot) {

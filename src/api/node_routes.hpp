@@ -21,7 +21,6 @@ class NodeRoutes {
   void set_problem_source(std::function<std::vector<Problem>()> source) { list_problems_ = std::move(source); }
 
   void handle_ping_reply(const PingReply& reply);
-  void set_dashboard_problem(std::optional<Problem> problem) { dashboard_problem_ = std::move(problem); }
 
  private:
   using WeakExchange = std::weak_ptr<HttpExchange>;
@@ -55,7 +54,6 @@ class NodeRoutes {
   bool is_status_requested_ = false;
   WaitList status_requests_;
   WaitList metrics_requests_;
-  std::optional<Problem> dashboard_problem_;
   std::uint64_t last_ping_id_ = 0;
   std::unordered_map<std::uint64_t, WeakExchange> pings_;
 };

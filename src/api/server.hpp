@@ -56,7 +56,9 @@ class FleetBackend {
 
   // All are called on the server's thread and must not block. The first never returns null.
   virtual std::shared_ptr<const FleetStatus> get_fleet_status() = 0;
-  virtual DaemonStatus get_daemon_status() { return {}; }
+  virtual DaemonStatus get_daemon_status() = 0;
+  // The problem becomes part of the daemon's status.
+  virtual void set_dashboard_problem(std::optional<Problem> problem) = 0;
   virtual EventLog& get_event_log() = 0;
 };
 

@@ -252,6 +252,13 @@ Findings diagnose_host(const Config& file_config, const filesystem::path& sysctl
   return findings;
 }
 
+Config remove_inactive_peers(Config config, const Json& status) {
+  std::set<std::string> names;
+  for (const Json& peer : status.at("peers")) names.insert(peer.at("name").get<std::string>());
+  std::erase_if(config.engine.peers, [&](const PeerSettings& peer) { return !names.contains(peer.name); });
+  return config;
+}
+
 Findings diagnose_routes(const Config& config) {
   const auto is_tunnel_address = [&](const std::optional<IpAddress>& address) {
     return std::ranges::find(config.node.addresses, address, &IpPrefix::address) != config.node.addresses.end();

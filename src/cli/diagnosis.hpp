@@ -28,6 +28,8 @@ Findings diagnose_endpoints(const Config& config);
 Findings diagnose_host(const Config& file_config, const std::filesystem::path& sysctl_directory);
 // Whether the kernel routes each peer's allowed_ips into the tunnel, and its endpoints outside it. The daemon must run.
 Findings diagnose_routes(const Config& config);
+// Removes each [[peer]] table that the daemon's `status` lacks, such as one that a policy has revoked.
+Config remove_inactive_peers(Config config, const Json& status);
 // `status` is the answer to GET /v1/status. `config` may be null.
 Findings diagnose_daemon(const Json& status, const Config* config);
 

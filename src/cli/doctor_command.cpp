@@ -32,7 +32,7 @@ Findings collect_findings(CommandContext& context, const std::string& config_pat
     return findings;
   }
   if (config) {
-    add_findings(diagnose_routes(*config));
+    add_findings(diagnose_routes(remove_inactive_peers(*config, *status)));
     if (process) {
       add_findings(diagnose_directories(*config, *process));
     }

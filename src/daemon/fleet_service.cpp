@@ -83,7 +83,14 @@ std::shared_ptr<const FleetStatus> FleetService::get_fleet_status() {
 
 DaemonStatus FleetService::get_daemon_status() {
   const std::lock_guard lock(status_mutex_);
-  return daemon_status_;
+  DaemonStatus status = daemon_status_;
+  if (dashboard_problem_) status.problems.push_back(*dashboard_problem_);
+  return status;
+}
+
+void FleetService::set_dashboard_problem(std::optional<Problem> problem) {
+  const std::lock_guard lock(status_mutex_);
+  dashboard_problem_ = std::move(problem);
 }
 
 void FleetService::set_daemon_status(DaemonStatus status) {

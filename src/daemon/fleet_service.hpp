@@ -41,6 +41,7 @@ class FleetService final : public FleetBackend {
 
   std::shared_ptr<const FleetStatus> get_fleet_status() override;
   DaemonStatus get_daemon_status() override;
+  void set_dashboard_problem(std::optional<Problem> problem) override;
   EventLog& get_event_log() override { return events_.value(); }
   void set_daemon_status(DaemonStatus status);
 
@@ -69,6 +70,7 @@ class FleetService final : public FleetBackend {
   std::mutex status_mutex_;
   std::shared_ptr<const FleetStatus> status_ = std::make_shared<FleetStatus>();
   DaemonStatus daemon_status_;
+  std::optional<Problem> dashboard_problem_;
   std::thread thread_;
 };
 

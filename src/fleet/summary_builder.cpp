@@ -161,12 +161,15 @@ void SummaryBuilder::add_peer(const PeerStatus& peer, const NodeView& node, Node
     const bool is_degraded = stream.cause != StreamCause::kNone && stream.shed_ratio >= kMinDegradedShedRatio;
     const VideoState running_state = is_degraded ? VideoState::kDegraded : VideoState::kFlowing;
     const VideoState state = stream.is_stopped ? VideoState::kStopped : running_state;
+    // The cause is that of the last shed frame, and the estimate of the links' rate may have risen since.
+    const bool is_cause_outdated = state == VideoState::kFlowing && stream.cause == StreamCause::kTooSlow &&
+                                   peer.usable_video_rate_kbit >= stream.offered_rate_kbit;
     History& history = update_stream(ItemKind::kStream, stream.destination, state);
     summary.streams.push_back(
         {.peer = peer.name,
          .destination = stream.destination,
          .state = state,
-         .cause = stream.cause,
+         .cause = is_cause_outdated ? StreamCause::kNone : stream.cause,
          .offered_rate_kbit = round_figure(stream.offered_rate_kbit),
          .usable_rate_kbit = round_figure(peer.usable_video_rate_kbit),
          // The ratio decays for many seconds after the last shed frame.

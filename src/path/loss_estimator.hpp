@@ -31,6 +31,10 @@ class LossEstimator {
   [[nodiscard]] double get_loss() const { return loss_; }
   // The same without the prior, so it is 0 until a frame is lost.
   [[nodiscard]] double get_observed_loss() const { return observed_loss_; }
+  // Unlike the observed loss, it also omits the prior's weight, and so is the share of the frames that were lost.
+  [[nodiscard]] double get_measured_loss() const {
+    return observed_loss_ > 0 ? observed_loss_ / (1 - (loss_ - observed_loss_) / kPriorLoss) : 0;
+  }
   [[nodiscard]] double get_overflow_loss() const { return overflow_loss_; }
 
   // Returns the correlation between the losses of adjacent frames: 0 for independent loss, and near 1 in fades.
@@ -40,12 +44,13 @@ class LossEstimator {
   [[nodiscard]] bool has_fades() const { return get_correlation() > 0.35; }
 
  private:
+  static constexpr double kPriorLoss = 0.3;
   static constexpr double kMinSampleCount = 24;
   static constexpr double kPreciseSampleCount = 400;
   static constexpr Duration kAdjacentInterval = 8ms;
 
   // The prior counts as four samples.
-  double loss_ = 0.3;
+  double loss_ = kPriorLoss;
   double sample_count_ = 4;
   double observed_loss_ = 0;
   double overflow_loss_ = 0;

@@ -88,6 +88,7 @@ TEST_F(DashboardTest, PortInUseIsAnAlertUntilItIsFree) {
            std::string::npos;
   };
   EXPECT_TRUE(has_alert());
+  EXPECT_EQ(node.get_daemon_status().problems.size(), 1);  // The event log is built from these.
   server.reset();
   EXPECT_TRUE(wait_until([&] { return !has_alert(); }));
   EXPECT_THAT(request_header("GET /"), StartsWith("HTTP/1.1 200"));

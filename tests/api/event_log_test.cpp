@@ -23,8 +23,8 @@ class EventLogTest : public testing::Test {
     log.emplace(settings);
   }
 
-  void add_event(std::string message, Duration time = 1s) {
-    log->add_event({.time = EventTime(time / 1ms * 1ms), .message = std::move(message)});
+  void add_event(std::string message, Duration time = 1s, EventKind kind = EventKind::kDaemon) {
+    log->add_event({.time = EventTime(time / 1ms * 1ms), .kind = kind, .message = std::move(message)});
   }
 
   Json read_log(EventTime start_time = {}, std::size_t max_count = SIZE_MAX) {
@@ -58,7 +58,7 @@ class EventLogTest : public testing::Test {
 TEST_F(EventLogTest, EventsSurviveARestartAndAreSelectedByTime) {
   restart_log();
   add_event("second", 20s);
-  add_event("first\n\"quoted\"", 10s);
+  add_event("first\n\"quoted\"", 10s, EventKind::kRaised);
   restart_log();
   add_event("third", 30s);
   ASSERT_TRUE(wait_until_saved());
@@ -67,17 +67,32 @@ TEST_F(EventLogTest, EventsSurviveARestartAndAreSelectedByTime) {
   EXPECT_THAT(list_messages({}, 1), ElementsAre("third"));
 }
 
+TEST_F(EventLogTest, EventsKeepTheirOrderWhenTheClockIsSetBack) {
+  restart_log();
+  add_event("started", 7200s);
+  add_event("down", 7210s, EventKind::kRaised);
+  add_event("clock set back", 3615s);
+  add_event("reloaded", 3622s, EventKind::kAction);
+  add_event("up", 3620s, EventKind::kCleared);
+  restart_log();
+  add_event("started without a clock battery", 10s);
+  ASSERT_TRUE(wait_until_saved());
+  EXPECT_THAT(list_messages(),
+              ElementsAre("started", "down", "clock set back", "up", "reloaded", "started without a clock battery"));
+  EXPECT_THAT(list_messages(EventTime(3620s)), ElementsAre("started", "down", "up", "reloaded"));
+}
+
 TEST_F(EventLogTest, OldestEventsAreDroppedAndTheFileStaysBounded) {
   settings.max_bytes = 1000;
   restart_log();
   for (int index = 0; index < 50; ++index) {
     // The wall clock runs backward, which must not evict the new events.
-    add_event(std::to_string(index), 100s - index * 1s);
+    add_event(std::to_string(index), 1000s - index * 10s);
     ASSERT_TRUE(wait_until_saved());
     ASSERT_LE(filesystem::file_size(settings.path), 2 * settings.max_bytes);
   }
   const std::vector<std::string> messages = list_messages();
-  EXPECT_THAT(messages, ElementsAre("49", "48", "47", "46", "45", "44", "43", "42"));
+  EXPECT_THAT(messages, ElementsAre("42", "43", "44", "45", "46", "47", "48", "49"));
   restart_log();
   ASSERT_TRUE(wait_until_saved());
   EXPECT_EQ(list_messages(), messages);

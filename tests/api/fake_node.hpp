@@ -100,6 +100,16 @@ class FakeNode final : public NodeBackend, public FleetBackend {
     return fleet_status_;
   }
 
+  DaemonStatus get_daemon_status() override {
+    const std::lock_guard lock(mutex_);
+    return daemon_status_;
+  }
+
+  void set_dashboard_problem(std::optional<Problem> problem) override {
+    const std::lock_guard lock(mutex_);
+    daemon_status_.problems = problem ? std::vector{*problem} : std::vector<Problem>();
+  }
+
   EventLog& get_event_log() override { return events_; }
 
   // Each snapshot has more video than the previous one, and more voice from drone-3 that took 320 ms.
@@ -175,6 +185,7 @@ class FakeNode final : public NodeBackend, public FleetBackend {
   TimePoint now_;
   FleetMonitor monitor_;
   std::shared_ptr<const FleetStatus> fleet_status_;
+  DaemonStatus daemon_status_;
 };
 
 }  // namespace kestrel

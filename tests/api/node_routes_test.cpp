@@ -1,6 +1,7 @@
 #include <list>
 
 #include "../support/external_program.hpp"
+#include "api/snapshot.hpp"
 #include "raw_connection.hpp"
 #include "server_fixture.hpp"
 
@@ -67,6 +68,12 @@ TEST_F(NodeRoutesTest, LinkWithSeveralPathsIsAliveWhileOneIs) {
     EXPECT_THAT(std::string(body.begin(), body.end()),
                 testing::HasSubstr("kestrel_path_alive{peer=\"drone-1\",link=\"wan\"} 1\n"));
   }
+}
+
+TEST(MetricFormatTest, ProblemOfTheFileServiceIsNoDaemonProblem) {
+  Snapshot snapshot({}, std::make_shared<FleetStatus>());
+  snapshot.daemon.problems = {{.topic = Topic::kDaemon}, {.topic = Topic::kBulk}};
+  EXPECT_THAT(format_metrics(snapshot), testing::HasSubstr("\nkestrel_daemon_problems 1\n"));
 }
 
 TEST_F(NodeRoutesTest, OneAlertNamesAllPeersThatCannotHoldCommands) {

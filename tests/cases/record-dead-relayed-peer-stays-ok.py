@@ -8,7 +8,8 @@ With --control it is killed after 3 s.
 import os
 import time
 
-from lib_certified_record import IS_CONTROL, Fleet, run_test, wait_until
+from lib.harness import run_test, wait_until
+from lib_certified_record import IS_CONTROL, Fleet
 
 IDLE_TIME_S, DETECTION_TIMEOUT_S = 3 if IS_CONTROL else 35, int(os.environ.get("DETECTION_TIMEOUT_S", 60))
 

@@ -6,7 +6,8 @@ A link goes down, the daemon's wall clock is set back by an hour, and the link r
 
 import time
 
-from lib_certified_record import IS_CONTROL, Fleet, run_test, wait_until
+from lib.harness import run_test, wait_until
+from lib_certified_record import IS_CONTROL, Fleet
 
 
 def check_order():

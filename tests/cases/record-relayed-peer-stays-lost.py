@@ -7,7 +7,8 @@ With --control the outage lasts 8 s.
 
 import time
 
-from lib_certified_record import IS_CONTROL, Fleet, run_test, wait_until
+from lib.harness import run_test, wait_until
+from lib_certified_record import IS_CONTROL, Fleet
 
 OUTAGE_TIME_S, RECOVERY_TIME_S = 8 if IS_CONTROL else 40, 30
 

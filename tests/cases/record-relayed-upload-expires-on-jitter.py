@@ -10,7 +10,8 @@ import os
 import threading
 import time
 
-from lib_certified_record import CLASS_PORTS, IS_CONTROL, Fleet, run_test, wait_until
+from lib.harness import run_test, wait_until
+from lib_certified_record import CLASS_PORTS, IS_CONTROL, Fleet
 
 LIFETIME_S = int(os.environ.get("LIFETIME_S", 60))
 INITIAL_JITTER_MS, JITTER_MS = int(os.environ.get("INITIAL_JITTER_MS", 1)), 1 if IS_CONTROL else 10

@@ -7,7 +7,8 @@ later, before its reader has taken it. With --control, crew-1 and crew-3 also he
 
 import time
 
-from lib_certified_record import IS_CONTROL, Fleet, run_test, wait_until
+from lib.harness import run_test, wait_until
+from lib_certified_record import IS_CONTROL, Fleet
 
 IDLE_TIME_S, LIFETIME_S = 35, 90
 

@@ -6,7 +6,8 @@ The second post's reader acknowledges the messages 5 s after the first post's re
 
 import time
 
-from lib_certified_record import IS_CONTROL, Fleet, run_test, wait_until
+from lib.harness import run_test, wait_until
+from lib_certified_record import IS_CONTROL, Fleet
 
 MESSAGE_COUNT = 20
 

@@ -9,7 +9,8 @@ lifetime. The second post stores them, and is destroyed before its reader has ta
 import signal
 import time
 
-from lib_certified_record import IS_CONTROL, Fleet, run_test, wait_until
+from lib.harness import run_test, wait_until
+from lib_certified_record import IS_CONTROL, Fleet
 
 LIFETIME_S, MESSAGE_COUNT = 15, 5
 

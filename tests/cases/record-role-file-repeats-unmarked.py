@@ -8,7 +8,8 @@ sender reboots from the image while that post is stopped. --control reboots the 
 import os
 import time
 
-from lib_certified_record import IS_CONTROL, Fleet, run_test, wait_until
+from lib.harness import run_test, wait_until
+from lib_certified_record import IS_CONTROL, Fleet
 
 FILE_COUNT = 5
 

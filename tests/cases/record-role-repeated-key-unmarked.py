@@ -5,7 +5,8 @@ One post's reader acknowledges the messages. The sender's disk is wiped, that po
 repeats its requests with the same idempotency keys. --control leaves the sender's disk intact.
 """
 
-from lib_certified_record import IS_CONTROL, Fleet, run_test, wait_until
+from lib.harness import run_test, wait_until
+from lib_certified_record import IS_CONTROL, Fleet
 
 MESSAGE_COUNT = 10
 

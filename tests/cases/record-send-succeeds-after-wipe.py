@@ -8,7 +8,8 @@ The post's disk is replaced while the command is running and has delivered a thi
 import os
 import subprocess
 
-from lib_certified_record import IS_CONTROL, Fleet, run_test, wait_until
+from lib.harness import run_test, wait_until
+from lib_certified_record import IS_CONTROL, Fleet
 
 FILE_COUNT, FILE_SIZE = 30, 200_000
 

@@ -189,6 +189,10 @@ TEST_F(DaemonCommandTest, DoctorFindsStrictFilterAndDivertedRoute) {
   EXPECT_EQ(diagnose_routes(config).at(0).state, "ok");
   config.node.addresses = {*parse_prefix("10.99.0.1/16")};
   EXPECT_THAT(diagnose_routes(config).at(0).message, HasSubstr("not routed to kestrel0: 127.0.5.0/24"));
+  const Json listed_peer = {{"name", config.engine.peers[0].name}};
+  EXPECT_EQ(diagnose_routes(remove_inactive_peers(config, {{"peers", Json::array({listed_peer})}})).at(0).state,
+            "failing");
+  EXPECT_EQ(diagnose_routes(remove_inactive_peers(config, {{"peers", Json::array()}})).at(0).state, "ok");
 }
 
 TEST_F(DaemonCommandTest, DoctorAcceptsStandbyAddressAndLan) {

@@ -115,6 +115,15 @@ TEST_F(SummaryTest, StreamToAnotherNodeIsAProblemOnlyIfMuchIsShed) {
   EXPECT_EQ(status.problems.at(0).detail, "the stream to crew at 10.99.0.3:5600");
 }
 
+TEST_F(SummaryTest, FlowingStreamIsTooFastOnlyAboveItsUsableRate) {
+  shed_stream(to_post, 0.02);
+  for (const auto& [rate_kbit, cause] : {std::pair(3000, StreamCause::kTooSlow), {24000, StreamCause::kNone}}) {
+    to_post.usable_video_rate_kbit = rate_kbit;
+    run_for(2s);
+    EXPECT_EQ(parse_summary(updates.at(0).summary).value().streams.at(0).cause, cause);
+  }
+}
+
 TEST_F(SummaryTest, FocusAndFallbackAreUrgentAndAFallbackIsAProblem) {
   to_post.streams[0].is_focused = true;
   run_for(1s);
