@@ -53,7 +53,10 @@ class Inbox {
   void release_messages(Epoch& epoch, SequenceRange range);
 
   // Creates the epoch if it is new, and discards what the sender knows to have been consumed.
-  Result<Epoch*> apply_watermarks(const EpochFrame& frame);
+  Result<Epoch*> apply_watermarks(EpochFrame frame);
+  // As SettledFrame and RewindFrame describe.
+  void record_settled_epoch(std::uint64_t id);
+  Result<> undo_skips(Epoch& epoch, std::uint64_t resolved_sequence);
 
   // These act on the message after `epoch.resolved_sequence`.
   void begin_message(Epoch& epoch, std::uint64_t size);

@@ -138,7 +138,8 @@ struct SequenceRange {
 };
 
 struct OutboundProgress {
-  std::uint64_t consumed_sequence = 0;      // Up to here every message is expired, or acknowledged and deleted.
+  // Up to here every message is expired, or acknowledged and deleted. In an inbox it is AckFrame::settled_sequence.
+  std::uint64_t consumed_sequence = 0;
   std::uint64_t purged_sequence = 0;        // Up to here a missing row may be lost, or purged by format 1.
   std::uint64_t acknowledged_sequence = 0;  // Of the last message that the application is known to have acknowledged.
   MessageId predecessor;                    // The stream's last message before this epoch, or zero.

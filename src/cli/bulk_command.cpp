@@ -128,16 +128,17 @@ Result<int> redirect_messages(CommandContext& context, const BulkOptions& option
   const Result<Json> messages = response.and_then(parse_json_response);
   // The store does not know a peer for which only files wait.
   if (!messages && (!response || response->status != 404)) return tl::unexpected(messages.error());
-  const Result<Json> files = request_redirect("/v1/files/redirect").and_then(parse_json_response);
-  if (!files && messages)
-    return make_error("the messages are redirected, but not the files: {}", files.error().message);
-  if (!files) return tl::unexpected(files.error());
-  if (!messages && files->at("count") == 0) return tl::unexpected(messages.error());
-  const Json message_count = messages ? messages->at("count") : Json(0);
-  context.print_result({{"count", message_count}, {"file_count", files->at("count")}},
-                       fmt::format("{}{} redirected; `kestrel bulk retry` sends the messages that have expired",
-                                   format_count(message_count, "message"),
-                                   files->at("count") == 0 ? "" : " and " + format_count(files->at("count"), "file")));
+  const Result<HttpResponse> file_response = request_redirect("/v1/files/redirect");
+  const Result<Json> files =
+      file_response && file_response->status == 404 ? Json{{"count", 0}} : file_response.and_then(parse_json_response);
+  if (!files) return make_error("{}{}", messages ? "only the messages are redirected: " : "", files.error().message);
+  const std::uint64_t file_count = files->at("count");
+  if (!messages && file_count == 0) return tl::unexpected(messages.error());
+  const std::uint64_t message_count = messages ? messages->at("count").get<std::uint64_t>() : 0;
+  context.print_result({{"count", message_count}, {"file_count", file_count}},
+                       fmt::format("{}{} redirected; `kestrel bulk retry` sends those that have expired",
+                                   file_count == 0 ? "" : format_count(file_count, "file") + " and ",
+                                   format_count(message_count, "message")));
   return 0;
 }
 

@@ -17,13 +17,18 @@ class FleetAuthority {
   Result<> open_directory();
   [[nodiscard]] bool is_revoked(const Key& key) const { return directory_ && directory_->is_revoked(key); }
 
+  // As AuthorityDirectory::select_replaced_keys.
+  [[nodiscard]] std::optional<std::vector<Key>> select_replaced_keys(const Member& member, std::optional<bool> is_spare,
+                                                                     const std::set<Key>& listed_keys) const;
+  // Whether `member` has been renamed since the last run, to a name with a former key that `listed_keys` lacks.
+  [[nodiscard]] bool takes_vacated_name(const Member& member, const std::set<Key>& listed_keys) const;
+
   // Revokes `revoked_keys`, and each key that the last run certified and `listed_keys` lacks.
   Result<> revoke_keys(const std::set<Key>& revoked_keys, std::set<Key> listed_keys);
   // Returns the text of the certificate, the authority and the policy by path. Keeps a certificate that has `fields`.
   // Call after revoke_keys.
   Result<std::map<std::filesystem::path, std::string>> make_node_files(const std::filesystem::path& node_directory,
-                                                                       Certificate fields,
-                                                                       std::optional<bool> is_spare);
+                                                                       const Certificate& fields);
   Result<> save_files();
   // Returns the policy's file if this run has revoked a key.
   [[nodiscard]] std::optional<std::filesystem::path> find_new_policy() const;
