@@ -9,7 +9,7 @@ namespace {
 class BulkContentionTest : public BulkTransferTest {
  protected:
   static constexpr double kRate = 20'000;
-  static constexpr Duration kLifetime = BulkSettings{}.lifetime;
+  static inline const Duration kLifetime = BulkSettings{}.lifetime;
 
   BulkContentionTest() { network_.run_for(2s, 100ms); }
 

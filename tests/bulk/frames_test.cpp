@@ -32,7 +32,11 @@ TEST(BulkFrameTest, EveryTypeRoundTrips) {
       StartFrame{UINT32_MAX, 1, 63},
       ClockFrame{true, kMaxWallTimeSeconds},
       DeletedFrame{1, {{2, 3}, {7, 7}}},
-      ReleasedFrame{1, {{4, 4}}}};
+      ReleasedFrame{1, {{4, 4}}},
+      StartFrame{1, 2, 0, true},
+      AckFrame{4, 10, 2, 0, {{1, 2}}, 0, 2, 9, 2},
+      RewindFrame{1, 2},
+      SettledFrame{3}};
   for (const BulkFrame& frame : frames) {
     const Bytes bytes = encode_frame(frame);
     EXPECT_EQ(get_bulk_frame_size(bytes), bytes.size());

@@ -28,6 +28,7 @@ TimePoint TestNetwork::get_time(std::size_t index) const {
 }
 
 std::vector<BulkPeer> TestNetwork::list_peers(std::size_t index) const {
+  if (nodes_[index].known_peers) return *nodes_[index].known_peers;
   std::vector<BulkPeer> peers;
   for (std::uint32_t other = 0; other < nodes_.size(); ++other) {
     if (other != index) {

@@ -19,6 +19,7 @@ struct TestNode {
   std::string name;
   Key public_key{};
   bool is_post = false;
+  std::optional<std::vector<BulkPeer>> known_peers;  // If set, they replace the other nodes' present names and keys.
   BulkSettings settings;
   MemoryVolume volume;
   std::unique_ptr<BulkCore> core;  // Null while the node is down.

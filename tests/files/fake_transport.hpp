@@ -20,8 +20,10 @@ class FakeTransport final : public FileTransport {
 
   BulkResult<TransportState> take_state() override {
     if (read_error) return tl::unexpected(BulkError{*read_error, "read failed"});
-    return TransportState{std::exchange(replies, {}), requests.size(), 0, is_reachable, sent_bytes};
+    return TransportState{std::exchange(replies, {}), requests.size(), 0, is_reachable, sent_bytes, {}, carrier_key};
   }
+
+  void set_blocked_carrier(const Key& key) override { blocked_key = key; }
 
   [[nodiscard]] std::uint64_t get_channel_generation() const override { return channel_generation; }
 
@@ -33,12 +35,15 @@ class FakeTransport final : public FileTransport {
                             [](const FileRecord& record) { return record.type == RecordType::kQuery; })) {
       ++query_request_count;
     }
-    const FileReply reply{request.id, peer_window_bytes, receiver.apply_records("drone", request.records, now),
+    const FileReply reply{request.id, peer_window_bytes, receiver.apply_records(sender_name, request.records, now),
                           receiver.get_inbox_id()};
     replies.push_back(pack_body(encode_reply(reply)));
     requests.pop_front();
   }
 
+  std::string sender_name = "drone";
+  Key carrier_key{};
+  Key blocked_key{};
   std::deque<Bytes> requests;
   std::vector<Bytes> replies;
   std::uint64_t post_count = 0;

@@ -1,8 +1,10 @@
-// The ledgers of released versions open with every entry. ReceiverTest also interrupts the migration of format 1.
+// The ledgers of released versions open with every entry, also after a kill during the migration.
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
 #include "bulk/database.hpp"
 #include "files/receiver.hpp"
+#include "sync_interceptor.hpp"
 #include "test_files.hpp"
 
 namespace kestrel {
@@ -40,14 +42,37 @@ INSERT INTO peer_names VALUES
   (1, 'sender', 'sender', x'3c828565777b21993d4bff3255cf85a3b390bef2a784883ca8e2c6c7775a0a38', 1999913623);
 INSERT INTO name_copies SELECT * FROM peer_names)";
 
-class LedgerMigrationTest : public testing::TestWithParam<int> {
+// Commit 1ac82ca adds this to format 3.
+constexpr const char* kFormat4Additions = R"(
+PRAGMA user_version = 4;
+CREATE TABLE runs (number INTEGER PRIMARY KEY, id BLOB UNIQUE, release_count INTEGER);
+INSERT INTO runs VALUES (1, x'07000000000000000000000000000000', 3))";
+
+// The parameters are the format, and the index of the sync at which the first start is killed, or -1.
+class LedgerMigrationTest : public testing::TestWithParam<std::tuple<int, int>> {
  protected:
   RecordResult apply_record(const FileRecord& record) { return receiver_.apply_records(peer_, {&record, 1}).at(0); }
 
+  void start_and_kill(const std::vector<BulkPeer>& peers, int sync_index) {
+    const pid_t process = fork();
+    if (process == 0) {
+      handle_sync = [&](int) {
+        if (sync_index-- == 0) _exit(0);
+        return 0;
+      };
+      receiver_.set_peers(peers);
+      _exit(1);
+    }
+    int status = -1;
+    ASSERT_EQ(waitpid(process, &status, 0), process);
+    ASSERT_EQ(status, 0) << "the start has fewer syncs";
+  }
+
+  int format_ = std::get<0>(GetParam());
   TemporaryDirectory inbox_;
   FileReceiver receiver_{inbox_.get_path()};
-  // Only format 3 has the key, by which the entries follow a rename.
-  std::string peer_ = GetParam() == 1 ? "sender" : "renamed";
+  // Format 1 lacks the key, by which the entries follow a rename.
+  std::string peer_ = format_ == 1 ? "sender" : "renamed";
 };
 
 TEST_P(LedgerMigrationTest, KeepsEveryEntryAndUnfinishedFile) {
@@ -56,21 +81,24 @@ TEST_P(LedgerMigrationTest, KeepsEveryEntryAndUnfinishedFile) {
   const FileId large_id = parse_file_id("96b0790c6dea6297eb8d25607ce430c2");
   inbox_.write_file(".kestrel/sender/" + format_hexadecimal(large_id), large.substr(0, kPartialBytes));
   Database(inbox_.get_path(".kestrel/.ledger.db"), nullptr)
-      .execute_script(fmt::format("PRAGMA journal_mode = WAL; {}", GetParam() == 1 ? kFormat1 : kFormat3));
+      .execute_script(fmt::format("PRAGMA journal_mode = WAL; {}; {}", format_ == 1 ? kFormat1 : kFormat3,
+                                  format_ == 4 ? kFormat4Additions : ""));
   Key key{};
   std::ranges::copy(parse_file_id("3c828565777b21993d4bff3255cf85a3"), key.begin());
   std::ranges::copy(parse_file_id("b390bef2a784883ca8e2c6c7775a0a38"), key.begin() + sizeof(FileId));
+  if (const int sync_index = std::get<1>(GetParam()); sync_index >= 0)
+    start_and_kill({{PeerId{1}, peer_, key}}, sync_index);
   receiver_.set_peers({{PeerId{1}, peer_, key}});
 
   const FileId moved_id = parse_file_id("8074262dd2ad426933c1ecdaa3a9577d");
   for (const auto& [id, content, name] :
        {std::tuple(parse_file_id("fd03ab4f9da33fa27ffc82fdda366cce"), "hello", ""),
-        {parse_file_id("6a0a361064a6945d9c93c6888e2ccbaa"), "other", GetParam() == 1 ? "" : "a.d9298a10"},
+        {parse_file_id("6a0a361064a6945d9c93c6888e2ccbaa"), "other", format_ == 1 ? "" : "a.d9298a10"},
         {moved_id, "moved", ""}}) {
     EXPECT_EQ(apply_record({.id = id, .version_id = id, .size = 5}),
               (RecordResult{RecordStatus::kDuplicate, 0, compute_hash(to_bytes(content)), name}));
   }
-  EXPECT_EQ(apply_record({.id = {1}, .version_id = moved_id, .size = 5, .was_possibly_sent = GetParam() == 1}).status,
+  EXPECT_EQ(apply_record({.id = {1}, .version_id = moved_id, .size = 5, .was_possibly_sent = format_ == 1}).status,
             RecordStatus::kUseVersionId);
   FileRecord rest = make_data_record(0, "large", large, kPartialBytes);
   rest.id = large_id;
@@ -81,9 +109,11 @@ TEST_P(LedgerMigrationTest, KeepsEveryEntryAndUnfinishedFile) {
   EXPECT_EQ(position.release_count, 1U);
   receiver_.set_peers({{PeerId{1}, peer_, key}});
   EXPECT_EQ(apply_record({RecordType::kRunQuery, position.run_id}), (RecordResult{RecordStatus::kPartial, 1}));
+  EXPECT_EQ(apply_record({RecordType::kRunQuery, {7}}).offset, format_ == 4 ? 3U : 0U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, LedgerMigrationTest, testing::Values(1, 3));
+INSTANTIATE_TEST_SUITE_P(Formats, LedgerMigrationTest,
+                         testing::Combine(testing::Values(1, 3, 4), testing::Range(-1, 7)));
 
 }  // namespace
 }  // namespace kestrel

@@ -7,6 +7,7 @@
 #include "bulk/disk_volume.hpp"
 #include "files/ledger.hpp"
 #include "files/space_budget.hpp"
+#include "read_interceptor.hpp"
 #include "sync_interceptor.hpp"
 #include "test_files.hpp"
 
@@ -119,6 +120,41 @@ TEST_F(ReceiverTest, MigratesAnInboxOfFormatVersion1AlsoAfterAFailedSync) {
     EXPECT_EQ(apply_record(make_data_record(2, "b", "hello", 2)).status, RecordStatus::kComplete);
     EXPECT_EQ(apply_record(make_data_record(3, "c", "hello", 5)).status, RecordStatus::kComplete);
     EXPECT_EQ(read_tree(files_), (FileContents{{"b", "hello"}, {"c", "hello"}}));
+  }
+}
+
+TEST_F(ReceiverTest, PeerThatJoinsCausesNoReadOfAnUnfinishedFile) {
+  receiver_->set_peers({{PeerId{1}, "drone", {1}}});
+  apply_record(make_data_record(1, "a", "hello", 0, 2));
+  receiver_->set_peers({{PeerId{1}, "drone", {1}}, {PeerId{2}, "engine", {2}}});
+  should_fail_read = [&](const std::string& path) { return path.starts_with(partials_.native()); };
+  const RecordResult result = apply_record(make_data_record(1, "a", "hello", 2, 2));
+  should_fail_read = {};
+  EXPECT_EQ(result, (RecordResult{RecordStatus::kPartial, 4}));
+}
+
+TEST_F(ReceiverTest, OnlyALedgerThatIsRestoredInPlaceGetsAnotherId) {
+  const fs::path ledger_path = inbox_ / ".kestrel/.ledger.db";
+  const auto restart_receiver = [&](const std::optional<std::string>& image = {}) {
+    receiver_.reset();
+    if (image) {
+      write_test_file(ledger_path, *image);
+      fs::remove(ledger_path.native() + "-wal");
+    }
+    receiver_.emplace(inbox_, std::stop_token(), FileReceiver::SpaceRequester(), directory_.get_path("counter"));
+    apply_record({.id = {9}, .size = 5});
+    return receiver_->get_inbox_id();
+  };
+  std::set<InboxId> ids = {restart_receiver(), restart_receiver()};
+  receiver_.reset();
+  const std::string image = read_test_file(ledger_path);
+  for (std::size_t count = 1; count <= 2; ++count) {
+    restart_receiver();
+    ASSERT_EQ(apply_record(make_data_record(1, "a", "hello")).status, RecordStatus::kComplete);
+    ids.insert(restart_receiver());
+    EXPECT_EQ(ids.size(), count);
+    ids.insert(restart_receiver(image));
+    EXPECT_EQ(ids.size(), count + 1);
   }
 }
 

@@ -3,7 +3,9 @@
 #include <sys/xattr.h>
 
 #include <atomic>
+#include <future>
 
+#include "disk_space_interceptor.hpp"
 #include "files/file_channel.hpp"
 #include "files/publication.hpp"
 #include "outbox_fixture.hpp"
@@ -94,6 +96,34 @@ TEST_F(RoleChannelTest, RestartContinuesWithTheEarlierPost) {
   EXPECT_EQ(get_carrier_key(), posts_[1].public_key);
 }
 
+TEST_F(RoleChannelTest, ChoiceOfAPostIsReportedForTheNextRun) {
+  std::promise<Key> saved_key;
+  channel_.set_carrier_listener([&](const Key& key) { saved_key.set_value(key); });
+  channel_.handle_channel_open(posts_[1].id, {});
+  advance_time(PostSelector::kUnreachableTimeout);
+  EXPECT_EQ(saved_key.get_future().get(), posts_[1].public_key);
+  channel_.set_carrier_listener({});
+}
+
+TEST_F(RoleChannelTest, PostThatBlocksOneFileIsReplacedAlthoughItAnswers) {
+  connect_posts();
+  ASSERT_EQ(get_carrier_key(), posts_[0].public_key);
+  transport_->set_blocked_carrier(posts_[0].public_key);
+  advance_time({});
+  ASSERT_EQ(get_carrier_key(), posts_[1].public_key);
+  // A late report is about the previous post.
+  transport_->set_blocked_carrier(posts_[0].public_key);
+  advance_time({});
+  EXPECT_EQ(get_carrier_key(), posts_[1].public_key);
+}
+
+TEST_F(RoleChannelTest, CertifiedPeerNamedPostLeavesTheNameToTheRole) {
+  posts_[1].name = "post";
+  posts_[1].is_certified = true;
+  channel_.set_peers(posts_);
+  EXPECT_EQ(get_carrier_key(), posts_[0].public_key);
+}
+
 TEST_F(RoleChannelTest, PeerNamedPostKeepsItsName) {
   posts_[1].name = "post";
   channel_.set_peers(posts_);
@@ -162,6 +192,53 @@ TEST_F(RoleOutboxTest, FileIsKeptUntilItHasLeftTheInbox) {
   EXPECT_TRUE(is_marked("unread"));
   EXPECT_EQ(consume_files(), (FileContents{{"unread", "second"}}));
   EXPECT_TRUE(run_until([&] { return !fs::exists(keep_directory); }));
+}
+
+TEST_F(RoleOutboxTest, UnreadFileStaysKeptAfterItsSenderIsRenamedTwice) {
+  const auto rename_sender = [&](const std::string& name) {
+    receiver->set_peers({{PeerId{1}, name, {7}}});
+    transport->sender_name = repeat_transport->sender_name = name;
+  };
+  rename_sender("spare-1");
+  send_file("first", "read");
+  fs::remove(inbox / "spare-1/first");
+  rename_sender("engine-7");
+  send_file("second", "unread");
+  rename_sender("engine-17");
+  run_for(1min);
+  EXPECT_THAT(read_kept_files(), ElementsAre("unread"));
+  fs::remove(inbox / "engine-7/second");
+  EXPECT_TRUE(run_until([&] { return !fs::exists(keep_directory); }, 5min));
+}
+
+TEST_F(RoleOutboxTest, FileThatWaitedThroughARebootIsMarked) {
+  write_test_file(source / "log", "text");
+  advance_sender();
+  ASSERT_EQ(setxattr(source.c_str(), "user.kestrel.boot", "other", 5, XATTR_REPLACE), 0);
+  restart_sender();
+  ASSERT_TRUE(drain_outbox());
+  EXPECT_TRUE(is_marked("log"));
+}
+
+TEST_F(RoleOutboxTest, LargeFileThatDoesNotFitBlocksThePostWhileSmallFilesArrive) {
+  const SmallDisk disk(inbox, 1'000'000);
+  transport->carrier_key = {1};
+  write_test_file(source / "large", make_random_text(2'000'000));
+  const auto measure_block_time = [&] {
+    const TimePoint start_time = now;
+    while (transport->blocked_key != transport->carrier_key && now < start_time + 10min) {
+      write_test_file(source / std::to_string(now.time_since_epoch() / 1s), "small");
+      run_for(2s);
+    }
+    return now - start_time;
+  };
+  EXPECT_THAT(measure_block_time(), testing::AllOf(testing::Ge(30s), testing::Lt(45s)));
+  EXPECT_FALSE(consume_files().empty());
+  // Each change repeats the unread files, so a file that fits nowhere causes ever fewer.
+  transport->carrier_key = {2};
+  EXPECT_THAT(measure_block_time(), testing::AllOf(testing::Ge(60s), testing::Lt(80s)));
+  fs::remove(source / "large");
+  EXPECT_TRUE(run_until([&] { return transport->blocked_key == Key{}; }));
 }
 
 TEST_F(RoleOutboxTest, PostThatMissedTheReleaseDoesNotGetTheFileAgain) {
