@@ -30,6 +30,9 @@ void check_documents(ByteView input) {
   }
   if (const Bytes policy = sign_input(kSigner, "kestrel policy 1", input); store.add_policy(policy)) {
     KESTREL_CHECK(store.add_policy(policy) == false);
+    const MembershipPolicy& fields = *store.get_policies().front();
+    const Result<MembershipPolicy> copy = sign_policy(fields, kSigner.key);
+    KESTREL_CHECK(!copy || std::ranges::is_permutation(copy->command_rules, fields.command_rules));
     static_cast<void>(store.permits_command(kDrone, kDrone) || store.is_revoked(kDrone) ||
                       store.restricts_commands({"a"}));
   }

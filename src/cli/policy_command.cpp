@@ -10,8 +10,8 @@ std::string describe_outcome(const Json& policy) {
                                           escape_text(policy.at("authority").get<std::string>()));
   if (!policy.at("new").get<bool>()) return subject + " changes nothing: this node has it, or a later one.";
   if (policy.at("newest_version") != policy.at("version")) {
-    return fmt::format("{} adds its revocations, but not its command rules: version {} is in force.", subject,
-                       policy.at("newest_version").dump());
+    return fmt::format("{} is stored and merged with version {}. Of two rules for one target, the later is in force.",
+                       subject, policy.at("newest_version").dump());
   }
   return subject + " is stored and in force. `kestrel status` lists the peers that lack it.";
 }

@@ -151,6 +151,45 @@ TEST_F(CaCommandTest, RestrictNarrowsAndClears) {
   EXPECT_TRUE(load_policy(run_ca("restrict", {"drone-*", "--clear"})).permits_command(pilot, drone));
 }
 
+TEST_F(CaCommandTest, RestrictWarnsOfARuleThatReplacesAnotherOrLeavesNobody) {
+  for (const Member& member : {make_test_member("drone-1", 3, Role::kDrone), pilot, engine}) sign_member(member);
+  EXPECT_EQ(run_ca("restrict", {"drone-*", "--from", "pilot-*"}).error, "");
+  EXPECT_EQ(run_ca("restrict", {"drone-1", "--from", "pilot-1"}).error,
+            "warning: for drone-1, the rule for \"drone-1\" replaces that for \"drone-*\" (--from pilot-*)\n");
+  EXPECT_THAT(run_ca("restrict", {"*", "--from", "pilot-1"}).error, HasSubstr("replaces that for \"*\""));
+  EXPECT_THAT(run_ca("restrict", {"drone-1", "--from", "engine-7"}).error, HasSubstr("a role that may command"));
+}
+
+TEST_F(CaCommandTest, ARestoredAuthorityLiftsNoRuleAndCanStillClearIt) {
+  const Member drone = make_test_member("drone-1", 3, Role::kDrone);
+  sign_member(engine);
+  std::filesystem::copy(directory.get_path("ca"), directory.get_path("backup"));
+  TrustStore store = load_policy(run_ca("restrict", {"drone-1", "--from", "post-*"}));
+  const auto add_policy = [&](const ProgramResult& result) {
+    ASSERT_TRUE(store.add_policy(load_policy(result).get_policies()[0]->bytes));
+  };
+  run_ca("policy", {}, "backup");
+  add_policy(run_ca("revoke", {"engine-7"}, "backup"));
+  EXPECT_TRUE(store.is_revoked(engine));
+  EXPECT_FALSE(store.permits_command(pilot, drone));
+
+  directory.write_file("backup/policy", directory.read_file("ca/policy") + directory.read_file("backup/policy"));
+  add_policy(run_ca("restrict", {"drone-1", "--clear"}, "backup"));
+  EXPECT_TRUE(store.permits_command(pilot, drone));
+  EXPECT_EQ(store.get_policies().size(), 1);
+}
+
+TEST_F(CaCommandTest, ARepeatedRuleGetsALaterSerial) {
+  const auto restrict_drone = [&] {
+    return load_policy(run_ca("restrict", {"drone-1", "--from", "post-*"}))
+        .get_policies()[0]
+        ->command_rules.at(0)
+        .serial;
+  };
+  const std::uint64_t first_serial = restrict_drone();
+  EXPECT_GT(restrict_drone(), first_serial);
+}
+
 TEST_F(CaCommandTest, BadInputChangesNothing) {
   sign_member(engine);
   run_ca("init", {"--prefixes", "10.99.0.128/25", "--roles", "guest"}, "county");

@@ -113,6 +113,48 @@ TEST_F(PolicyManagerTest, StalledDiskDelaysNeitherTheStartNorARevocationAndLoses
   EXPECT_TRUE(is_revoked(post) && is_revoked(stolen));
 }
 
+TEST_F(PolicyManagerTest, MergesTheFileOfADiskThatIsMountedLate) {
+  receive_policy(home.make_policy(1, {stolen.public_key}));
+  manager.reset();
+  std::filesystem::rename(directory.get_path("state"), directory.get_path("disk"));
+  restart_manager();
+  receive_policy(home.make_policy(2, {post.public_key}));
+  std::filesystem::rename(directory.get_path("state"), directory.get_path("mount-point"));
+  std::filesystem::rename(directory.get_path("disk"), directory.get_path("state"));
+  dispatch_until([&] { return is_revoked(stolen); });
+  restart_manager();
+  EXPECT_TRUE(is_revoked(post) && is_revoked(stolen));
+}
+
+TEST_F(PolicyManagerTest, WritesAFileAgainThatHasVanished) {
+  receive_policy(home.make_policy(1, {stolen.public_key}));
+  restart_manager();
+  std::filesystem::remove(directory.get_path("state/policy"));
+  dispatch_until([&] { return std::filesystem::exists(directory.get_path("state/policy")); });
+  restart_manager();
+  EXPECT_TRUE(is_revoked(stolen));
+}
+
+TEST_F(PolicyManagerTest, ReportsAnUnreadableFileUntilItCanBeRead) {
+  std::filesystem::create_directories(directory.get_path("state/policy"));
+  restart_manager();
+  dispatch_until([&] { return !manager->list_problems().empty(); });
+  EXPECT_THAT(manager->list_problems()[0].message, testing::HasSubstr("cannot be read"));
+  directory.write_file("next", encode_armor(kPolicyLabel, home.make_policy(1, {stolen.public_key})));
+  std::filesystem::remove(directory.get_path("state/policy"));
+  std::filesystem::rename(directory.get_path("next"), directory.get_path("state/policy"));
+  dispatch_until([&] { return is_revoked(stolen) && manager->list_problems().empty(); });
+}
+
+TEST_F(PolicyManagerTest, OwnAuthorityWithRolesRevokesAPeerWithoutARole) {
+  home.authority.roles = {Role::kPost, Role::kDrone, Role::kCrew};
+  config.engine.trust_store = std::make_shared<TrustStore>(std::vector{home.authority});
+  restart_manager();
+  receive_policy(home.make_policy(1, {stolen.public_key}));
+  EXPECT_THAT(manager->apply_to_config(config).engine.peers,
+              testing::ElementsAre(testing::Field(&PeerSettings::name, "post-1")));
+}
+
 TEST_F(PolicyManagerTest, DamagedFileKeepsItsWholePoliciesAndLosesItsConfirmation) {
   manager->submit_confirmation();
   receive_policy(home.make_policy(1, {stolen.public_key}));

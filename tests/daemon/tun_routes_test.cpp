@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "../identity/test_authority.hpp"
 #include "../platform/network_namespace.hpp"
+#include "../support/temporary_directory.hpp"
+#include "daemon/certified_peers.hpp"
 #include "platform/tun_device.hpp"
 
 namespace kestrel {
@@ -71,6 +74,25 @@ TEST_F(TunRoutesTest, OutlivesTheDaemonAndReplacesWhatAnEarlierOneLeft) {
   EXPECT_THAT(run_command("ip link"), HasSubstr("renamed0"));
   ASSERT_TRUE(remove_unused_tunnels("/a.toml"));
   EXPECT_THAT(run_command("ip route get 10.6.0.1"), HasSubstr("dev wan"));
+}
+
+TEST_F(TunRoutesTest, RoutesTheStoredCertificatesAndKeepsTheirRoutesWhileTheDiskIsMissing) {
+  TemporaryDirectory directory;
+  const TestAuthority home;
+  Member pilot = make_test_member("pilot-1", 2, Role::kPilot);
+  pilot.prefixes.push_back(*parse_prefix("192.168.7.0/24"));
+  directory.write_file("disk/certificates",
+                       format_certificate_file({std::make_shared<const Certificate>(home.sign_member(pilot))}));
+  directory.write_file("other-disk/certificates", "");
+  std::filesystem::create_directory(directory.get_path("mount-point"));
+  Config config{.node = {.addresses = parse_prefixes({"10.99.0.7/16"})}};
+  config.engine.certificate = home.sign_member(make_test_member("engine-7", 7));
+  config.engine.trust_store = std::make_shared<TrustStore>(std::vector{home.authority});
+  for (const std::string_view name : {"disk", "missing", "mount-point", "other-disk"}) {
+    config.node.state_directory = directory.get_path(name);
+    ASSERT_TRUE(open_tunnel(config, "/a.toml"));
+    EXPECT_EQ(run_command("ip route").find("192.168.7.0/24") == std::string::npos, name == "other-disk") << name;
+  }
 }
 
 TEST_F(TunRoutesTest, ARemovalThatLeavesTheInterfaceFails) {

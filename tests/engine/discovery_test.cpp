@@ -286,6 +286,8 @@ TEST(DiscoveryMessageTest, MessagesRoundTripAndTruncationsAreRefused) {
            {.kind = Kind::kQuery, .query = std::string("engine-7")},
            {.kind = Kind::kQuery, .query = get_node_address(1, true)},
            {.kind = Kind::kRequest, .receiver = tag, .cookie = 9, .offset = 200},
+           {.kind = Kind::kPolicyRequest, .receiver = tag, .offset = 60'000, .policy_digest = 5},
+           {.kind = Kind::kPolicyPiece, .offset = 60'000, .certificate_size = 60'002, .piece = {1, 2}},
            {.kind = Kind::kPiece, .cookie = 9, .offset = 1, .certificate_size = 3, .piece = {1, 2}}}) {
     const Bytes bytes = encode_discovery_frame(frame);
     EXPECT_EQ(decode_discovery_frame(bytes), frame);

@@ -68,6 +68,13 @@ class MembershipTest : public testing::Test {
 
   bool deliver_command(std::size_t source) { return deliver_to_port(source, get_class_port(TrafficClass::kCommand)); }
 
+  void send_telemetry(std::uint16_t local_port, std::size_t destination = 1) {
+    UdpTemplate header = TestFlow{0, destination, TrafficClass::kCommand, local_port}.make_template();
+    header.key.destination_port = 14550;
+    deliver_packet(0, header, build_mavlink_frame(telemetry_count++, 1, 1, 0, 50, kQuadrotorHeartbeat));
+  }
+
+  std::uint8_t telemetry_count = 0;
   TestAuthority home;
   Key stolen_key = make_test_key(99);
   std::unique_ptr<EngineNetwork> network;
@@ -310,6 +317,96 @@ TEST_F(MembershipTest, AutopilotsTelemetryProtectsItsLocalPort) {
   }
   EXPECT_FALSE(deliver_to_port(2, 40000));
   EXPECT_TRUE(deliver_to_port(1, 40000));
+}
+
+TEST_F(MembershipTest, AutopilotsPortStaysGuardedThroughAPauseAndARestart) {
+  create_network({Role::kDrone, Role::kPost, Role::kCrew});
+  network->start_engines();
+  send_telemetry(40000);
+  network->run_for(70s);
+  EXPECT_FALSE(deliver_to_port(2, 40000));
+  get_host(0).restart_engine();
+  network->run_for(1s);
+  EXPECT_TRUE(deliver_to_port(2, 40001));
+  EXPECT_FALSE(deliver_to_port(2, 40000));
+  EXPECT_TRUE(deliver_to_port(1, 40000));
+}
+
+TEST_F(MembershipTest, ARestartKeepsTheOrderInWhichIdlePortsAreForgotten) {
+  create_network({Role::kDrone, Role::kPost, Role::kCrew});
+  network->start_engines();
+  for (std::uint16_t port = 40015; port >= 40000; --port) send_telemetry(port);
+  get_host(0).restart_engine();
+  network->run_for(100s);
+  send_telemetry(50000);
+  EXPECT_FALSE(deliver_to_port(2, 40000));
+  EXPECT_TRUE(deliver_to_port(2, 40015));
+}
+
+TEST_F(MembershipTest, TelemetryThatASerialBridgeCutsProtectsItsLocalPort) {
+  create_network({Role::kDrone, Role::kPost, Role::kCrew});
+  network->enable_multicast(0);
+  network->start_engines();
+  UdpTemplate header = TestFlow{0, 1, TrafficClass::kCommand, 40000}.make_template();
+  header.key.destination = get_group_address();
+  header.key.destination_port = 14550;
+  deliver_packet(0, header, ByteView(build_mavlink_frame(0, 1, 1, 0, 50, kQuadrotorHeartbeat)).first(16));
+  EXPECT_FALSE(deliver_to_port(2, 40000));
+}
+
+TEST_F(MembershipTest, DroneWithoutStoredPortsGuardsAllUdpUntilItCanHaveSeenAHeartbeat) {
+  create_network({Role::kDrone, Role::kPost, Role::kCrew});
+  network->start_engines(1s);
+  EXPECT_FALSE(deliver_to_port(2, 40000));
+  EXPECT_TRUE(deliver_to_port(1, 40000));
+  send_telemetry(40000, /*destination=*/9);  // Its ground station has not joined.
+  network->run_for(2s);
+  EXPECT_FALSE(deliver_to_port(2, 40000));
+  EXPECT_TRUE(deliver_to_port(2, 40001));
+}
+
+TEST_F(MembershipTest, AnEarlierRuleOfAnotherClassHidesNoCommandRule) {
+  create_network({Role::kDrone, Role::kCrew});
+  std::vector<Rule>& rules = get_host(0).settings.rules;
+  rules.insert(rules.begin(), {.traffic_class = TrafficClass::kDefault, .sources = {{get_node_address(1, false), 32}}});
+  network->start_engines();
+  EXPECT_TRUE(deliver_to_port(1, 40000));
+  EXPECT_FALSE(deliver_command(1));
+}
+
+TEST_F(MembershipTest, APostThatPassesOnGroupVideoLendsItsRoleToNobody) {
+  create_network({Role::kDrone, Role::kPost, Role::kGuest, Role::kCrew, Role::kCrew}, {make_lte()});
+  for (std::size_t index = 0; index < network->get_host_count(); ++index) {
+    get_host(index).settings.groups = {{get_group_address()}};
+    get_host(index).settings.rules = {
+        {.traffic_class = TrafficClass::kVideo, .destinations = {{get_group_address(), 32}}}};
+  }
+  network->start_engines(10s);
+  network->filter_frame = [](const WireFrame& frame) { return frame.source == 1 || frame.destination == 1; };
+  UdpTemplate header = TestFlow{2, 0}.make_template();
+  header.key.destination = get_group_address();
+  const auto count_deliveries = [&](std::uint16_t port) {
+    const auto count_packets = [&] {
+      return get_host(0).get_engine().get_node_status().classes[to_index(TrafficClass::kVideo)].delivered_packets;
+    };
+    const std::uint64_t previous_count = count_packets();
+    header.key.destination_port = port;
+    for (int attempt = 0; attempt < 50; ++attempt) deliver_packet(2, header, network->make_payload(200));
+    network->run_for(1s);
+    return count_packets() - previous_count;
+  };
+  EXPECT_GT(count_deliveries(5600), 0);
+  EXPECT_EQ(count_deliveries(14550), 0);
+}
+
+TEST_F(MembershipTest, APeerThatHasNotBeenHeardLacksAnotherAuthoritysPolicy) {
+  create_network({Role::kPost, Role::kDrone});
+  const TestAuthority county(2000);
+  get_host(0).settings.trust_store = std::make_shared<TrustStore>(std::vector{home.authority, county.authority});
+  get_host(0).apply_policy(county.make_policy(1, {stolen_key}));
+  get_host(0).start_engine();
+  network->run_for(1s);
+  EXPECT_FALSE(get_host(0).get_peer_status(1).has_newest_policies);
 }
 
 TEST_F(MembershipTest, DroneWithAnOldDiskAsksItsPeersBeforeItObeysAPilot) {

@@ -46,7 +46,7 @@ void TestHost::start_engine() {
 }
 
 void TestHost::restart_engine() {
-  RegistryChange change;
+  RegistryChange change{disputed_certificates};
   for (const PeerEntry& peer : engine_->list_peer_entries()) {
     if (peer.certificate) change.additions.push_back(peer.certificate);
   }
@@ -54,6 +54,7 @@ void TestHost::restart_engine() {
   start_engine();
   engine_->apply_registry_change(change, get_time());
   engine_->restore_endpoints(endpoints, get_time());
+  if (autopilot_ports) engine_->restore_autopilot_ports(std::vector(*autopilot_ports), get_time());
 }
 
 void TestHost::stop_engine() {
@@ -84,9 +85,8 @@ void TestHost::apply_policy(ByteView policy) {
 }
 
 void TestHost::handle_policy(ByteView policy, std::string_view /*peer_name*/) {
-  constexpr Duration kWriteDuration = 20ms;
   ++received_policy_count;
-  network_.schedule_action(kWriteDuration, [this, bytes = copy_bytes(policy)] { apply_policy(bytes); });
+  network_.schedule_action(policy_write_duration, [this, bytes = copy_bytes(policy)] { apply_policy(bytes); });
 }
 
 void TestHost::remove_link(const std::string& name) {

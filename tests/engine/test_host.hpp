@@ -72,6 +72,10 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   std::map<Endpoint, std::optional<SpliceAnchor>> splice_anchors;
   int splice_anchor_change_count = 0;
   Bytes stored_focus;  // So does this.
+  // These two are what restart_engine restores.
+  std::optional<std::vector<std::uint16_t>> autopilot_ports;
+  std::vector<std::shared_ptr<const Certificate>> disputed_certificates;
+  Duration policy_write_duration = 20ms;
 
  private:
   void send_datagram(LinkId link, const Endpoint& destination, ByteView datagram, TrafficClass traffic_class) override;
@@ -93,6 +97,12 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   [[nodiscard]] std::optional<SpliceAnchor> find_splice_anchor(const Endpoint& viewer) const override {
     const auto entry = splice_anchors.find(viewer);
     return entry == splice_anchors.end() ? std::nullopt : entry->second;
+  }
+  void record_autopilot_ports(std::span<const std::uint16_t> ports) override {
+    autopilot_ports.emplace(ports.begin(), ports.end());
+  }
+  void record_disputed_certificates(std::span<const std::shared_ptr<const Certificate>> certificates) override {
+    disputed_certificates.assign(certificates.begin(), certificates.end());
   }
   void record_autopilot_slowdown(bool is_slowed) override { is_autopilot_slowed = is_slowed; }
   [[nodiscard]] bool has_inherited_autopilot_slowdown() const override { return is_autopilot_slowed; }

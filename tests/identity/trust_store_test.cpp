@@ -153,6 +153,44 @@ TEST_F(TrustStoreTest, OnlyPostsAndPilotsCommandADroneAndRulesNarrowThat) {
   EXPECT_FALSE(store.permits_command(pilot, engine));
 }
 
+TEST_F(TrustStoreTest, TheMostSpecificRuleAppliesAndTiesIntersect) {
+  const Member other_pilot = make_test_member("pilot-3", 4, Role::kPilot);
+  ASSERT_TRUE(store.add_policy(home.make_policy(
+      1, {}, {{"drone-*", {"pilot-*", "post-*"}}, {"drone-1", {"pilot-3"}}, {"*rone-2", {"pilot-1", "crew-*"}}})));
+  EXPECT_TRUE(store.permits_command(other_pilot, drone));
+  EXPECT_FALSE(store.permits_command(pilot, drone));
+  const Member other_drone = make_test_member("drone-2", 5, Role::kDrone);
+  EXPECT_TRUE(store.permits_command(pilot, other_drone));
+  EXPECT_FALSE(store.permits_command(other_pilot, other_drone));
+}
+
+TEST_F(TrustStoreTest, RulesMergeByTheirSerialsInEveryOrder) {
+  std::vector<Bytes> policies = {
+      home.make_policy(1, {}, {{"drone-1", {"post-*"}, 10}, {"engine-7", {"post-*"}, 11}}),
+      home.make_policy(2, {}, {{"engine-7", {}, 12}, {"pilot-1", {"post-*"}, 13}}),
+      home.make_policy(3, {make_test_key(9)}, {{"drone-1", {"pilot-*"}, 5}, {"engine-7", {"post-*"}, 11}})};
+  std::ranges::sort(policies);
+  do {
+    store = TrustStore({home.authority});
+    for (const Bytes& policy : policies) ASSERT_TRUE(store.add_policy(policy));
+    EXPECT_FALSE(store.permits_command(pilot, drone));
+    EXPECT_FALSE(store.restricts_commands(engine));
+    EXPECT_TRUE(store.restricts_commands(pilot));
+  } while (std::ranges::next_permutation(policies).found);
+}
+
+TEST_F(TrustStoreTest, OnlyTheOwnAuthorityRevokesOutsideItsLimits) {
+  const std::vector<Key> keys = {engine.public_key, pilot.public_key};
+  pilot.role.reset();
+  for (TestAuthority* signer : {&home, &county}) signer->authority.roles = {Role::kPost, Role::kPilot};
+  store = TrustStore({home.authority, county.authority});
+  store.set_own_authority(compute_key_id(home.authority.public_key));
+  ASSERT_TRUE(store.add_policy(county.make_policy(1, keys)));
+  EXPECT_FALSE(store.is_revoked(engine) || store.is_revoked(pilot));
+  ASSERT_TRUE(store.add_policy(home.make_policy(1, keys)));
+  EXPECT_TRUE(store.is_revoked(engine) && store.is_revoked(pilot));
+}
+
 TEST_F(TrustStoreTest, TwoNodesArePeersIfEitherListsTheOther) {
   const Certificate spoke{.member = engine, .peer_patterns = {"post-*"}};
   EXPECT_TRUE(can_be_peers({.member = post, .peer_patterns = {"post-*"}}, spoke));

@@ -45,9 +45,15 @@ Admission::Outcome Admission::submit_certificate(NodeTag tag, ByteView bytes, Ce
   if (refused_hashes_.contains(hash)) return Outcome::kRefused;
   if (!(origin.is_peer ? peer_budget_ : stranger_budget_).try_add_bytes(1, node.now)) return Outcome::kRateLimited;
 
-  Result<Certificate> certificate = node.settings.trust_store->verify_certificate(bytes, read_wall_time());
+  const TrustStore& trust_store = *node.settings.trust_store;
+  Result<Certificate> certificate = trust_store.verify_signature(bytes);
   // The sender is at fault and not the certificate, which another sender may still present.
   if (certificate && make_node_tag(certificate->member.public_key) != tag) return Outcome::kRefused;
+  if (certificate && trust_store.is_revoked(certificate->member)) {
+    change_.additions.push_back(std::make_shared<const Certificate>(*certificate));
+    post_timer_.schedule(std::max(node.now, post_time_ + kMinChangeInterval));
+  }
+  if (certificate) certificate = trust_store.check_certificate(std::move(*certificate), read_wall_time());
   const Result<> result =
       certificate.and_then([&](const Certificate& checked) { return context_.registry.check_addition(checked); });
   if (!result) {
