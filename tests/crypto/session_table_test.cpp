@@ -204,8 +204,8 @@ TEST_F(SessionTableTest, RejectsOtherVersionsAndOutOfRangeClocks) {
   };
   Bytes payload = encode_handshake_payload({});
   EXPECT_EQ(send_payload(payload).kind, Kind::kReply);
-  EXPECT_EQ(payload[0], 3);
-  for (const std::uint8_t version : {1, 2, 4}) {
+  EXPECT_EQ(payload[0], 4);
+  for (const std::uint8_t version : {1, 2, 3, 5}) {
     payload[0] = version;
     const HandshakeResult result = send_payload(payload);
     EXPECT_EQ(result.kind, Kind::kOtherVersion);
