@@ -12,22 +12,13 @@ constexpr double kMaxUnambiguousRoundTripMs = 450;
 constexpr double kWireBytesPerPayloadByte = 1.08;
 constexpr std::uint64_t kRelayedRouteBit = std::uint64_t{1} << kMaxNodeMediumCount;
 
-bool needs_relays(const Scenario& scenario) {
-  const auto limits_reach = [](const MediumSpec& medium) {
-    return !medium.hears.empty() || !medium.nat_nodes.empty() || medium.range_m > 0;
-  };
-  return !scenario.extra_peers.empty() || std::ranges::any_of(scenario.media, limits_reach) ||
-         std::ranges::count(scenario.events, Action::kBlock, &EventSpec::action) > 0;
-}
-
 }  // namespace
 
 FleetState::FleetState(const Topology& topology)
     : daemons(topology.nodes.size()),
       revoked_nodes(topology.nodes.size()),
       motion(topology.scenario),
-      topology_(topology),
-      counts_relays_(needs_relays(topology.scenario)) {
+      topology_(topology) {
   for (const MediumSpec& medium : topology.scenario.media) media.emplace_back(medium, topology.nodes.size());
   for (const NodeIndex node : topology.scenario.joining_nodes) daemons[node] = DaemonState::kAbsent;
   move_nodes(0s);
@@ -94,6 +85,12 @@ RouteGraph::EdgeList FleetState::list_edges(NodeIndex node, TrafficClass traffic
     const NodeList& longer_list = members.size() < peers.size() ? peers : members;
     std::ranges::copy_if(members.size() < peers.size() ? members : peers, std::back_inserter(candidates),
                          [&](NodeIndex other) { return std::ranges::binary_search(longer_list, other); });
+    if (!topology_.scenario.uses_certificates) continue;
+    // Certified nodes also find their neighbors on a medium with broadcasts, and the posts on any other.
+    const auto is_post = [&](NodeIndex index) { return topology_.scenario.nodes[index].role == Role::kPost; };
+    std::ranges::copy_if(members, std::back_inserter(candidates), [&](NodeIndex other) {
+      return other != node && (media[medium].get_spec().has_broadcast || is_post(node) || is_post(other));
+    });
   }
   std::ranges::sort(candidates);
   candidates.erase(std::unique(candidates.begin(), candidates.end()), candidates.end());
@@ -109,7 +106,7 @@ RouteGraph& FleetState::get_graph(TrafficClass traffic_class) const {
   if (graph) return *graph;
   NodeSet relays(daemons.size());
   for (NodeIndex node = 0; node < daemons.size(); ++node) {
-    relays[node] = counts_relays_ && active_nodes_[node] && topology_.scenario.nodes[node].relays_traffic;
+    relays[node] = active_nodes_[node] && topology_.scenario.nodes[node].relays_traffic;
   }
   return graph.emplace([this, traffic_class](NodeIndex node) { return list_edges(node, traffic_class); },
                        std::move(relays));
@@ -156,7 +153,7 @@ RouteState FleetState::find_routes(NodeIndex source, const NodeList& destination
     state.return_routes |= hop.return_media;
     state.has_route |= hop.is_up;
     state.age_error = std::max(state.age_error, hop.age_error);
-    if (counts_relays_ && (hop.fast_media == 0 || hop.return_media == 0)) {
+    if (hop.fast_media == 0 || hop.return_media == 0) {
       min_delay_ms = std::min(min_delay_ms, add_relayed_routes(source, destination, traffic_class, hop, state));
     }
     min_delay_ms = std::min(min_delay_ms, hop.delay_ms);

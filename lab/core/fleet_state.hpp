@@ -53,8 +53,6 @@ class FleetState {
   [[nodiscard]] const RouteGraph::EdgeList& list_neighbors(NodeIndex node) const {
     return get_graph(TrafficClass::kVideo).get_edges(node);
   }
-  // Relayed routes count only in a scenario that adds peers or limits who hears whom.
-  [[nodiscard]] bool counts_relays() const { return counts_relays_; }
 
   std::vector<MediumState> media;
   std::vector<DaemonState> daemons;  // By node.
@@ -79,7 +77,6 @@ class FleetState {
                             RouteState& state) const;
 
   const Topology& topology_;
-  bool counts_relays_;
   // For commands, which may use serial links, and for the other classes.
   mutable std::array<std::optional<RouteGraph>, 2> graphs_;
   NodeSet active_nodes_;  // Those that run and are not revoked.

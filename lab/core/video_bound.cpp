@@ -83,12 +83,13 @@ Demand make_demand(const Topology& topology, const FleetState& fleet, const Pack
   // A broadcast reaches all listeners at once, so each listener of a multicast stream bears a part of its cost.
   const std::size_t listener_count = flow.count_listeners(stream.destinations);
   // Only the first hop of a relayed route is considered.
-  const bool may_be_relayed = fleet.counts_relays() && stream.traffic_class == TrafficClass::kVideo;
   Demand demand{&flow};
   NodeList neighbors;
-  if (may_be_relayed) {
+  if (stream.traffic_class == TrafficClass::kVideo) {
     std::ranges::transform(fleet.list_neighbors(stream.source), std::back_inserter(neighbors), &RouteGraph::Edge::node);
   }
+  const auto is_distant = [&](NodeIndex receiver) { return std::ranges::find(neighbors, receiver) == neighbors.end(); };
+  const bool may_be_relayed = !neighbors.empty() && std::ranges::any_of(checker.get_receivers(), is_distant);
   for (const NodeIndex peer : may_be_relayed ? neighbors : checker.get_receivers()) {
     for (const MediumIndex index : topology.scenario.nodes[stream.source].media) {
       if (!topology.find_link(stream.source, index, peer)) continue;

@@ -183,6 +183,26 @@ TEST(PacketChecker, HoldsARelayedRouteToTheShortDeadline) {
   EXPECT_EQ(metrics.at("command.counted_count"), 146);
 }
 
+TEST(PacketChecker, CountsAPairThatOnlyAGatewayConnects) {
+  // Flows make the gateway a peer of both ends, or certificates do.
+  for (const auto& [keys, flow] :
+       {std::pair("certificates = true", ""),
+        {"", R"({ class = "position", from = "gateway", to = ["drone", "post"], rate_hz = 1, payload_bytes = 9 })"}}) {
+    ScriptedTestbed testbed(fmt::format(R"(duration_s = 10
+      {}
+      group = [{{ name = "drone", media = "mesh" }}, {{ name = "gateway", media = ["mesh", "lte"] }},
+               {{ name = "post", media = "lte" }}]
+      medium = [{{ name = "mesh", {}, broadcast = true }},
+                {{ name = "lte", type = "access", wired = "post", rate_kbit = 1000, delay_ms = 20 }}]
+      flow = [{{ class = "command", from = "post", to = "drone", rate_hz = 50, payload_bytes = 5 }}, {}])",
+                                        keys, kMesh, flow));
+    testbed.on_payload = [](const Stream&, ByteView) {};
+    const Metrics metrics = testbed.run_scenario();
+    EXPECT_EQ(metrics.at("command.left_out_ratio"), 0) << keys;
+    EXPECT_EQ(metrics.at("command.on_time_ratio"), 0) << keys;
+  }
+}
+
 TEST(PacketChecker, MulticastNeedsEveryListenerAndAnycastExactlyOne) {
   for (const bool is_multicast : {false, true}) {
     ScriptedTestbed testbed(make_scenario_text(
