@@ -386,14 +386,11 @@ TEST_F(MembershipTest, APostThatPassesOnGroupVideoLendsItsRoleToNobody) {
   UdpTemplate header = TestFlow{2, 0}.make_template();
   header.key.destination = get_group_address();
   const auto count_deliveries = [&](std::uint16_t port) {
-    const auto count_packets = [&] {
-      return get_host(0).get_engine().get_node_status().classes[to_index(TrafficClass::kVideo)].delivered_packets;
-    };
-    const std::uint64_t previous_count = count_packets();
+    get_host(0).delivered_count = 0;
     header.key.destination_port = port;
     for (int attempt = 0; attempt < 50; ++attempt) deliver_packet(2, header, network->make_payload(200));
     network->run_for(1s);
-    return count_packets() - previous_count;
+    return get_host(0).delivered_count;
   };
   EXPECT_GT(count_deliveries(5600), 0);
   EXPECT_EQ(count_deliveries(14550), 0);

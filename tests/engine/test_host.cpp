@@ -142,6 +142,7 @@ bool TestHost::send_serial_frame(LinkId link, ByteView frame) {
 }
 
 void TestHost::deliver_packet(ByteView packet, TimePoint expiry_time) {
+  ++delivered_count;
   if (get_time() <= expiry_time) network_.check_delivery(index_, packet);
 }
 

@@ -67,6 +67,7 @@ class TestHost final : private ShardedOutput, private ChannelHandler {
   std::map<std::size_t, Channel> channels;
   std::vector<PingReply> ping_replies;
   std::size_t received_policy_count = 0;
+  std::size_t delivered_count = 0;  // Of the IP packets that the engine has written to this host.
   std::vector<std::string> log_messages;
   bool is_autopilot_slowed = false;  // Outlives a restart.
   std::map<Endpoint, std::optional<SpliceAnchor>> splice_anchors;
