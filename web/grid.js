@@ -16,7 +16,10 @@ const SEVERITY_ORDER = ["failing", "warning", "holding"];
 
 // `alert` is the most severe one that names the peer, if any does.
 export function getPeerState(peer, alert) {
-  if (peer.contact === "idle") return [alert?.severity ?? "holding", "idle"];
+  if (peer.contact === "idle") {
+    const age = peer.silence_ms === null ? "never heard" : `heard ${formatMilliseconds(peer.silence_ms)} ago`;
+    return [alert?.severity ?? "holding", `idle, ${age}`];
+  }
   if (!peer.connected) {
     if (peer.contact === "one_way") return ["failing", "one-way contact"];
     if (peer.other_protocol_version !== null) return ["failing", "other protocol version"];

@@ -44,7 +44,9 @@ Rows add_heading(const Names& titles, Rows rows) {
 }
 
 Cell get_peer_state(const Json& peer) {
-  if (peer.at("contact") == "idle") return {"idle"};
+  if (peer.at("contact") == "idle") {
+    return {peer.at("silence_ms").is_null() ? "idle, never heard" : "idle " + format_time(peer.at("silence_ms"))};
+  }
   if (peer.at("contact") == "one_way") return {"one-way", Style::kFailing};
   if (peer.at("contact") == "never_heard") return {"never heard", Style::kFailing};
   if (peer.at("contact") == "older_protocol") return {"older protocol", Style::kFailing};

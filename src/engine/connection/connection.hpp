@@ -41,6 +41,7 @@ class Connection final : private FrameWriter::Piggyback {
   [[nodiscard]] HopSender& get_hop_sender() { return hop_sender_; }
   // Pings `path` in the next pass.
   void request_ping(const PeerPath& path) { prober_.request_ping(path); }
+  void set_retry_interval(Duration interval) { prober_.set_retry_interval(interval); }
   const ClassPaths& get_paths(TrafficClass traffic_class);
 
   // Sends `record` once on each live path, or on every path if none is alive. Call outside a pass.

@@ -33,6 +33,8 @@ class PathProber {
   // Pings every path soon, for example to confirm a new session.
   void request_pings();
   void request_ping(const PeerPath& path) { schedules_[path.id].is_ping_requested = true; }
+  // A failed path without traffic is pinged no more often than once in `interval`.
+  void set_retry_interval(Duration interval) { retry_interval_ = interval; }
 
  private:
   struct Schedule {
@@ -68,6 +70,7 @@ class PathProber {
   PathSelector& selector_;
   ContactChecker contact_{state_};
   std::array<Schedule, kPathIdCount> schedules_;
+  Duration retry_interval_{};
   TimePoint resume_time_ = kDistantPast;
   TimePoint command_time_ = kDistantPast;  // Of the last one in either direction.
   ActivityTracker inbound_packets_;
