@@ -1,7 +1,7 @@
 # What became of the exceptions in the manual of 0.1.0
 
 A reviewer (a model) listed 29 places where that manual promised less than the requirements, as W1 to W29. Most had been written after a failing run. Each is now removed with
-its bug, forced by physics, or a [known issue](../docs/known-issues.md).
+its bug, forced by physics, or a [known issue](../README.md#known-issues).
 
 | ID | The exception | Outcome |
 | --- | --- | --- |

@@ -31,7 +31,7 @@ class TableTest(unittest.TestCase):
         self.assertEqual([bug_id for bug_id, bug in load_bugs().items() if bug.get("journal") not in names], [])
 
     def test_known_issues_list_exactly_the_open_bugs(self):
-        page = (ROOT_DIRECTORY / "docs/known-issues.md").read_text()
+        page = (ROOT_DIRECTORY / "README.md").read_text()
         open_ids = {bug_id for bug_id, bug in load_bugs().items() if bug.get("is_open")}
         self.assertEqual(set(re.findall(r"^\| ([A-Z]+\d+) \|", page, re.MULTILINE)), open_ids)
 
