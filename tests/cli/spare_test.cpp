@@ -74,7 +74,8 @@ class SpareFleetTest : public testing::Test {
   std::string run_fleet(const std::map<std::string, std::pair<int, std::string>>& nodes) {
     std::string text =
         "[defaults]\nlinks = [{ name = 'mesh', type = 'udp' }]\n"
-        "[[node]]\nname = 'post-1'\naddress = '10.99.0.1/16'\nrole = 'post'\n";
+        "[[node]]\nname = 'post-1'\naddress = '10.99.0.1/16'\nrole = 'post'\n"
+        "links = [{ name = 'mesh', type = 'udp', endpoint = '192.0.2.1' }]\n";
     for (const auto& [name, fields] : nodes) {
       text += fmt::format("[[node]]\nname = '{}'\naddress = '10.99.0.{}/16'\n{}\n", name, fields.first, fields.second);
     }

@@ -286,6 +286,8 @@ TEST(DiscoveryMessageTest, MessagesRoundTripAndTruncationsAreRefused) {
            {.kind = Kind::kQuery, .query = std::string("engine-7")},
            {.kind = Kind::kQuery, .query = get_node_address(1, true)},
            {.kind = Kind::kRequest, .receiver = tag, .cookie = 9, .offset = 200},
+           {.kind = Kind::kPolicyRequest, .receiver = tag, .offset = 60'000, .policy_digest = 5},
+           {.kind = Kind::kPolicyPiece, .offset = 60'000, .certificate_size = 60'002, .piece = {1, 2}},
            {.kind = Kind::kPiece, .cookie = 9, .offset = 1, .certificate_size = 3, .piece = {1, 2}}}) {
     const Bytes bytes = encode_discovery_frame(frame);
     EXPECT_EQ(decode_discovery_frame(bytes), frame);
@@ -294,7 +296,9 @@ TEST(DiscoveryMessageTest, MessagesRoundTripAndTruncationsAreRefused) {
     }
   }
   for (const DirectoryMessage& message : std::vector<DirectoryMessage>{
-           DirectoryLookup{tag, 3}, DirectoryListing{64, TagFilter::from_tags({&tag, 1}, 3)},
+           DirectoryLookup{tag, 3}, DirectoryLookup{Role::kPost},
+           DirectoryLookup{tag, 0, 0xffff'ffff, {"engine-7", get_node_address(1, true)}, 17},
+           DirectoryListing{64, TagFilter::from_tags({&tag, 1}, 3)},
            DirectoryRecord{
                tag, true, {{2, *parse_endpoint("[fd00::1]:7470")}}, {1, 2, 3}, get_node_address(1, false)}}) {
     const Bytes bytes = encode_directory_message(message);

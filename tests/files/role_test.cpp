@@ -97,11 +97,14 @@ TEST_F(RoleChannelTest, RestartContinuesWithTheEarlierPost) {
 }
 
 TEST_F(RoleChannelTest, ChoiceOfAPostIsReportedForTheNextRun) {
-  std::promise<Key> saved_key;
-  channel_.set_carrier_listener([&](const Key& key) { saved_key.set_value(key); });
+  std::promise<void> report;
+  channel_.set_carrier_listener([&](const Key& key) {
+    if (key == posts_[1].public_key) report.set_value();
+  });
+  ASSERT_EQ(get_carrier_key(), posts_[0].public_key);
   channel_.handle_channel_open(posts_[1].id, {});
   advance_time(PostSelector::kUnreachableTimeout);
-  EXPECT_EQ(saved_key.get_future().get(), posts_[1].public_key);
+  EXPECT_EQ(report.get_future().wait_for(30s), std::future_status::ready);
   channel_.set_carrier_listener({});
 }
 
