@@ -101,6 +101,8 @@ Result<Certificate> read_own_certificate(const std::filesystem::path& path, cons
   }
   return trust_store.verify_certificate(certificates->front().bytes, std::nullopt)
       .and_then([&](Certificate certificate) {
+        // A limit on roles that made a drone a guest would switch off its check of commands.
+        certificate.member.role = certificates->front().member.role;
         return check_own_certificate(certificate, config).map([&] { return std::move(certificate); });
       });
 }

@@ -141,6 +141,12 @@ struct ReceivedSummary {
   bool is_of_this_connection = false;  // Otherwise the peer has restarted since, or the connection was released.
 };
 
+// A drone's address that two peers have.
+struct AddressConflict {
+  IpAddress address;
+  std::string other_name;
+};
+
 struct PeerStatus {
   std::string name;
   bool is_connected = false;                              // A session exists and some path is alive.
@@ -166,6 +172,8 @@ struct PeerStatus {
   std::optional<CommandRefusal> command_refusal;  // Of the peer's recent commands to this node.
   std::string command_link;                       // On which most of those arrive first. Empty without any.
   std::optional<ReceivedSummary> summary;
+  std::optional<AddressConflict> address_conflict;
+  bool has_shared_key = false;  // Two running nodes have recently used the peer's key.
 };
 
 struct LinkStatus {

@@ -102,6 +102,13 @@ TEST_F(CaCommandTest, CheckNamesEachMismatch) {
   EXPECT_THAT(check(write_config(certificate, "authority_files = 'copy.crt'")), HasSubstr("is an empty list"));
 }
 
+TEST_F(CaCommandTest, ALimitOnTheRolesOfTheOwnAuthorityLeavesADroneADrone) {
+  engine.role = Role::kDrone;
+  directory.write_file("copy.crt", directory.read_file("ca/ca.crt") + "roles = ['guest']\n");
+  const Config config = load_config(write_config(sign_member(engine).output, "authority_files = 'copy.crt'")).value();
+  EXPECT_TRUE(config.engine.trust_store->restricts_commands(config.engine.certificate->member));
+}
+
 TEST_F(CaCommandTest, RevokedCertificateIsAWarningAndNoError) {
   const std::string certificate = sign_member(engine, {"--lifetime", "14d"}).output;
   run_ca("revoke", {"engine-7"});

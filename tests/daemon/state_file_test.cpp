@@ -44,6 +44,17 @@ TEST(StateFileTest, LoadsAFileThatAppearsLaterBeforeItWritesAgain) {
   EXPECT_EQ(directory.read_file("file"), "stored and new");
 }
 
+TEST(StateFileTest, LeavesAFileThatHasTheContent) {
+  TemporaryDirectory directory;
+  const std::string path = directory.write_file("file", "stored");
+  std::filesystem::create_hard_link(path, directory.get_path("link"));
+  StateFile file(path, "", 0us);
+  file.start([](const StoredContent&) {});
+  file.set_content("stored");
+  file.stop();
+  EXPECT_EQ(std::filesystem::hard_link_count(path), 2);
+}
+
 TEST(StateFileTest, AWriteGoesToTheDirectoryThatWasChecked) {
   TemporaryDirectory directory;
   std::filesystem::create_directory(directory.get_path("state"));

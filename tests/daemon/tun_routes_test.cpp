@@ -6,6 +6,7 @@
 #include "../platform/network_namespace.hpp"
 #include "../support/temporary_directory.hpp"
 #include "daemon/certified_peers.hpp"
+#include "daemon/prefix_cache.hpp"
 #include "platform/tun_device.hpp"
 
 namespace kestrel {
@@ -93,6 +94,20 @@ TEST_F(TunRoutesTest, RoutesTheStoredCertificatesAndKeepsTheirRoutesWhileTheDisk
     ASSERT_TRUE(open_tunnel(config, "/a.toml"));
     EXPECT_EQ(run_command("ip route").find("192.168.7.0/24") == std::string::npos, name == "other-disk") << name;
   }
+}
+
+TEST_F(TunRoutesTest, ABootWithoutTheDiskRoutesTheCachedPrefixes) {
+  const TemporaryDirectory directory;
+  const TestAuthority home;
+  ASSERT_EQ(setenv("CACHE_DIRECTORY", directory.get_path().c_str(), 1), 0);
+  PrefixCache().update_prefixes(parse_prefixes({"192.168.7.0/24"}));
+  Config config{.node = {.addresses = parse_prefixes({"10.99.0.7/16"})}};
+  config.node.state_directory = directory.get_path("missing");
+  config.engine.certificate = home.sign_member(make_test_member("engine-7", 7));
+  config.engine.trust_store = std::make_shared<TrustStore>(std::vector{home.authority});
+  EXPECT_TRUE(open_tunnel(config, "/a.toml"));
+  EXPECT_THAT(run_command("ip route"), HasSubstr("192.168.7.0/24"));
+  unsetenv("CACHE_DIRECTORY");
 }
 
 TEST_F(TunRoutesTest, ARemovalThatLeavesTheInterfaceFails) {

@@ -337,7 +337,7 @@ TEST_F(MembershipTest, ARestartKeepsTheOrderInWhichIdlePortsAreForgotten) {
   network->start_engines();
   for (std::uint16_t port = 40015; port >= 40000; --port) send_telemetry(port);
   get_host(0).restart_engine();
-  network->run_for(100s);
+  network->run_for(2s);
   send_telemetry(50000);
   EXPECT_FALSE(deliver_to_port(2, 40000));
   EXPECT_TRUE(deliver_to_port(2, 40015));

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
 
 #include "base/address.hpp"
@@ -26,16 +27,24 @@ class RouteTable {
     std::vector<PeerId> peers;  // In the order of the configuration.
     std::array<Selection, kClassCount> selections;
     std::uint8_t prefix_length = 0;
+    bool is_drone_address = false;  // It has no standby, because commands for one drone must not steer another.
   };
 
-  void add_route(const IpPrefix& prefix, PeerId peer) {
+  void add_route(const IpPrefix& prefix, PeerId peer, bool is_drone = false) {
     lengths_[prefix.address.is_ipv6 ? 1 : 0].insert(prefix.length);
     Route& route = routes_[make_key(prefix)];
     route.peers.push_back(peer);
     route.prefix_length = prefix.length;
+    route.is_drone_address |= is_drone && prefix.length == 8 * prefix.address.get_bytes().size();
     recent_route_ = nullptr;
   }
   [[nodiscard]] bool has_route(const IpPrefix& prefix) const { return routes_.contains(make_key(prefix)); }
+  // Returns another peer that has `prefix`, if that is a drone's address.
+  [[nodiscard]] std::optional<PeerId> find_conflicting_peer(const IpPrefix& prefix, PeerId peer) const {
+    const Route& route = routes_.at(make_key(prefix));
+    const auto other = std::ranges::find_if(route.peers, [&](PeerId id) { return id != peer; });
+    return route.is_drone_address && other != route.peers.end() ? std::optional(*other) : std::nullopt;
+  }
 
   // The peer in use for one class of a prefix that several serve.
   struct ActivePeer {

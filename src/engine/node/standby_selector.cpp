@@ -132,11 +132,26 @@ Assessment assess_peers(RouteTable::Route& route, const PeerList& peers, Traffic
   return {is_move_due ? best_index : selection.active_index, active_quality, best_quality};
 }
 
+// All classes stay with the first peer that has a connection.
+Peer& select_address_holder(RouteTable::Route& route, const PeerList& peers, TrafficClass traffic_class,
+                            TimePoint now) {
+  const RouteTable::Selection& selection = route.selections.front();
+  for (std::size_t index = 0; index < route.peers.size() && selection.confirmation_time == kDistantPast; ++index) {
+    if (peers[to_index(route.peers[index])]->get_connection() != nullptr) route.selections.fill({index, now});
+  }
+  // The first peer may be a drone that the next has replaced.
+  for (std::size_t index = 1; index < route.peers.size() && selection.confirmation_time == kDistantPast; ++index) {
+    peers[to_index(route.peers[index])]->add_unicast_demand(traffic_class);
+  }
+  return *peers[to_index(route.peers[selection.active_index])];
+}
+
 }  // namespace
 
 Peer& select_peer(RouteTable::Route& route, const PeerList& peers, TrafficClass traffic_class, TimePoint now) {
   const auto get_peer = [&](std::size_t index) -> Peer& { return *peers[to_index(route.peers[index])]; };
   if (route.peers.size() == 1) return get_peer(0);
+  if (route.is_drone_address) return select_address_holder(route, peers, traffic_class, now);
   RouteTable::Selection& selection = route.selections[to_index(traffic_class)];
   const auto [assessed_index, active_quality, best_quality] = assess_peers(route, peers, traffic_class, now);
   const std::size_t next_index = find_replacement(route, peers, traffic_class, now).value_or(assessed_index);
