@@ -18,17 +18,17 @@ TEST(UsageFileTest, OwnFileThatReturnsIsNotAddedAgain) {
   file.start();
   TimePoint now;
   const auto save_total = [&] {
-    const std::string old_text = read_stored_content(path).text;
+    const std::string old_text = directory.read_file("usage");
     return wait_until([&] {
       ++links[0].received_bytes;
       file.add_sample(links, now += 60s);
-      return read_stored_content(path).text != old_text;
+      return directory.read_file("usage") != old_text;
     });
   };
   ASSERT_TRUE(save_total());
   for (int count = 0; count < 3; ++count) {
-    ASSERT_TRUE(write_file(directory.get_path("copy"), read_stored_content(path).text, kPrivateFileMode,
-                           ExistingFile::kReplace));
+    ASSERT_TRUE(
+        write_file(directory.get_path("copy"), directory.read_file("usage"), kPrivateFileMode, ExistingFile::kReplace));
     std::filesystem::rename(directory.get_path("copy"), path);
     ASSERT_TRUE(save_total());
   }
