@@ -65,6 +65,12 @@ void EventLog::add_event(EventKind kind, Topic topic, std::string message) {
   add_event({read_event_time(), kind, topic, std::move(message)});
 }
 
+void EventLog::stop_rotation() {
+  std::unique_lock lock(state_->mutex);
+  state_->may_rotate = false;
+  state_->changed.wait_for(lock, kStopTimeout, [&] { return !state_->is_rotating; });
+}
+
 std::uint64_t EventLog::get_revision() const {
   const std::lock_guard lock(state_->mutex);
   return state_->revision;
@@ -121,10 +127,11 @@ Result<> EventLog::State::save_lines(std::unique_lock<std::mutex>& lock) {
     return text;
   };
   std::string text = join_lines(unsaved_count);
-  const bool is_replaced = file.get_size() + text.size() >= 2 * settings.max_bytes;
+  const bool is_replaced = is_rotating = may_rotate && file.get_size() + text.size() >= 2 * settings.max_bytes;
   if (is_replaced) text = join_lines(lines.size());
   const std::uint64_t saved_revision = revision;
   Result<> result = run_unlocked(lock, [&] { return is_replaced ? file.replace_text(text) : file.append_text(text); });
+  if (std::exchange(is_rotating, false)) changed.notify_all();
   if (result) unsaved_count = std::min<std::size_t>(lines.size(), revision - saved_revision);
   return result;
 }

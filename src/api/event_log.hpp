@@ -28,6 +28,9 @@ class EventLog {
   // Adds an event with the current time.
   void add_event(EventKind kind, Topic topic, std::string message);
 
+  // The file only grows from now on, so its directory no longer changes. Does not wait for a stalled disk.
+  void stop_rotation();
+
   // Increases whenever the events change.
   [[nodiscard]] std::uint64_t get_revision() const;
   // Returns the body of GET /v1/events, with the newest `max_count` of the events from `start_time` on.
@@ -53,6 +56,8 @@ class EventLog {
     std::size_t unsaved_count = 0;  // Of the last lines.
     std::uint64_t revision = 0;
     std::string storage_error = "the stored events have not been read yet";
+    bool may_rotate = true;
+    bool is_rotating = false;
     bool is_stopping = false;
     bool has_stopped = false;
   };

@@ -23,6 +23,7 @@ void FleetService::stop() {
   loop_.post_task([this] { is_stopping_ = true; });
   thread_.join();
   usage_file_.stop();
+  events_->stop_rotation();  // A rotation would void the store's record of a clean stop.
   for (const Event& event : history_.flush_events()) events_->add_event(event);
   events_->add_event(EventKind::kDaemon, Topic::kDaemon, "the daemon stopped");
 }
