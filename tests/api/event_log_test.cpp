@@ -67,6 +67,23 @@ TEST_F(EventLogTest, EventsSurviveARestartAndAreSelectedByTime) {
   EXPECT_THAT(list_messages({}, 1), ElementsAre("third"));
 }
 
+TEST_F(EventLogTest, FileIsNotReplacedOnceTheRotationHasStopped) {
+  settings.max_bytes = 1000;
+  restart_log();
+  ASSERT_TRUE(wait_until_saved());
+  filesystem::create_hard_link(settings.path, directory.get_path("link"));
+  log->stop_rotation();
+  for (int index = 0; index < 10; ++index) {
+    add_event(std::string(300, 'x'));
+    ASSERT_TRUE(wait_until_saved());
+  }
+  EXPECT_TRUE(filesystem::equivalent(settings.path, directory.get_path("link")));
+  restart_log();
+  add_event("next");
+  ASSERT_TRUE(wait_until_saved());
+  EXPECT_LT(filesystem::file_size(settings.path), 2 * settings.max_bytes);
+}
+
 TEST_F(EventLogTest, EventsKeepTheirOrderWhenTheClockIsSetBack) {
   restart_log();
   add_event("started", 7200s);

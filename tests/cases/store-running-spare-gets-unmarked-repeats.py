@@ -2,7 +2,7 @@
 """A message that arrives again after the loss of a disk has Kestrel-Possible-Repeat.
 
 The reader of post-1 acknowledges five messages while their sender is out of range. post-1 is destroyed, and a spare,
-which has been running under the name spare-1, takes its name. Each message that the spare gets must be marked.
+which has been running under the name spare-1, is signed as its spare. Each message that the spare gets must be marked.
 --control first starts the spare under its new name.
 """
 
@@ -31,7 +31,7 @@ def run_scenario(fleet):
     require([message[0] for message in messages] == ids, "post-1 did not get every message")
     post.stop_daemon(signal.SIGKILL)
     spare.name, spare.role = post.name, post.role
-    spare.sign_certificate()
+    spare.sign_certificate("--spare")
     if spare.process:
         spare.stop_daemon()
     spare.start_daemon()
