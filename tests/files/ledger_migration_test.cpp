@@ -86,8 +86,9 @@ TEST_P(LedgerMigrationTest, KeepsEveryEntryAndUnfinishedFile) {
   Key key{};
   std::ranges::copy(parse_file_id("3c828565777b21993d4bff3255cf85a3"), key.begin());
   std::ranges::copy(parse_file_id("b390bef2a784883ca8e2c6c7775a0a38"), key.begin() + sizeof(FileId));
-  if (const int sync_index = std::get<1>(GetParam()); sync_index >= 0)
+  if (const int sync_index = std::get<1>(GetParam()); sync_index >= 0) {
     start_and_kill({{PeerId{1}, peer_, key}}, sync_index);
+  }
   receiver_.set_peers({{PeerId{1}, peer_, key}});
 
   const FileId moved_id = parse_file_id("8074262dd2ad426933c1ecdaa3a9577d");

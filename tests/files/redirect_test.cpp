@@ -76,8 +76,9 @@ TEST_F(FileRedirectTest, RedirectToAnotherPeerOverwritesNothingAndLeavesHiddenFi
 
 TEST_F(FileRedirectTest, FilesOfAPresentPeerAndOtherPathsStay) {
   set_peers({{PeerId{1}, "post", {1}}, {PeerId{3}, "other", {3}}});
-  for (const char* name : {"post~1", "post/maps", "..", ".kestrel-kept", "/post"})
+  for (const char* name : {"post~1", "post/maps", "..", ".kestrel-kept", "/post"}) {
     EXPECT_EQ(redirect(name, "other"), 0) << name;
+  }
 }
 
 TEST_F(FileRedirectTest, FileThatTheDirectorysWritersCannotReadStays) {
