@@ -32,7 +32,8 @@ void check_documents(ByteView input) {
     KESTREL_CHECK(store.add_policy(policy) == false);
     const MembershipPolicy& fields = *store.get_policies().front();
     const Result<MembershipPolicy> copy = sign_policy(fields, kSigner.key);
-    KESTREL_CHECK(!copy || std::ranges::is_permutation(copy->command_rules, fields.command_rules));
+    KESTREL_CHECK(!copy || (std::ranges::is_permutation(copy->command_rules, fields.command_rules) &&
+                            copy->revoked_tags == fields.revoked_tags));
     static_cast<void>(store.permits_command(kDrone, kDrone) || store.is_revoked(kDrone) ||
                       store.restricts_commands({"a"}));
   }

@@ -7,6 +7,7 @@
 #include "api/json.hpp"
 #include "config/identity_files.hpp"
 #include "config/text_file.hpp"
+#include "engine/relay/node_tag.hpp"
 #include "program_runner.hpp"
 
 namespace kestrel {
@@ -130,6 +131,8 @@ TEST_F(CaCommandTest, EachPolicyHasEveryRevocationSoFarAndASpareTakesTheName) {
   const TrustStore store = load_policy(run_ca("revoke", {"pilot-1", "--public-key", encode_key(pinned.public_key)}));
   EXPECT_TRUE(store.is_revoked(engine) && store.is_revoked(pilot) && store.is_revoked(pinned));
   EXPECT_FALSE(store.is_revoked(spare));
+  EXPECT_THAT(store.get_policies()[0]->revoked_tags,
+              testing::ElementsAre(make_node_tag(engine.public_key), make_node_tag(pilot.public_key)));
   EXPECT_EQ(store.get_policies()[0]->version, 2);
   EXPECT_EQ(load_policy(run_ca("revoke", {"pilot-1"})).get_policies()[0]->version, 2);
 }

@@ -1,6 +1,7 @@
 // What revocations and changes of the authorities do to groups and to commands, among nodes with certificates.
 #include "../identity/test_authority.hpp"
 #include "certified_network.hpp"
+#include "engine/relay/node_tag.hpp"
 #include "group/group_frame.hpp"
 
 namespace kestrel {
@@ -57,6 +58,7 @@ class RevocationTest : public testing::Test {
   // Returns how many of kPacketCount packets each of `listeners` hears.
   std::vector<std::uint64_t> measure_voice(std::size_t talker, const std::vector<std::size_t>& listeners) {
     std::vector<std::uint64_t> counts;
+    counts.reserve(listeners.size());
     for (const std::size_t listener : listeners) counts.push_back(get_voice_count(listener));
     for (std::uint64_t index = 0; index < kPacketCount; ++index) {
       send_voice_packet(talker);
@@ -120,6 +122,24 @@ TEST_F(RevocationTest, ARevokedNodeHearsNoInformedNodeOnALossyMeshWhereOthersLac
       EXPECT_THAT(measure_voice(kRevoked, {1}), Each(0)) << "seed " << seed;
     }
   }
+}
+
+TEST_F(RevocationTest, AnInformedNodeDeliversNothingFromARevokedOneThatItHasNeverMet) {
+  create_network(3);
+  for (const std::size_t index : {1, 2}) {
+    Certificate fields = network->make_fields(index);
+    fields.peer_patterns = {get_node_name(0)};
+    network->set_certificate(index, fields, home.key);
+  }
+  get_host(0).policy_write_duration = 15s;
+  start_engines();
+  ASSERT_THAT(measure_voice(2, {1}), Each(kPacketCount));
+  separate_nodes(1, {2});
+  network->run_for(5s);
+  const MembershipPolicy policy{
+      .version = 1, .revoked_keys = {compute_key_id(get_key(2))}, .revoked_tags = {make_node_tag(get_key(2))}};
+  get_host(1).apply_policy(sign_policy(policy, home.key)->bytes);
+  EXPECT_THAT(measure_voice(2, {0, 1}), testing::ElementsAre(kPacketCount, 0));
 }
 
 TEST_F(RevocationTest, ARevokedGuestStaysExcludedAfterRestartsAlthoughItsOwnAgencyAcceptsIt) {
