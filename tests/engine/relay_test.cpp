@@ -320,6 +320,11 @@ TEST(RelayMessageTest, RoundTripsAFrame) {
   EXPECT_EQ(delayed.delay, (RouteDelay{.excess_delay = -70ms, .idle_delay = 300ms, .max_error = 9ms}));
   EXPECT_EQ(delayed.remaining_time, 16ms);
   EXPECT_THAT(delayed.frame, ElementsAre(1, 2, 3));
+
+  // An excess delay beyond the field's range must not decode as a shorter one.
+  delayed.delay = {.excess_delay = 7s, .idle_delay = 5ms};
+  const Bytes saturated_bytes = encode_relay_message(delayed);
+  EXPECT_GE(decode_relay_message(saturated_bytes).value().delay.excess_delay, 7s);
 }
 
 TEST(RelayMessageTest, RoundTripsADirectedQuery) {
