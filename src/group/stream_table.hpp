@@ -40,7 +40,6 @@ class StreamRecord {
   TimePoint receive_time;
   bool is_position = false;
   bool is_remote = false;
-  bool is_from_stranger = false;  // Its origin has been no peer of this node.
 
  private:
   static constexpr std::size_t kWindowSize = 512;

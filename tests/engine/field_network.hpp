@@ -115,12 +115,18 @@ class FieldNetwork {
 
   // Packets are numbered in the order of these calls.
   void send_packet(std::size_t source, const std::string& destination, std::uint16_t port, std::size_t size = 40) {
+    send_packet({source}, make_template(get_address(source) + ":9", fmt::format("{}:{}", destination, port)), size);
+  }
+
+  // Each running node of `gateways` reads the same packet, as from a LAN that they share.
+  void send_packet(const std::vector<std::size_t>& gateways, const UdpTemplate& flow, std::size_t size) {
     Bytes payload = encode_integer(send_times_.size(), 4);
     payload.resize(size);
     send_times_.push_back(time_);
-    const auto flow = make_template(get_address(source) + ":9", fmt::format("{}:{}", destination, port));
-    Host& host = hosts[source];
-    host.engine->handle_host_packet(make_udp_packet(flow, payload), host.get_now(), host.get_now());
+    for (const std::size_t gateway : gateways) {
+      Host& host = hosts[gateway];
+      if (host.engine) host.engine->handle_host_packet(make_udp_packet(flow, payload), host.get_now(), host.get_now());
+    }
   }
 
   // Sends `count` packets at 50 Hz, after clearing every host's arrivals, and waits for the last one.

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "engine/group/duplicate_filter.hpp"
 #include "field_network.hpp"
 #include "network_assertions.hpp"
 
@@ -207,22 +206,6 @@ TEST(GroupDeliveryTest, DeliversOnceWhatTwoNodesOfALanForward) {
     network.run_for(1s);
     network.expect_arrivals(0, 100, 150ms);
   }
-}
-
-TEST(DuplicateFilterTest, KeepsEqualDatagramsOfOnePeerAndTheOrderAcrossPeers) {
-  const UdpTemplate flow = make_template("192.168.7.2:9", "239.2.3.1:9");
-  DuplicateFilter filter;
-  TimePoint now;
-  const auto admit_packet = [&](std::uint8_t number, std::size_t peer_index) {
-    return filter.admit_packet(*parse_ip_packet(make_udp_packet(flow, Bytes{number})), peer_index, now += 1ms);
-  };
-  for (const std::size_t peer_index : {0, 1}) {
-    for (int count = 0; count < 3; ++count) EXPECT_EQ(admit_packet(1, peer_index), peer_index == 0);
-  }
-  EXPECT_TRUE(admit_packet(3, 0));
-  EXPECT_FALSE(admit_packet(2, 1));
-  now += 1s;
-  EXPECT_TRUE(admit_packet(4, 1));
 }
 
 }  // namespace

@@ -55,6 +55,10 @@ class Connection final : private FrameWriter::Piggyback {
   void record_discard(TrafficClass traffic_class) {
     state_.discards[to_index(traffic_class)].record_time(state_.get_now());
   }
+  // Tells the peer that the node has refused a real-time packet which a flow had passed on.
+  void report_discard(TrafficClass traffic_class) {
+    if (is_real_time(traffic_class)) state_.discards[to_index(traffic_class)].add_discard(state_.get_now());
+  }
 
   // Frames are sealed with `session` from now on.
   void set_session(Session& session);

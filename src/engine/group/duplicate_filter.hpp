@@ -1,10 +1,12 @@
-// Merges the group packets of a LAN that several peers serve, each of which may forward every packet.
+// Merges the copies of a group's flow that several nodes deliver: the gateways of one LAN, or a sender and its hub.
 #pragma once
 
-#include <deque>
-#include <map>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 
-#include "base/time.hpp"
+#include <deque>
+
+#include "engine/status.hpp"
 #include "traffic/ip_packet.hpp"
 
 namespace kestrel {
@@ -17,18 +19,34 @@ std::size_t hash_datagram(const PacketInfo& info);
 
 class DuplicateFilter {
  public:
-  // `peer_index` identifies the forwarding peer among those that serve the packet's source. Returns false if another
-  // peer's copy has been delivered, or if a later packet of the source may have been.
-  bool admit_packet(const PacketInfo& info, std::size_t peer_index, TimePoint now);
+  struct Copy {
+    NodeTag sender{};  // The origin, or the hub that has sent the copy.
+    TrafficClass traffic_class{};
+    TimePoint ingress_time;     // No later than the true one. Real-time classes only.
+    bool is_unordered = false;  // The packet is still due after later ones of its flow.
+  };
+
+  // Returns kSuperseded if another sender's copy has been delivered, or if a later packet of the flow may have been,
+  // and kPoliced if the table of flows is full. Equal datagrams of one sender are all admitted.
+  std::optional<DropReason> admit_packet(const PacketInfo& info, const Copy& copy, TimePoint now);
 
  private:
   struct DeliveredPacket {
     std::size_t hash = 0;
     TimePoint time;
-    std::uint64_t peer_mask = 0;  // The peers whose copies have arrived.
+    std::uint64_t sender_mask = 0;  // By index in `senders`: those whose copies have arrived.
+  };
+  struct Flow {
+    absl::InlinedVector<NodeTag, 2> senders;
+    std::deque<DeliveredPacket> packets;  // Never empty.
+    TrafficClass traffic_class{};         // Of the last of them.
   };
 
-  std::map<std::pair<IpAddress, IpAddress>, std::deque<DeliveredPacket>> packets_;  // By source and group.
+  static std::uint64_t register_sender(Flow& flow, NodeTag sender);
+  static bool match_copy(Flow& flow, std::size_t hash, const Copy& copy, std::uint64_t sender_bit);
+  static bool follows_last_packet(const Flow& flow, const Copy& copy, std::uint64_t sender_bit, TimePoint now);
+
+  absl::node_hash_map<std::size_t, Flow> flows_;  // By the hash of the addresses, the ports and the DSCP.
   TimePoint cleanup_time_ = kDistantPast;
 };
 

@@ -51,7 +51,7 @@ class GroupRouter {
   // Returns false if the packet is a duplicate.
   bool accept_packet(const GroupPacket& packet, const RouteState& route, const Source& source,
                      std::optional<TimePoint> session_expiry_time = std::nullopt);
-  void merge_packet(GroupArrival arrival, bool is_from_stranger);
+  void merge_packet(GroupArrival arrival);
   void handle_solicitation(const GroupPacket& packet);
   void hold_sealed_packet(const GroupArrival& arrival);
   // Returns nothing if `packet` needs a secret that this node lacks.

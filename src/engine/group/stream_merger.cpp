@@ -14,7 +14,7 @@ constexpr Duration kGapMargin = 8ms;
 
 }  // namespace
 
-StreamMerger::StreamMerger(NodeContext& node, std::function<void(const Delivery&)> deliver)
+StreamMerger::StreamMerger(NodeContext& node, DeliverFunction deliver)
     : node_(node), deliver_(std::move(deliver)), timer_(node.timers, [this] { end_due_waits(); }) {}
 
 void StreamMerger::add_packet(const GroupPacket& packet, Delivery delivery, bool waits_for_gap) {
@@ -66,7 +66,7 @@ void StreamMerger::add_urgent_packet(const GroupPacket& packet, Delivery deliver
   }
   const Bytes bytes = build_ip_packet(packet);
   delivery.bytes = bytes;
-  deliver_(delivery);
+  deliver_(delivery, /*is_unordered=*/true);
 }
 
 // The ingress time is a lower bound. So a packet that entered after the owner's first delivery is of a later stream.
@@ -86,7 +86,7 @@ bool StreamMerger::claim_flow(std::uint64_t stream_id, const Delivery& delivery)
 
 void StreamMerger::deliver_packet(Stream& stream, std::uint64_t sequence, const Delivery& delivery) {
   stream.next_sequence = sequence + 1;
-  if (claim_flow(stream.id, delivery)) return deliver_(delivery);
+  if (claim_flow(stream.id, delivery)) return deliver_(delivery, /*is_unordered=*/false);
   ++node_.counters[to_index(delivery.traffic_class)].dropped_packets[to_index(DropReason::kLate)];
 }
 

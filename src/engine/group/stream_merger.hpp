@@ -10,7 +10,10 @@ namespace kestrel {
 
 class StreamMerger {
  public:
-  StreamMerger(NodeContext& node, std::function<void(const Delivery&)> deliver);
+  // The second argument is true for a packet of an urgent stream.
+  using DeliverFunction = std::function<void(const Delivery&, bool)>;
+
+  StreamMerger(NodeContext& node, DeliverFunction deliver);
 
   // `delivery` holds the packet's times. Unless it `waits_for_gap`, the packets before it count as lost.
   void add_packet(const GroupPacket& packet, Delivery delivery, bool waits_for_gap);
@@ -45,7 +48,7 @@ class StreamMerger {
   void end_due_waits();
 
   NodeContext& node_;
-  std::function<void(const Delivery&)> deliver_;
+  DeliverFunction deliver_;
   std::map<std::uint64_t, Stream> streams_;
   std::map<std::tuple<FlowKey, TrafficClass>, FlowOwner> flow_owners_;
   std::size_t held_count_ = 0;

@@ -78,14 +78,7 @@ void VideoRelay::update_subscriptions() {
   for (auto& [origin, subscription] : subscriptions_) {
     const bool has_ended = node.now >= subscription.end_time || !node.directory.get_entries().contains(origin);
     const std::optional<PeerId> source = has_ended ? std::nullopt : select_source(origin, subscription);
-    if (std::exchange(subscription.source, source) != source) {
-      const ShardTask task{
-          .run = [origin, hub = source != origin ? source : std::nullopt](const ShardComponents& shard) {
-            shard.node.get_video_sources().set_hub(origin, hub);
-          }};
-      node.shards.run_on_primary(task);
-      node.shards.post_to_others(task);
-    }
+    if (subscription.source != source) subscription.previous_source = std::exchange(subscription.source, source);
     GroupSession* session = source ? sessions_.find_session(*source) : nullptr;
     if (session == nullptr) continue;
     if (subscription.hub && subscription.hub != state_.tag) {
@@ -117,24 +110,9 @@ void VideoRelay::forward_packet(PeerId origin, ByteView packet, TimePoint ingres
   }
 }
 
-void VideoSourceFilter::set_hub(PeerId origin, std::optional<PeerId> hub) {
-  Origin& entry = origins_[origin];
-  entry.previous_hub = std::exchange(entry.hub, hub);
-}
-
-bool VideoSourceFilter::is_hub(PeerId origin, PeerId peer) const {
-  const auto entry = origins_.find(origin);
-  return entry != origins_.end() && (entry->second.hub == peer || entry->second.previous_hub == peer);
-}
-
-// The ingress time is a lower bound, so a packet that entered after the last delivery is a later one.
-bool VideoSourceFilter::admit_packet(PeerId origin, bool is_from_hub, const Delivery& delivery, TimePoint now) {
-  Origin& entry = origins_[origin];
-  const PeerId source = is_from_hub ? delivery.peer : origin;
-  if (source != entry.source && delivery.ingress_time <= entry.delivery_time) return false;
-  entry.source = source;
-  entry.delivery_time = now;
-  return true;
+bool VideoRelay::is_hub(PeerId origin, PeerId peer) const {
+  const auto entry = subscriptions_.find(origin);
+  return entry != subscriptions_.end() && (entry->second.source == peer || entry->second.previous_source == peer);
 }
 
 }  // namespace kestrel

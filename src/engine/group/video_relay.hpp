@@ -19,6 +19,8 @@ class VideoRelay {
   const GroupSession* select_hub(const IpAddress& group);
   // At a viewer.
   void handle_solicitation(PeerId origin, std::optional<NodeTag> hub);
+  // At a viewer. Returns true if it has asked `peer` for the video of `origin`.
+  [[nodiscard]] bool is_hub(PeerId origin, PeerId peer) const;
   // At the hub, for each video packet of a group that has come from `origin` itself.
   void forward_packet(PeerId origin, ByteView packet, TimePoint ingress_time);
 
@@ -31,6 +33,7 @@ class VideoRelay {
     TimePoint hub_time;  // When the sender first named it.
     TimePoint end_time;
     std::optional<PeerId> source;
+    std::optional<PeerId> previous_source;  // Its packets may still be on their way.
   };
 
   [[nodiscard]] std::optional<PeerId> select_source(PeerId origin, const Subscription& subscription) const;
@@ -40,25 +43,6 @@ class VideoRelay {
   MemberFanOut& fan_out_;
   std::map<IpAddress, PeerId> hubs_;
   std::map<PeerId, Subscription> subscriptions_;  // By origin.
-};
-
-// At a viewer, on each shard: admits a stream's packets from one source at a time.
-class VideoSourceFilter {
- public:
-  void set_hub(PeerId origin, std::optional<PeerId> hub);
-  [[nodiscard]] bool is_hub(PeerId origin, PeerId peer) const;
-  // Call on the shard of `origin`. Returns false if the other source may have delivered the packet or a later one.
-  bool admit_packet(PeerId origin, bool is_from_hub, const Delivery& delivery, TimePoint now);
-
- private:
-  struct Origin {
-    std::optional<PeerId> hub;
-    std::optional<PeerId> previous_hub;
-    PeerId source{};
-    TimePoint delivery_time = kDistantPast;
-  };
-
-  std::map<PeerId, Origin> origins_;
 };
 
 }  // namespace kestrel
