@@ -104,7 +104,7 @@ class LanFleet : public FieldNetwork {
     Certificate fields{.member = {settings.name,
                                   derive_public_key(settings.private_key),
                                   {*parse_prefix(get_address(node))},
-                                  *settings.role},
+                                  settings.role},
                        .serial = ++serial_};
     if (node < kPost) fields.member.prefixes.push_back(*parse_prefix(kLanPrefix));
     settings.certificate = sign_certificate(fields, signing_key_).value();
