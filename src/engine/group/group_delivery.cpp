@@ -80,13 +80,15 @@ void GroupDelivery::look_up_sender(const Packet& packet) {
 std::optional<PeerId> GroupDelivery::resolve_origin(const Packet& packet, const IpAddress& source) {
   const PeerId sender = packet.delivery.peer;
   const RouteTable::Route* route = routes_.find_route(source);
+  const GroupService& groups = node_.shards.components->groups;
   if (sender == kUnknownPeer) {
-    return !packet.is_unicast_copy && callbacks_.may_be_stranger(source, route) ? std::optional(sender) : std::nullopt;
+    // The sender may have been revoked while the packet waited.
+    const bool is_admitted = !packet.is_unicast_copy && !groups.is_revoked(packet.sender);
+    return is_admitted && callbacks_.may_be_stranger(source, route) ? std::optional(sender) : std::nullopt;
   }
   if (route == nullptr) return std::nullopt;
   if (std::ranges::count(route->peers, sender) > 0) return sender;
   if (!packet.is_unicast_copy || packet.delivery.traffic_class != TrafficClass::kVideo) return std::nullopt;
-  const GroupService& groups = node_.shards.components->groups;
   const auto origin = std::ranges::find_if(route->peers, [&](PeerId peer) { return groups.is_hub(peer, sender); });
   return origin != route->peers.end() ? std::optional(*origin) : std::nullopt;
 }
