@@ -21,6 +21,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import lib_member
 from lib_member import get_program, run_command, run_kestrel, wait_until
 
 IS_CONTROL = "--control" in sys.argv
@@ -290,3 +291,7 @@ def count_deliveries(sender, receiver_socket, address, packet_count=50, interval
             time.sleep(interval_s)
     time.sleep(0.5)
     return len(drain_socket(receiver_socket))
+
+
+def run_case(case_function):
+    lib_member.run_case(case_function, Network)

@@ -10,8 +10,8 @@ import signal
 import time
 from pathlib import Path
 
-from lib_certified_network import IS_CONTROL, format_keys
-from lib_member import run_case, run_kestrel, wait_until
+from lib_certified_network import IS_CONTROL, format_keys, run_case
+from lib_member import run_kestrel, wait_until
 
 VEHICLE_COUNT, HOST_COUNT = 401, 8
 

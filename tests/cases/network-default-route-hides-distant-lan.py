@@ -9,8 +9,7 @@ With --control the post has no prefix but its address.
 import socket
 import time
 
-from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries, drain_socket
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries, drain_socket, run_case
 
 GROUP, LAN_PREFIX, TABLET_ADDRESS, TIMEOUT_S = "239.192.41.1", "192.168.7.0/24", "192.168.7.20", 40
 

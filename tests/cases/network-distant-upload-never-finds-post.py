@@ -8,8 +8,7 @@ The chain is post-1, crew-1, ..., crew-5, with certificates and no [[peer]] tabl
 import json
 import time
 
-from lib_certified_network import IS_CONTROL, poll_until
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, poll_until, run_case
 
 LIFETIME_S = 60
 

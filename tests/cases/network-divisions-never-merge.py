@@ -7,8 +7,7 @@ One node of each division then talks on the common group. With --control, `idle_
 
 import time
 
-from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries, run_case
 
 GROUP, DIVISION_SIZE, TIMEOUT_S = "239.192.41.1", 12, 60
 

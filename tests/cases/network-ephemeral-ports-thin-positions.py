@@ -8,8 +8,7 @@ those of `engine`. With --control, `tracker` uses one socket.
 
 import time
 
-from lib_certified_network import IS_CONTROL, POSITION_PORT, drain_socket
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, POSITION_PORT, drain_socket, run_case
 
 GROUP, WARM_UP_TIME_S, MEASUREMENT_TIME_S = "239.2.3.1", 35, 30
 

@@ -12,8 +12,7 @@ import sys
 import threading
 import time
 
-from lib_certified_network import COMMAND_PORT, DEFAULT_PORT, IS_CONTROL, drain_socket
-from lib_member import run_case
+from lib_certified_network import COMMAND_PORT, DEFAULT_PORT, IS_CONTROL, drain_socket, run_case
 
 GROUP, USES_STANDBY = "239.192.41.1", "--standby" in sys.argv and not IS_CONTROL
 PORTS = {"command": COMMAND_PORT, "default": DEFAULT_PORT}

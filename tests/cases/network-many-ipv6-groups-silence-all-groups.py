@@ -8,8 +8,7 @@ With --control the IPv6 groups have consecutive identifiers.
 import random
 import time
 
-from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries, run_case
 
 GROUP, IPV6_GROUP_COUNT, TIMEOUT_S = "239.192.41.1", 99, 30
 

@@ -7,8 +7,7 @@ list one group, and the engines also list their crew's channel. With --control t
 
 import time
 
-from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries, run_case
 
 COMMON_GROUP, CREW_GROUP = "239.192.41.1", "239.192.41.2"
 

@@ -9,8 +9,7 @@ and the first node send to crew-6 and crew-5, which are five hops away. The firs
 import sys
 import time
 
-from lib_certified_network import IS_CONTROL, format_keys, poll_until
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, format_keys, poll_until, run_case
 
 TIMEOUT_S = 30
 

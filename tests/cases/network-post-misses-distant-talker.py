@@ -8,8 +8,7 @@ the two ends list a second one. crew-5 talks on the second group for 24 s. The f
 
 import time
 
-from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries, run_case
 
 COMMON_GROUP, END_GROUP = "239.192.41.1", "239.192.41.2"
 

@@ -7,8 +7,7 @@ With --control it has the default.
 
 import time
 
-from lib_certified_network import IS_CONTROL, VIDEO_PORT, VOICE_PORT, count_deliveries, drain_socket
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VIDEO_PORT, VOICE_PORT, count_deliveries, drain_socket, run_case
 
 GROUP = "239.192.50.1"
 

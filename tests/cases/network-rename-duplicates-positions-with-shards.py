@@ -9,8 +9,7 @@ import collections
 import threading
 import time
 
-from lib_certified_network import IS_CONTROL, POSITION_PORT, drain_socket
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, POSITION_PORT, drain_socket, run_case
 
 GROUP, RENAME_COUNT = "239.2.3.1", 3
 

@@ -9,8 +9,8 @@ the prefix.
 import socket
 import time
 
-from lib_certified_network import IS_CONTROL, VOICE_PORT, drain_socket
-from lib_member import run_case, wait_until
+from lib_certified_network import IS_CONTROL, VOICE_PORT, drain_socket, run_case
+from lib_member import wait_until
 
 GROUP, LAN_PREFIX, TABLET_ADDRESS, TIMEOUT_S = "239.192.41.1", "192.168.7.0/24", "192.168.7.20", 60
 

@@ -7,8 +7,7 @@ starts 25 s after them. One node of each division talks. With --control the repe
 
 import time
 
-from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries, run_case
 
 GROUP, UNRELATED_GROUP, DIVISION_SIZE, TIMEOUT_S = "239.192.41.1", "239.192.99.9", 36, 60
 

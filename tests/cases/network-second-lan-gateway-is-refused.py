@@ -8,8 +8,7 @@ lossless. crew-4 pings the first gateway, which is then killed. With --control t
 import signal
 import time
 
-from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VOICE_PORT, count_deliveries, run_case
 
 GROUP, LAN_PREFIX, TIMEOUT_S = "239.192.41.1", "192.168.7.0/24", 30
 

@@ -8,8 +8,7 @@ With --control it sends to 15 channels first.
 import socket
 import time
 
-from lib_certified_network import IS_CONTROL, VOICE_PORT, drain_socket
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VOICE_PORT, drain_socket, run_case
 
 COMMON_GROUP, CHANNELS, PACKET_COUNT = "239.192.41.1", [f"239.192.42.{index}" for index in range(1, 18)], 20
 

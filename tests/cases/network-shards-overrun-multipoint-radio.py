@@ -11,8 +11,7 @@ import threading
 import time
 import tty
 
-from lib_certified_network import IS_CONTROL, POSITION_PORT, format_keys
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, POSITION_PORT, format_keys, run_case
 
 RATE_KBIT, MEASUREMENT_TIME_S = 48, 20
 

@@ -10,8 +10,7 @@ import collections
 import socket
 import time
 
-from lib_certified_network import IS_CONTROL, VOICE_PORT, drain_socket
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VOICE_PORT, drain_socket, run_case
 
 GROUP, LAN_PREFIX, PACKET_COUNT = "239.192.41.1", "192.168.7.0/24", 500
 

@@ -7,8 +7,7 @@ one group, to which the drone sends. With --control the fleet has no `peers` key
 
 import time
 
-from lib_certified_network import DEFAULT_PORT, IS_CONTROL, VIDEO_PORT, VOICE_PORT, count_deliveries
-from lib_member import run_case
+from lib_certified_network import DEFAULT_PORT, IS_CONTROL, VIDEO_PORT, VOICE_PORT, count_deliveries, run_case
 
 GROUP = "239.192.50.1"
 

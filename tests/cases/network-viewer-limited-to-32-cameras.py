@@ -9,8 +9,7 @@ import collections
 import socket
 import time
 
-from lib_certified_network import IS_CONTROL, VIDEO_PORT, drain_socket
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, VIDEO_PORT, drain_socket, run_case
 
 GROUP, CAMERA_GROUP, SENDER_COUNT = "239.192.50.1", "239.192.41.1", 32 if IS_CONTROL else 36
 

@@ -7,8 +7,7 @@ hops away, and pings crew-5. With --control, ICMP echo requests to both precede 
 
 import time
 
-from lib_certified_network import IS_CONTROL, poll_until
-from lib_member import run_case
+from lib_certified_network import IS_CONTROL, poll_until, run_case
 
 
 def check_commands(network):
