@@ -23,7 +23,7 @@ Each reply has that *inbox id*. A file's last record names the id that the sende
 Before the first such record, it syncs an empty file with the id in the peer's directory, and it deletes that when no file is unconfirmed. After a restart, that id stands for all files in the directory, so an entire backlog is marked
 if both nodes fail during one transfer. The mark no longer lets an equal file in the inbox stand for the new one. Only a file that was confirmed does that.
 
-An image of the inbox's disk that is restored without a reboot keeps the id, and so is not noticed for an unconfirmed file.
+An image of the inbox's disk that is restored without a reboot kept the id, until [a later fix](inbox-restored-in-place-unmarked.md).
 
 **A wrong guess.** Two kept links of one file have one version id, and can pass to one peer. That seemed to break the matching of releases, but real daemons and a unit test both offered them correctly.
 

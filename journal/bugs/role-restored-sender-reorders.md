@@ -4,6 +4,10 @@
 the second read messages 1453 to 1504. The vehicle then returned with a disk from before those acknowledgements, and the second post got 25 of the earlier messages after 1504.
 Each was marked as a possible repeat, and none was lost.
 
-**Probable cause.** Only the first post knows of the acknowledgements, and the second takes the old epoch for a new one. The code was not traced.
+**Cause.** The second post had never heard of the earlier epoch, because a sender announces only unfinished ones. It took the restored epoch for a new one.
 
-**Test.** The case `role-restored-sender-reorders`, with two messages.
+**Fix.** After a change of the carrier, the sender names the consumed epochs before each one that it announces, up to 64 for a stream, in 10 bytes each. The post records
+them, and skips their messages if they are announced again. The restored sender then reports those as expired, with `may_have_arrived`. A sender that returns from an
+image more than 64 runs old can still reorder. [The choice of the post](../role-carrier.md) has the options.
+
+**Tests.** `BulkRoleTest.RestoredSenderDoesNotSendAnEarlierEpochAfterALaterOne`; the case `role-restored-sender-reorders`.
