@@ -17,6 +17,12 @@ class FleetAuthority {
   Result<> open_directory();
   [[nodiscard]] bool is_revoked(const Key& key) const { return directory_ && directory_->is_revoked(key); }
 
+  // As AuthorityDirectory::select_replaced_keys.
+  [[nodiscard]] std::optional<std::vector<Key>> select_replaced_keys(const Member& member, std::optional<bool> is_spare,
+                                                                     const std::set<Key>& listed_keys) const;
+  // Whether `member` has been renamed since the last run, to a name with a former key that `listed_keys` lacks.
+  [[nodiscard]] bool takes_vacated_name(const Member& member, const std::set<Key>& listed_keys) const;
+
   // Revokes `revoked_keys`, and each key that the last run certified and `listed_keys` lacks.
   Result<> revoke_keys(const std::set<Key>& revoked_keys, std::set<Key> listed_keys);
   // Returns the text of the certificate, the authority and the policy by path. Keeps a certificate that has `fields`.
