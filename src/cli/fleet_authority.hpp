@@ -23,6 +23,9 @@ class FleetAuthority {
   // Whether `member` has been renamed since the last run, to a name with a former key that `listed_keys` lacks.
   [[nodiscard]] bool takes_vacated_name(const Member& member, const std::set<Key>& listed_keys) const;
 
+  // Of make_node_files.
+  [[nodiscard]] const std::set<std::string>& get_warnings() const { return warnings_; }
+
   // Revokes `revoked_keys`, and each key that the last run certified and `listed_keys` lacks.
   Result<> revoke_keys(const std::set<Key>& revoked_keys, std::set<Key> listed_keys);
   // Returns the text of the certificate, the authority and the policy by path. Keeps a certificate that has `fields`.
@@ -40,6 +43,7 @@ class FleetAuthority {
   std::optional<AuthorityDirectory> directory_;
   std::map<Key, Certificate> latest_certificates_;
   std::set<Key> listed_keys_;
+  std::set<std::string> warnings_;
   std::uint64_t first_policy_version_ = 0;
 };
 

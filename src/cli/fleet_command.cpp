@@ -33,6 +33,16 @@ std::vector<std::string> list_node_addresses(Result<TomlDocument> config) {
   return addresses;
 }
 
+// Returns the nodes whose configuration from the last run has no certificate.
+std::set<std::string> list_uncertified_names(const filesystem::path& directory) {
+  std::set<std::string> names;
+  for (const std::string& name : list_node_directories(directory)) {
+    const Result<std::string> text = read_text_file(directory / name / filesystem::path(kDefaultConfigPath).filename());
+    if (text && text->find("\ncertificate_file = ") == std::string::npos) names.insert(name);
+  }
+  return names;
+}
+
 // Collects the files, so that nothing is written unless the whole fleet is valid.
 class FleetOutput {
  public:
@@ -230,8 +240,9 @@ Result<int> write_fleet(const CommandContext& context, const filesystem::path& f
   FleetAuthority authority(directory, authority_directory);
   if (const Result<> result = authority.open_directory(); !result) return tl::unexpected(result.error());
   FleetOutput output(directory, std::move(*revoked_keys), authority);
-  auto fleet = generate_fleet(fleet_path, std::bind_front(&FleetOutput::get_public_key, &output),
-                              std::bind_front(&FleetOutput::select_replaced_keys, &output));
+  auto fleet =
+      generate_fleet(fleet_path, std::bind_front(&FleetOutput::get_public_key, &output),
+                     std::bind_front(&FleetOutput::select_replaced_keys, &output), list_uncertified_names(directory));
   if (!fleet) return tl::unexpected(fleet.error());
   for (const NodeConfigText& config : fleet->configs) output.add_node(config);
   Result<> result = output.revoke_removed_nodes();
@@ -242,6 +253,13 @@ Result<int> write_fleet(const CommandContext& context, const filesystem::path& f
   // The authority goes first, so that it knows every certificate that an interrupted run has left.
   if (result && fleet->has_certificates) result = authority.save_files();
   return result.and_then([&] { return output.write_files(); }).map([&] {
+    std::ranges::copy(authority.get_warnings(), std::back_inserter(fleet->warnings));
+    if (fleet->has_transitional_tables) {
+      fleet->warnings.emplace_back(
+          "the vehicles keep their [[peer]] tables, because a node needs them until the other has its certificate; "
+          "deploy "
+          "every node before the next run, which removes them");
+    }
     output.print_summary(context, fleet->warnings);
     return 0;
   });

@@ -236,15 +236,22 @@ bool has_path(const FleetNode& node, const FleetNode& peer) {
 // A [[peer]] table keeps its peer connected, exempts it from the confirmation of the policy, and changes with each new
 // vehicle. So a pair that needs none relies on its certificates. A post has them all, to show who was never heard.
 // A LAN needs one, because no packet for its prefix enters the tunnel before it has a route.
-void remove_needless_peer_tables(std::vector<FleetNode>& nodes) {
+// Returns true if it keeps a table only for a node of `uncertified_names`.
+bool remove_needless_peer_tables(std::vector<FleetNode>& nodes, const std::set<std::string>& uncertified_names) {
+  bool has_transitional_tables = false;
   for (FleetNode& node : nodes) {
     std::erase_if(node.peer_indexes, [&](std::size_t index) {
       const FleetNode& peer = nodes[index];
-      return node.role != Role::kPost && peer.role != Role::kPost && !node.has_lan && !peer.has_lan &&
-             (node.peer_patterns.empty() || peer.peer_patterns.empty()) && !has_path(node, peer) &&
-             !has_path(peer, node);
+      const bool is_needless = node.role != Role::kPost && peer.role != Role::kPost && !node.has_lan && !peer.has_lan &&
+                               (node.peer_patterns.empty() || peer.peer_patterns.empty()) && !has_path(node, peer) &&
+                               !has_path(peer, node);
+      const bool is_transitional =
+          is_needless && (uncertified_names.contains(node.name) || uncertified_names.contains(peer.name));
+      has_transitional_tables |= is_transitional;
+      return is_needless && !is_transitional;
     });
   }
+  return has_transitional_tables;
 }
 
 void write_peer(ConfigWriter& writer, const std::set<std::string_view>& link_names, const FleetNode& peer) {
@@ -331,7 +338,8 @@ bool is_fleet_file(const std::filesystem::path& path) {
 }
 
 Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key,
-                                      const ReplacedKeySource& get_replaced_keys) {
+                                      const ReplacedKeySource& get_replaced_keys,
+                                      const std::set<std::string>& uncertified_names) {
   auto document = TomlDocument::load(path);
   if (!document) return tl::unexpected(document.error());
   const TomlTable root(document->get_root(), {"defaults", "link", "node", "rule", "class", "bulk", "certificates"});
@@ -349,9 +357,9 @@ Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const P
     for (FleetNode& node : nodes) node.role = node.role.value_or(Role::kCrew);
   }
   pair_nodes(nodes, node_list);
-  if (has_certificates && std::ranges::count(nodes, Role::kPost, &FleetNode::role) > 0) {
-    remove_needless_peer_tables(nodes);
-  }
+  const bool has_transitional_tables = has_certificates &&
+                                       std::ranges::count(nodes, Role::kPost, &FleetNode::role) > 0 &&
+                                       remove_needless_peer_tables(nodes, uncertified_names);
   if (const auto result = document->check_errors(); !result) return tl::unexpected(result.error());
   for (FleetNode& node : nodes) {
     const auto key = get_public_key(node.name, node.listed_key);
@@ -379,7 +387,7 @@ Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const P
     if (has_certificates) config->engine.certificate = configs.back().certificate_fields;
     checker.add_node(*config, node.public_key);
   }
-  return GeneratedFleet{std::move(configs), checker.list_warnings(), has_certificates};
+  return GeneratedFleet{std::move(configs), checker.list_warnings(), has_certificates, has_transitional_tables};
 }
 
 }  // namespace kestrel

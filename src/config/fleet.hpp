@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "identity/certificate.hpp"
@@ -24,6 +25,7 @@ struct GeneratedFleet {
   std::vector<NodeConfigText> configs;
   std::vector<std::string> warnings;  // See TopologyChecker.
   bool has_certificates = true;       // The configurations name a certificate, an authority and a policy beside them.
+  bool has_transitional_tables = false;  // Some pair has [[peer]] tables only because of `uncertified_names`.
 };
 
 // True if the file has a list of nodes, where a configuration has one table.
@@ -37,8 +39,10 @@ using ReplacedKeySource =
     std::function<std::optional<std::vector<Key>>(const Member& member, std::optional<bool> is_spare)>;
 
 // Calls `get_public_key` once for each node, and then `get_replaced_keys` if it is set. Errors name lines of the fleet
-// file.
+// file. The nodes of `uncertified_names` may still run without a certificate, so their pairs keep their [[peer]]
+// tables.
 Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key,
-                                      const ReplacedKeySource& get_replaced_keys = {});
+                                      const ReplacedKeySource& get_replaced_keys = {},
+                                      const std::set<std::string>& uncertified_names = {});
 
 }  // namespace kestrel

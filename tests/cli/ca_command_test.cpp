@@ -137,6 +137,21 @@ TEST_F(CaCommandTest, EachPolicyHasEveryRevocationSoFarAndASpareTakesTheName) {
   EXPECT_EQ(load_policy(run_ca("revoke", {"pilot-1"})).get_policies()[0]->version, 2);
 }
 
+TEST_F(CaCommandTest, RevokingANameLeavesANodeThatHasBeenRenamed) {
+  Member renamed = engine;
+  renamed.name = "engine-9";
+  const Member successor = make_test_member(engine.name, 8);
+  for (const Member& member : {engine, renamed, successor}) sign_member(member);
+  const ProgramResult result = run_ca("revoke", {engine.name});
+  EXPECT_THAT(result.error, HasSubstr("engine-9"));
+  EXPECT_TRUE(load_policy(result).is_revoked(successor));
+  EXPECT_FALSE(load_policy(result).is_revoked(renamed));
+
+  renamed.name = "engine-10";
+  sign_member(renamed);
+  EXPECT_TRUE(load_policy(run_ca("revoke", {"engine-9"})).is_revoked(renamed));
+}
+
 TEST_F(CaCommandTest, RevocationOfAMistypedKeyWarns) {
   sign_member(engine);
   EXPECT_EQ(run_ca("revoke", {"--public-key", encode_key(engine.public_key)}).error, "");

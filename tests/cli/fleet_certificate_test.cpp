@@ -114,6 +114,29 @@ TEST_F(FleetCertificateTest, CertifiesAKeyThatWasMadeOnTheNode) {
   EXPECT_THAT(run_fleet({{"post", ""}, {"drone", keys}}).error, HasSubstr("is revoked"));
 }
 
+TEST_F(FleetCertificateTest, TheRunThatAddsCertificatesToAFleetKeepsItsTables) {
+  const std::map<std::string, std::string> nodes = {{"post", "role = 'post'"}, {"engine", ""}, {"drone", ""}};
+  run_fleet(nodes, "certificates = false");
+  EXPECT_THAT(run_fleet(nodes).output, HasSubstr("keep their [[peer]] tables"));
+  EXPECT_TRUE(load_node("engine").certificate);
+  EXPECT_EQ(load_node("engine").peers.size(), 2);
+  EXPECT_THAT(run_fleet(nodes).output, testing::Not(HasSubstr("keep their")));
+  EXPECT_EQ(load_node("engine").peers.size(), 1);
+}
+
+TEST_F(FleetCertificateTest, WarnsThatARenameOrANewAuthorityChangesWhoMayCommand) {
+  const std::string authority_path = directory.get_path("nodes/ca");
+  run_fleet({{"post", "role = 'post'"}, {"drone-3", "role = 'drone'"}});
+  run_kestrel({"ca", "restrict", "--directory", authority_path, "drone-3", "--from", "post"});
+  std::filesystem::rename(directory.get_path("nodes/drone-3"), directory.get_path("nodes/drone-4"));
+  const std::map<std::string, std::string> nodes = {{"post", "role = 'post'"}, {"drone-4", "role = 'drone'"}};
+  EXPECT_THAT(run_fleet(nodes).output, HasSubstr("changes who may command"));
+  std::filesystem::remove_all(authority_path);
+  run_kestrel({"ca", "init", "--directory", authority_path});
+  EXPECT_THAT(run_fleet(nodes).output, HasSubstr("the authority is new"));
+  EXPECT_THAT(run_fleet(nodes).output, testing::Not(HasSubstr("the authority is new")));
+}
+
 TEST_F(FleetCertificateTest, DoesNotReplaceAMissingAuthority) {
   run_fleet({{"post", ""}});
   std::filesystem::remove_all(directory.get_path("nodes/ca"));
