@@ -42,3 +42,4 @@ new keys and wipes. For files, the inbox id has that job, in the outbox and now 
 ## Tests
 
 `BulkRandomFaultSuccessionTest` swaps, renames and replaces three vehicles under restarts and outages, while the sender learns their certificates one at a time.
+It and the role's random test passed 3,600 new seeds each. `RandomSuccessionTest` does the same for files, and found [one more misdelivery](bugs/staged-file-reaches-next-holder.md) in its second seed.

@@ -36,6 +36,7 @@ struct ApiClient::State {
   asio::local::stream_protocol::socket socket{context};
   boost::beast::flat_buffer input;
   std::size_t pipelined_count = 0;  // Requests whose responses have not been read.
+  bool has_lost_connection = false;
 
   void disconnect() {
     ErrorCode error;
@@ -94,6 +95,8 @@ struct ApiClient::State {
   }
 
   tl::unexpected<Error> handle_failure(ErrorCode error) {
+    has_lost_connection = error == asio::error::connection_reset || error == asio::error::broken_pipe ||
+                          error == http::error::end_of_stream || error == http::error::partial_message;
     disconnect();
     return make_error("no answer from the daemon at {:?}: {}; {}", socket_path.string(), error.message(),
                       suggest_remedy(error));
@@ -127,6 +130,8 @@ Result<> ApiClient::pipeline_post(std::string target, Bytes body) try {
 } catch (const boost::system::system_error& error) {
   return state_->handle_failure(error.code());
 }
+
+bool ApiClient::has_lost_connection() const { return state_->has_lost_connection; }
 
 Result<Json> ApiClient::request_json(std::string method, std::string target, Duration timeout) {
   return send_request({std::move(method), std::move(target)}, timeout).and_then(parse_json_response);

@@ -27,6 +27,9 @@ class ApiClient {
   // Also fails, with the server's message, on a status other than 2xx.
   Result<Json> request_json(std::string method, std::string target, Duration timeout = kDefaultTimeout);
 
+  // Whether the last failure was the end of a connection that the daemon had accepted, as at its restart.
+  [[nodiscard]] bool has_lost_connection() const;
+
  private:
   struct State;
   std::unique_ptr<State> state_;

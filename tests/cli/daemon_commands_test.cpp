@@ -120,6 +120,15 @@ TEST_F(DaemonCommandTest, WaitNamesWhatIsPending) {
   EXPECT_EQ(run_command({"wait"}).output, "ready\n");
 }
 
+TEST_F(DaemonCommandTest, WaitCountsTheMessagesForAFormerKeyOfTheName) {
+  bulk->update_settings({}, {{PeerId{8}, "drone-1", Key{8}}});
+  send_request("POST", "/v1/outbox/drone-1/logs");
+  bulk->update_settings({}, {{PeerId{9}, "drone-1", Key{9}, false, true, std::vector<Key>()}});
+  ASSERT_THAT(run_command({"bulk", "list"}).output, HasSubstr("drone-1~1"));
+  EXPECT_THAT(run_command({"wait", "drone-1", "--bulk", "--timeout", "0.01"}).error,
+              HasSubstr("1 message not delivered"));
+}
+
 TEST_F(DaemonCommandTest, WaitFailsAfterTheStoreLosesAMessage) {
   send_request("POST", "/v1/outbox/drone-1/logs");
   std::filesystem::remove_all(directory.get_path("bulk"));

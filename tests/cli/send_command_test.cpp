@@ -1,4 +1,7 @@
 // `kestrel send` against the daemon's routes.
+#include <sys/socket.h>
+#include <sys/un.h>
+
 #include <future>
 
 #include "../api/server_fixture.hpp"
@@ -26,6 +29,25 @@ TEST(SendCommandTest, ReportsAnUnreachablePeerUntilTheTimeout) {
                                    "1.1", directory.write_file("log", "text")});
   EXPECT_THAT(result.output, HasSubstr("\"wait_reason\":\"the peer is unreachable,"));
   EXPECT_THAT(result.output + result.error, HasSubstr("did not finish in 1.1 s"));
+}
+
+TEST(SendCommandTest, OutlastsADaemonThatDiesDuringTheFirstRequest) {
+  TemporaryDirectory directory;
+  const std::string socket_path = directory.get_path("socket");
+  const std::vector<std::string> arguments = {"--socket", socket_path, "send", "--to",
+                                              "post-1",   "--timeout", "0.1",  directory.write_file("log", "text")};
+  EXPECT_THAT(run_kestrel(arguments).error, HasSubstr("start kestreld"));
+
+  FileDescriptor listener(socket(AF_UNIX, SOCK_STREAM, 0));
+  sockaddr_un address{AF_UNIX};
+  socket_path.copy(address.sun_path, sizeof address.sun_path - 1);
+  ASSERT_EQ(bind(listener.get_number(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
+  ASSERT_EQ(listen(listener.get_number(), 1), 0);
+  const std::jthread daemon([&] {
+    const FileDescriptor connection(accept(listener.get_number(), nullptr, nullptr));
+    listener = {};
+  });
+  EXPECT_THAT(run_kestrel(arguments).error, HasSubstr("did not finish in 0.1 s"));
 }
 
 // The test is the peer, and answers one request at a time.

@@ -60,6 +60,14 @@ TEST_F(FileRedirectTest, FilesOfAnotherKeyWaitUntilTheyAreRedirected) {
   EXPECT_EQ(consume_files(), all_files_);
 }
 
+TEST_F(FileRedirectTest, UnconfirmedFileKeepsItsMarkWhileItWaits) {
+  ASSERT_TRUE(run_until([&] { return fs::exists(received / "maps/waiting"); }));
+  replace_peer({});
+  redirect("post~1", "post");
+  run_for(10s);
+  EXPECT_TRUE(is_marked("maps/waiting"));
+}
+
 TEST_F(FileRedirectTest, RedirectToAnotherPeerOverwritesNothingAndLeavesHiddenFiles) {
   replace_peer({});
   const fs::path target = source.parent_path() / "other";
@@ -88,6 +96,81 @@ TEST_F(FileRedirectTest, FileThatTheDirectorysWritersCannotReadStays) {
   EXPECT_THROW(redirect("post~1", "other"), FileError);
   EXPECT_TRUE(fs::exists(source / "maps/waiting"));
 }
+
+// Two vehicles and their spares take turns as the holder of the directory's name.
+class RandomSuccessionTest : public testing::TestWithParam<std::uint64_t>, public OutboxFixture {
+ protected:
+  struct Vehicle {
+    BulkPeer peer;
+    fs::path inbox;
+    std::set<std::string> unread_contents;
+  };
+
+  void SetUp() override {
+    if (setxattr(directory.get_path().c_str(), "user.test", "", 0, 0) < 0) GTEST_SKIP() << "no extended attributes";
+    step_duration = 500ms;
+  }
+
+  // The other vehicle is absent, or a peer under another name.
+  void select_holder(std::size_t index, bool is_other_known) {
+    holder_ = &vehicles_.at(index);
+    std::vector peers = {holder_->peer};
+    if (is_other_known) peers.emplace_back(vehicles_.at(1 - index).peer).name = "other";
+    inbox = holder_->inbox;
+    received = inbox / "drone";
+    restart_receiver();
+    set_peers(peers);
+    restart_sender();
+    run_step();
+  }
+
+  void read_files() {
+    for (const auto& [name, content] : read_tree(received)) {
+      EXPECT_TRUE(content.starts_with(holder_->inbox.native())) << name << " has reached the other vehicle";
+      const bool is_marked = getxattr((received / name).c_str(), kPossibleRepeatAttribute, nullptr, 0) > 0;
+      EXPECT_TRUE(is_marked || unmarked_contents_.insert(content).second) << name << " has two unmarked copies";
+      holder_->unread_contents.erase(content);
+    }
+    consume_files();
+  }
+
+  std::array<Vehicle, 2> vehicles_ = {
+      Vehicle{{PeerId{1}, "post", {1}, false, true, std::vector<Key>()}, directory.get_path() / "first"},
+      Vehicle{{PeerId{2}, "post", {2}, false, true, std::vector<Key>()}, directory.get_path() / "second"}};
+  Vehicle* holder_ = nullptr;
+  std::set<std::string> unmarked_contents_;
+};
+
+TEST_P(RandomSuccessionTest, EveryFileReachesItsVehicleThroughSwapsAndSpares) {
+  SeededRandom random(GetParam());
+  select_holder(0, false);
+  for (std::uint8_t step = 0; step < 200; ++step) {
+    const std::uint64_t number = random.draw_integer() % 100;
+    if (number < 30 && outbox->get_status().problems.empty()) {
+      write_test_file(source / std::to_string(step),
+                      *holder_->unread_contents.insert(fmt::format("{} {}", inbox.native(), step)).first);
+    } else if (number >= 30 && number < 38) {
+      select_holder(number % 2, number < 34);
+    } else if (number >= 38 && number < 41) {
+      holder_->peer.replaced_keys.value().push_back(std::exchange(holder_->peer.public_key, Key{3, step}));
+      wipe_receiver();
+      select_holder(holder_ - vehicles_.data(), false);
+    } else if (number >= 41 && number < 50) {
+      transport->replies.clear();
+    } else if (number >= 50 && number < 58) {
+      read_files();
+    }
+    run_step();
+  }
+  for (const std::size_t index : {0, 1, 0}) {
+    select_holder(index, false);
+    run_for(1min);
+    read_files();
+  }
+  for (const Vehicle& vehicle : vehicles_) EXPECT_THAT(vehicle.unread_contents, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomSuccessionTest, testing::Range<std::uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace kestrel

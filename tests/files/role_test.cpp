@@ -315,6 +315,44 @@ TEST_P(RoleOutboxTest, EveryFileReachesAReaderAndRepeatsOnlyMarkedAtAnotherPost)
   EXPECT_EQ(unread_contents.size(), 0U);
 }
 
+TEST_P(RoleOutboxTest, EveryFileReachesAReaderThroughRenamesOfItsSender) {
+  SeededRandom random(GetParam());
+  std::string sender_name = "drone";
+  const auto apply_name = [&] {
+    receiver->set_peers({{PeerId{1}, sender_name, {7}}});
+    transport->sender_name = repeat_transport->sender_name = sender_name;
+  };
+  std::set<std::string> unread_contents;
+  const auto read_files = [&] {
+    for (const auto& [name, content] : read_tree(inbox)) {
+      if (name.starts_with('.')) continue;
+      unread_contents.erase(content);
+      fs::remove(inbox / name);
+    }
+  };
+  // No post has a reader until one of them is lost, so only the kept files can save its contents.
+  for (int step = 0; step < 200; ++step) {
+    const std::uint64_t number = random.draw_integer() % 100;
+    if (number < 20) {
+      write_test_file(source / std::to_string(step), *unread_contents.insert(std::to_string(step)).first);
+    }
+    if (number >= 20 && number < 30) sender_name = fmt::format("engine-{}", number % 4);
+    if (number >= 30 && number < 33) restart_sender();
+    if (number >= 33 && number < 35) switch_post();
+    apply_name();
+    run_step();
+  }
+  wipe_receiver();
+  apply_name();
+  EXPECT_TRUE(run_until(
+      [&] {
+        read_files();
+        return fs::is_empty(source) && !fs::exists(keep_directory);
+      },
+      10min));
+  EXPECT_THAT(unread_contents, IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RoleOutboxTest, testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace
