@@ -4,6 +4,8 @@
 #include "fuzz_target.hpp"
 #include "group/group_frame.hpp"
 #include "group/hello.hpp"
+#include "group/hello_pieces.hpp"
+#include "group/secret_message.hpp"
 
 namespace kestrel {
 namespace {
@@ -23,6 +25,10 @@ void run_input(ByteView input) {
   });
   check_message(input, [](ByteView bytes) { return decode_hello(bytes, kMaxGroupCount); }, encode_hello);
   if (!input.empty()) GroupPieceAssembler().add_piece({}, input);
+  if (is_hello_piece(input)) HelloAssembler().add_piece(input);
+  check_message(input, decode_secret_message, encode_secret_message);
+  static const KeyPair keys(Key{1});
+  KESTREL_CHECK(!open_secret_grant(input, keys, keys.get_public_key()));
 
   static Aead cipher(CipherKind::kDatagram, SecretKey{});
   Bytes plaintext(input.size());

@@ -1,9 +1,12 @@
-# A member far from all others misses the start of the first speech (MISS95)
+# A member far from all others missed the start of the first speech (MISS95)
 
-**Open. Found** by the author of [the trees](../group-tree.md).
+**Found by** the author of [the trees](../group-tree.md) (a model).
 
-**Cause.** A group's secret passes only over a session between two members. A member without one learns from the first packet whom to ask, and then needs a route and a handshake.
+**How it showed.** 127 of 150 packets arrived over five hops.
 
-**Suggested fix.** It could solicit the other members at its start.
+**Cause.** A group's secret passed only over a session between two members. A member without one learned from the first
+packet whom to ask, and then needed a route and a handshake.
 
-**Test.** The case `group-far-member-misses-first-voice` gets 127 of 150 packets over five hops.
+**Fix.** It asks [along the trees](../secrets-on-the-trees.md), which takes one round trip.
+
+**Test.** `GroupForwardingTest.AMemberFarFromAllOthersHearsTheFirstSpeech`, which needs 145.

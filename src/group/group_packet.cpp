@@ -1,13 +1,14 @@
 // The byte layouts of a group packet's parts. A size in bytes is in parentheses.
-// - Stream header: flags (1 position, 2 template, 4 alerts, 8 solicitation, 16 * (priority + 3), 128 sealed); the
+// - Stream header: flags (1 position, 2 template, 4 * kind, 16 * (priority + 3), 128 sealed); the
 //   origin's tag (4); the stream id (8); if sealed, the secret's id (4); a UDP template or the group's hash (2).
-// - Packet number: a varint sequence number, and for a position its level (1).
+// - Packet number: a varint sequence number, and for a position its level (1), plus 8 if an object id (4) follows.
 // - Route: a varint of age * 16 + flags (1 forwarded, 2 remote, 4 thinned, 8 dense). If forwarded, varints for the
 //   round trip and for the reference delay above it follow, and origin_ticks (2). The other times are in units of 256
 //   microseconds, rounded up.
 // - Session packet: a type (0 own, 1 own and dense, 2 own and final, 3 forwarded), a stream header, a packet number,
 //   for type 3 a route, and the bytes.
-// - The bytes of a solicitation: a class (1), and for video optionally the tag of the hub.
+// - The bytes of a solicitation: a class (1), and for video optionally the tag of the hub. secret_message.cpp has those
+//   of the kind kSecret.
 //
 // Sealed bytes are under AES-256-CCM with an 8-byte tag. The nonce is the stream id and the sequence number (4), and
 // the associated data is the stream header. The key is HMAC-SHA256 of "kestrel group ADDRESS" under the zero-padded
@@ -25,6 +26,7 @@ constexpr std::uint8_t kTemplateFlag = 2;
 constexpr int kKindShift = 2;
 constexpr int kPriorityShift = 4;
 constexpr std::uint8_t kSealedFlag = 0x80;
+constexpr std::uint8_t kObjectFlag = 8;
 constexpr std::uint64_t kMaxAgeTicks = 1 << 17;
 // Delays are rounded up on each hop, so the unit is small.
 constexpr Duration kRouteTick = 256us;
@@ -72,7 +74,7 @@ StreamHeader read_stream_header(ByteReader& reader) {
                       .origin = static_cast<NodeTag>(reader.read_integer(sizeof(NodeTag))),
                       .id = reader.read_integer(sizeof(stream.id))};
   if ((flags & kSealedFlag) != 0) stream.secret_id = reader.read_integer(sizeof(*stream.secret_id));
-  if (stream.kind > StreamKind::kSolicitation || stream.priority > kMaxPriority) reader.invalidate();
+  if (stream.priority > kMaxPriority) reader.invalidate();
   if ((flags & kTemplateFlag) == 0) {
     stream.group = static_cast<GroupHash>(reader.read_integer(sizeof(GroupHash)));
     return stream;
@@ -84,14 +86,18 @@ StreamHeader read_stream_header(ByteReader& reader) {
 
 void write_packet_number(ByteWriter& writer, const GroupPacket& packet) {
   writer.write_varint(packet.sequence);
-  if (packet.stream.traffic_class == TrafficClass::kPosition) writer.write_byte(packet.level);
+  if (packet.stream.traffic_class != TrafficClass::kPosition) return;
+  writer.write_byte(packet.level | (packet.object_id != 0 ? kObjectFlag : 0));
+  if (packet.object_id != 0) writer.write_integer(packet.object_id, sizeof(packet.object_id));
 }
 
 void read_packet_number(ByteReader& reader, GroupPacket& packet) {
   packet.sequence = reader.read_varint(kMaxSequence);
-  if (packet.stream.traffic_class == TrafficClass::kPosition) {
-    packet.level = static_cast<std::uint8_t>(reader.read_varint(kMaxPositionLevel));
-  }
+  if (packet.stream.traffic_class != TrafficClass::kPosition) return;
+  const std::uint8_t field = reader.read_byte();
+  packet.level = field & ~kObjectFlag;
+  if (packet.level > kMaxPositionLevel) reader.invalidate();
+  if ((field & kObjectFlag) != 0) packet.object_id = reader.read_integer(sizeof(packet.object_id));
 }
 
 void write_route(ByteWriter& writer, const RouteState& route, TimePoint send_time) {

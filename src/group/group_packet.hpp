@@ -24,7 +24,11 @@ enum class StreamKind : std::uint8_t {
   kOrdered,
   kUrgent,        // A flow's alerts and chat messages, which may overtake its other packets and each other.
   kSolicitation,  // No packet: the origin has unicast traffic for the members, which therefore connect to it.
+  kSecret,        // No packet: a SecretMessage.
 };
+
+// A packet of any other kind is sealed wherever a node that is no member could see it.
+constexpr bool is_control_kind(StreamKind kind) { return kind >= StreamKind::kSolicitation; }
 
 // What all packets of a stream share. A stream is one node's flow to a group.
 struct StreamHeader {
@@ -46,6 +50,8 @@ struct GroupPacket {
   std::uint64_t sequence = 0;
   std::uint8_t level = kMaxPositionLevel;
   ByteView bytes;  // The UDP payload if the stream has a template, and otherwise the IP packet.
+  // For a position, unless 0: a later one of its origin with the same id replaces it in a queue.
+  std::uint32_t object_id = 0;
 };
 
 // What the hops so far say about a packet. The two delays are sums of ages as causality proves them, which include the
@@ -75,7 +81,6 @@ struct StoredPacket {
   RouteState route;
   Bytes plaintext;  // Only the origin keeps it, for its sessions with members.
   std::optional<IpAddress> group;
-  std::uint64_t supersession_key = 0;  // As in PacketTraits. Only the origin knows it.
 };
 using SharedPacket = std::shared_ptr<const StoredPacket>;
 
@@ -86,7 +91,7 @@ std::optional<IpAddress> find_destination(const GroupPacket& packet);
 // Each reader invalidates `reader` if the input is malformed.
 void write_stream_header(ByteWriter& writer, const StreamHeader& stream);
 StreamHeader read_stream_header(ByteReader& reader);
-// The sequence number and the level.
+// The sequence number, the level and the object id.
 void write_packet_number(ByteWriter& writer, const GroupPacket& packet);
 void read_packet_number(ByteReader& reader, GroupPacket& packet);
 // The ingress time travels as an age at `send_time`, which is no earlier.
@@ -95,7 +100,7 @@ RouteState read_route(ByteReader& reader, TimePoint send_time);
 
 inline constexpr std::size_t kMaxStreamHeaderSize = 20 + kMaxTemplateSize;
 // An upper bound on what the number, the route and a size add to a packet.
-inline constexpr std::size_t kMaxPacketHeaderSize = 32;
+inline constexpr std::size_t kMaxPacketHeaderSize = 36;
 
 // A packet on a session.
 struct SessionPacket {

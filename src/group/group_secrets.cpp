@@ -59,6 +59,13 @@ std::vector<IpAddress> GroupSecrets::list_groups() const {
   return groups;
 }
 
+std::vector<IpAddress> GroupSecrets::list_groups(GroupHash hash) const {
+  std::vector<IpAddress> groups;
+  const auto [first, last] = groups_by_hash_.equal_range(hash);
+  for (auto entry = first; entry != last; ++entry) groups.push_back(entry->second->address);
+  return groups;
+}
+
 bool GroupSecrets::is_in_use(const IpAddress& group, TimePoint now) const {
   return now - groups_.at(group).seal_time < kUseMemory;
 }
@@ -80,6 +87,7 @@ void GroupSecrets::add_group(const IpAddress& address, bool is_listed, TimePoint
   SecretSeed seed;
   copy_bytes(ByteView(derive_key(master_, format_address(address)).bytes).first(seed.size()), seed);
   Group& group = entry->second;
+  group.address = address;
   group.hash = hash_group(address);
   groups_by_hash_.emplace(group.hash, &group);
   review_time_ = now;

@@ -1,6 +1,6 @@
 // The secrets that seal the packets of each group from member to member. See journal/group-tree.md.
 //
-// They travel only on sessions between nodes that list the group. Each node starts with its own, and adopts any better
+// They pass only between nodes that list the group or send to it. Each node starts with its own, and adopts any better
 // one. They need no rotation, because every frame is also sealed under the LinkKey, which a removed node loses.
 #pragma once
 
@@ -25,10 +25,13 @@ class GroupSecrets {
 
   // Sorted.
   [[nodiscard]] std::vector<IpAddress> list_groups() const;
+  [[nodiscard]] std::vector<IpAddress> list_groups(GroupHash hash) const;
   [[nodiscard]] bool has_group(const IpAddress& group) const { return groups_.contains(group); }
   // Each requires the group, and describes its best secret.
   [[nodiscard]] SecretVersion get_version(const IpAddress& group) const { return groups_.at(group).best_version; }
   [[nodiscard]] SecretSeed get_seed(const IpAddress& group) const { return groups_.at(group).secrets.back().seed; }
+  // Of the secret under which this node seals its packets.
+  [[nodiscard]] SecretSeed get_send_seed(const IpAddress& group) const { return groups_.at(group).send_secret->seed; }
   // True if a packet has recently been sealed under a secret of the group.
   [[nodiscard]] bool is_in_use(const IpAddress& group, TimePoint now) const;
   // True until a member has sent a secret for the group, or has been found to have a worse one.
@@ -61,6 +64,7 @@ class GroupSecrets {
     Aead open_cipher;
   };
   struct Group {
+    IpAddress address;
     GroupHash hash = 0;
     std::list<Secret> secrets;  // The best is last.
     SecretVersion best_version;

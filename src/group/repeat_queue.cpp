@@ -24,10 +24,10 @@ std::size_t RepeatQueue::count_unsent_bytes() const {
 }
 
 void RepeatQueue::add_entry(Entry entry) {
-  const std::uint64_t key = entry.stored->supersession_key;
+  const std::uint32_t key = entry.stored->packet.object_id;
   for (Entry& earlier : entries_) {
     earlier.is_superseded |=
-        key != 0 && earlier.stored->supersession_key == key && earlier.get_stream() == entry.get_stream();
+        key != 0 && earlier.stored->packet.object_id == key && earlier.get_stream() == entry.get_stream();
   }
   // The rest of the time is for the link, whose queue is long if a first transmission has to wait.
   entry.first_expiry_time = entry.due_time + scale_duration(entry.expiry_time - entry.due_time, kMaxWaitShare);

@@ -1,5 +1,6 @@
 #include "group/stream_table.hpp"
 
+#include <algorithm>
 #include <bit>
 
 namespace kestrel {
@@ -56,12 +57,14 @@ StreamRecord* StreamTable::find_record(const StreamHeader& stream, TimePoint now
 void StreamTable::review_records(TimePoint now) {
   review_time_ = now + kReviewInterval;
   absl::erase_if(records_, [&](const auto& entry) { return now - entry.second.receive_time > kIdleRecordLifetime; });
-  std::size_t count = 0;
-  std::size_t local_count = 0;
+  // A program that opens a socket for each position has a stream for each.
+  absl::flat_hash_map<NodeTag, bool> is_local_by_origin;
   for (const auto& [key, record] : records_) {
-    count += record.is_position ? 1 : 0;
-    local_count += record.is_position && !record.is_remote ? 1 : 0;
+    if (record.is_position) is_local_by_origin[key.first] |= !record.is_remote;
   }
+  const std::size_t count = is_local_by_origin.size();
+  const std::size_t local_count =
+      std::ranges::count_if(is_local_by_origin, [](const auto& entry) { return entry.second; });
   has_many_origins_ = count > kMaxOriginRate / 2;
   min_local_level_ = compute_min_level(local_count, kMaxLocalLevel);
   // Those of other meshes get half of that rate, since each mesh carries its own ones too.

@@ -90,13 +90,18 @@ bool has_type_prefix(const Event& event, std::initializer_list<std::string_view>
   return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return event.type.starts_with(prefix); });
 }
 
+Event parse_event(ByteView payload) {
+  constexpr std::string_view kProtobufMagic = "\xbf\x01\xbf";
+  return to_text(payload).starts_with(kProtobufMagic) ? parse_protobuf_event(payload.subspan(kProtobufMagic.size()))
+                                                      : parse_xml_event(to_text(payload));
+}
+
 }  // namespace
 
+bool is_cot_event(ByteView payload) { return !parse_event(payload).type.empty(); }
+
 PacketTraits get_cot_traits(ByteView payload) {
-  constexpr std::string_view kProtobufMagic = "\xbf\x01\xbf";
-  const Event event = to_text(payload).starts_with(kProtobufMagic)
-                          ? parse_protobuf_event(payload.subspan(kProtobufMagic.size()))
-                          : parse_xml_event(to_text(payload));
+  const Event event = parse_event(payload);
   // Alarms and their cancellation, chat and its receipts, and casualty evacuation requests.
   if (has_type_prefix(event, {"b-a-", "b-t-f", "b-r-f-h-c"}) || contains_text(event.detail, "<emergency") ||
       contains_text(event.detail, "<__chat")) {

@@ -9,5 +9,7 @@ namespace kestrel {
 // An alert or chat message is urgent, even if `payload` is only its first fragment. A payload that is exactly one track
 // has a hash of its uid as the key. Anything else has default traits. Runs in linear time and does not allocate.
 PacketTraits get_cot_traits(ByteView payload);
+// True for an event of any type, or for its start.
+bool is_cot_event(ByteView payload);
 
 }  // namespace kestrel

@@ -51,6 +51,12 @@ TEST_F(PeerLookupTest, StoreAnswersForARemovedPeerWithoutALookup) {
   EXPECT_EQ(count_lookups(), 0);
 }
 
+TEST_F(PeerLookupTest, RedirectLooksUpItsTarget) {
+  RawConnection connection(socket_path);
+  ASSERT_TRUE(connection.send_text("POST /v1/bulk/redirect?from=old&to=new HTTP/1.1\r\nHost: localhost\r\n\r\n"));
+  EXPECT_TRUE(wait_until([&] { return count_lookups() == 1; }));
+}
+
 TEST_F(PeerLookupTest, UploadsThatWaitForALookupDoNotDelayAnother) {
   const std::string body(BodyStorage::kBudgetBytes / 2, 'x');
   constexpr std::size_t kClientCount = 6;

@@ -1,4 +1,4 @@
 #!/bin/sh
 # A member five hops from the only other member must hear the start of its first speech.
-exec "${BIN_DIRECTORY:-build/release/bin}/engine_test" --gtest_also_run_disabled_tests \
-  --gtest_filter='GroupForwardingTest.DISABLED_AMemberFarFromAllOthersHearsTheFirstSpeech'
+exec "${BIN_DIRECTORY:-build/release/bin}/engine_test" \
+  --gtest_filter='GroupForwardingTest.AMemberFarFromAllOthersHearsTheFirstSpeech'

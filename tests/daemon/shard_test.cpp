@@ -14,6 +14,7 @@ TEST(ShardCount, GrowsWithThePeersUpToOneForEachCpu) {
   }
   config.node.shard_count = 5;
   EXPECT_EQ(choose_shard_count(config, 1), 5U);
+  EXPECT_EQ(choose_shard_count({}, 8, 401), 2U);
 }
 
 TEST(ShardOutbox, BoundsPacketsReservesRoomForCommandsAndKeepsStateUpdates) {

@@ -298,7 +298,7 @@ TEST(DiscoveryMessageTest, MessagesRoundTripAndTruncationsAreRefused) {
   for (const DirectoryMessage& message : std::vector<DirectoryMessage>{
            DirectoryLookup{tag, 3}, DirectoryLookup{Role::kPost},
            DirectoryLookup{tag, 0, 0xffff'ffff, {"engine-7", get_node_address(1, true)}, 17},
-           DirectoryListing{64, TagFilter::from_tags({&tag, 1}, 3)},
+           DirectoryListing{64, TagFilter::from_tags({&tag, 1}, 3), true},
            DirectoryRecord{
                tag, true, {{2, *parse_endpoint("[fd00::1]:7470")}}, {1, 2, 3}, get_node_address(1, false)}}) {
     const Bytes bytes = encode_directory_message(message);

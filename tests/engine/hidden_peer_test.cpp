@@ -32,6 +32,18 @@ TEST(HiddenPeerTest, PostAndItsNeighborReachANodeFiveHopsAway) {
   }
 }
 
+TEST(HiddenPeerTest, PostReachesADivisionBehindAMeteredGateway) {
+  DiscoveryNetwork network(5, {make_mesh(), make_lte()});
+  network.add_post(1);
+  network.set_metered(1);
+  network.filter_frame = [](const WireFrame& frame) {
+    return is_chain_hop(frame) && (frame.source + frame.destination == 1) == (frame.medium == 1);
+  };
+  network.start_engines(20s);
+  ASSERT_FALSE(network.has_peer(0, 4));
+  EXPECT_LT(network.measure_first_delivery({0, 4, kDefault}), 6s);
+}
+
 TEST(HiddenPeerTest, PostHearsADistantTalkerOnAChannelThatTheRelaysDoNotList) {
   DiscoveryNetwork network(6, {make_mesh()});
   network.filter_frame = is_chain_hop;

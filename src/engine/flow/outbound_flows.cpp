@@ -389,10 +389,11 @@ void OutboundFlows::offer_service_packet(const ServicePacket& packet) {
                 .ingress_time = packet.ingress_time,
                 .is_unordered = packet.is_unordered,
                 .is_deferrable = packet.traits.is_deferrable},
-               packet.traits);
+               packet.traits, packet.queue_timeout);
 }
 
-void OutboundFlows::queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits) {
+void OutboundFlows::queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits,
+                                 TimePoint queue_timeout) {
   const TrafficClass traffic_class = flow.key.traffic_class;
   if ((flow.queue.empty() && !is_sheddable(traits)) || flow.get_policy() == Policy::kFec) {
     flow.is_last_packet_urgent = traits.is_urgent;
@@ -419,7 +420,7 @@ void OutboundFlows::queue_packet(Flow& flow, OfferedPacket offered, const Packet
   context_.memory.add_bytes(payload.size());
   flow.queued_packet_size = payload.size();
   flow.queue.push_packet({{payload.begin(), payload.end()}, offered}, traits, state_.get_now(),
-                         offered.ingress_time + lifetime, on_drop);
+                         std::min(offered.ingress_time + lifetime, queue_timeout), on_drop);
   activate_flow(flow);
 }
 

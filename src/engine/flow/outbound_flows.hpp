@@ -25,6 +25,7 @@ struct ServicePacket {
   std::size_t prefix_size = 0;
   // A varint that usually grows by 1 follows the prefix, so the flow's sequence number can replace it.
   bool has_counter = false;
+  TimePoint queue_timeout = kNever;  // A packet that may be shed does not wait beyond it, whatever its deadline.
 };
 
 class OutboundFlows final : public ItemListener {
@@ -130,7 +131,7 @@ class OutboundFlows final : public ItemListener {
   void add_fallback(Flow& flow, std::optional<SpliceAnchor> anchor);
   // Returns false if the packet is to travel in a flow of its own, because the other stream of its pair does not exist.
   bool offer_spliced_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port, TimePoint ingress_time);
-  void queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits);
+  void queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits, TimePoint queue_timeout = kNever);
   void update_queue_delays(Flow& flow);
   bool read_queue(Flow& flow);
   void drop_queued_packet(const Flow& flow, const QueuedPacket& packet, QueueDrop reason);

@@ -84,7 +84,11 @@ std::optional<PeerId> GroupDelivery::resolve_origin(const Packet& packet, const 
   if (sender == kUnknownPeer) {
     // The sender may have been revoked while the packet waited.
     const bool is_admitted = !packet.is_unicast_copy && !groups.is_revoked(packet.sender);
-    return is_admitted && callbacks_.may_be_stranger(source, route) ? std::optional(sender) : std::nullopt;
+    // A node whose certificate restricts its peers can never learn of a longer prefix that the sender may have.
+    const bool may_hide_sender = route != nullptr && route->prefix_length < 8 * source.get_bytes().size() &&
+                                 node_.settings.certificate && !node_.settings.certificate->peer_patterns.empty();
+    return is_admitted && callbacks_.may_be_stranger(source, may_hide_sender ? nullptr : route) ? std::optional(sender)
+                                                                                                : std::nullopt;
   }
   if (route == nullptr) return std::nullopt;
   if (std::ranges::count(route->peers, sender) > 0) return sender;

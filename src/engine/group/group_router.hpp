@@ -3,6 +3,7 @@
 
 #include "engine/group/group_port.hpp"
 #include "engine/group/group_receiver.hpp"
+#include "engine/group/tree_secret_exchange.hpp"
 #include "engine/group/video_relay.hpp"
 #include "group/route_deadline.hpp"
 #include "group/stream_table.hpp"
@@ -35,6 +36,11 @@ class GroupRouter {
     GroupArrival arrival;
     Bytes bytes;
   };
+  // Where the latest packet of an origin came from.
+  struct ReturnHop {
+    std::optional<PeerId> peer;  // Nothing for a broadcast.
+    TimePoint time;
+  };
   struct RecentPacket {
     SharedPacket stored;
     std::optional<PeerId> source;
@@ -54,6 +60,9 @@ class GroupRouter {
   void merge_packet(GroupArrival arrival);
   void handle_solicitation(const GroupPacket& packet);
   void hold_sealed_packet(const GroupArrival& arrival);
+  void release_sealed_packets();
+  // Returns the way to the receiver of a secret message, or nothing if that is unknown or `packet` is another kind.
+  [[nodiscard]] std::optional<ReturnHop> find_return_hop(const GroupPacket& packet) const;
   // Returns nothing if `packet` needs a secret that this node lacks.
   std::optional<GroupPacket> seal_packet(const GroupPacket& packet, Bytes& storage);
 
@@ -76,6 +85,8 @@ class GroupRouter {
   const TimePoint start_time_;
   TimePoint member_ping_time_ = kDistantPast;
   StreamTable streams_;
+  TreeSecretExchange secret_exchange_;
+  absl::flat_hash_map<NodeTag, ReturnHop> return_hops_;
   std::size_t position_count_ = 0;            // Of those that were passed on.
   std::vector<SealedPacket> sealed_packets_;  // They wait for their secret.
   TimePoint unknown_secret_time_ = kDistantPast;

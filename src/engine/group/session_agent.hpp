@@ -3,6 +3,7 @@
 
 #include "engine/node/peer.hpp"
 #include "group/group_packet.hpp"
+#include "group/hello_pieces.hpp"
 
 namespace kestrel {
 
@@ -70,6 +71,7 @@ class SessionAgent {
   const PeerList& peers_;
   bool is_active_ = false;
   absl::flat_hash_map<PeerId, SessionReport> reports_;
+  absl::flat_hash_map<PeerId, HelloAssembler> hello_assemblers_;  // Of the peers with an incomplete hello.
 };
 
 }  // namespace kestrel
