@@ -107,6 +107,8 @@ TEST(GroupReachTest, SocketForEachPositionThinsNoOtherSender) {
   join_group(network, {3}, get_group_address());
   join_group(network, {0, 1, 2}, kChannel);
   network.start_engines(5s);
+  send_event(network, 2, 3000, "a-f-G", "engine");  // The member gets the secret.
+  network.run_for(1s);
   std::size_t delivered_count = 0;
   network.observe_delivery = [&](ByteView packet) {
     delivered_count += parse_ip_packet(packet)->key.source == get_node_address(2, false) ? 1 : 0;
