@@ -28,7 +28,7 @@ void TreeSecretExchange::record_missing_secret(GroupHash group, NodeTag holder, 
   const std::vector<IpAddress> addresses = state_.secrets.list_groups(group);
   if (addresses.empty() || (!node.settings.certificate && !node.directory.find_peer(holder))) return;
   const auto draw_time = [&](Duration duration) {
-    return node.now + scale_duration(duration, 1 + node.jitter.draw_uniform());
+    return node.now + scale_duration(duration, 1 + jitter_.draw_uniform());
   };
   Request& request = requests_[group];
   if (node.now - request.sign_time > kRequestLifetime) request = {.send_time = draw_time(delay)};

@@ -35,6 +35,7 @@ class TreeSecretExchange {
 
   GroupState& state_;
   PacketSender send_packet_;
+  SeededRandom jitter_{state_.sender_nonce};
   std::optional<KeyPair> own_keys_;
   std::map<GroupHash, Request> requests_;
   std::uint64_t next_sequence_ = 0;
