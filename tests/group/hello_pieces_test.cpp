@@ -6,7 +6,7 @@ namespace kestrel {
 namespace {
 
 TEST(HelloPiecesTest, PiecesJoinInAnyOrderAndNeverAcrossHellos) {
-  EXPECT_EQ(split_hello(Bytes(100, 1), 100), std::vector{Bytes(100, 1)});
+  EXPECT_EQ(split_hello(Bytes(100, 1), 100), std::vector<Bytes>(1, Bytes(100, 1)));
   const std::vector<Bytes> old_pieces = split_hello(Bytes(250, 1), 100);
   const std::vector<Bytes> pieces = split_hello(Bytes(250, 2), 100);
   ASSERT_EQ(pieces.size(), 3);
