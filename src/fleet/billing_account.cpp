@@ -31,16 +31,21 @@ void BillingAccount::add_bytes(std::uint64_t bytes, sys_days today, unsigned res
     return get_next_reset(period.last_day, reset_day) == get_next_reset(today, reset_day);
   };
   BillingPeriod current = periods.empty() ? BillingPeriod{today, today} : periods.back();
-  if (is_todays_period(current)) {
-    for (BillingPeriod& period : periods) period.later_day_count += std::max(today - current.last_day, days(0)).count();
-  } else if (const auto period = std::ranges::find_if(periods, is_todays_period);
-             period != periods.end() && is_continued_on(*period, today)) {
-    current = *period;
+  const bool is_forward_step = !is_todays_period(current) && today > current.last_day;
+  const auto known = std::find_if(periods.rbegin(), periods.rend(), is_todays_period);
+  std::uint64_t later_day_count = known != periods.rend() ? known->later_day_count : 0;
+  if (is_todays_period(current) || (known != periods.rend() && is_continued_on(*known, today))) {
+    if (known != periods.rend()) current = *known;
+    const auto day_count = static_cast<std::uint64_t>(std::max(today - current.last_day, days(0)).count());
+    const std::uint64_t explained_count = std::min(day_count, later_day_count);
+    later_day_count -= explained_count;
+    for (BillingPeriod& period : periods) period.later_day_count += day_count - explained_count;
   } else if (today >= get_next_reset(current.earliest_day, reset_day)) {
     current = {.earliest_day = today, .previous_bytes = current.bytes};
   }
   current.last_day = today;
-  current.later_day_count = 0;
+  // A clock that falls back to one date at each boot never makes up the days, and so gets no total of its own back.
+  current.later_day_count = is_forward_step ? 0 : later_day_count;
   std::erase_if(periods, is_todays_period);
   if (periods.size() >= kMaxPeriodCount) periods.erase(periods.begin());
   periods.push_back(current);

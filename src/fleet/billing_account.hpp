@@ -17,7 +17,7 @@ struct BillingPeriod {
   std::chrono::sys_days earliest_day;  // The earliest date on which any of `bytes` were counted.
   std::uint64_t bytes = 0;             // Includes all that were counted since the clock left the period.
   std::uint64_t previous_bytes = 0;    // The total that its reset ended.
-  std::uint64_t later_day_count = 0;   // The days that have passed within other periods since `last_day`.
+  std::uint64_t later_day_count = 0;   // The days that have passed in other periods, less its own progress since.
 };
 
 // A change of the period may be a clock error, so it merges nothing: the total is restored if the clock returns.

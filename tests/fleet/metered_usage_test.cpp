@@ -106,6 +106,16 @@ TEST_F(MeteredUsageTest, RandomWrongDatesAtStartsKeepEachPeriodsTotal) {
   }
 }
 
+TEST_F(MeteredUsageTest, UnsetClockAtEachBootShowsOnlyTheLastPeriodsTotal) {
+  std::uint64_t used_bytes = 0;
+  for (sys_days today = 2027y / 1 / 1; today < sys_days(2027y / 5 / 1); today += std::chrono::days(1)) {
+    restart_daemon();
+    ASSERT_EQ(add_bytes(0, 1970y / 1 / 1).used_bytes, used_bytes);
+    used_bytes = add_bytes(20, today).used_bytes;
+    ASSERT_LE(used_bytes, 31 * 20);
+  }
+}
+
 TEST_F(MeteredUsageTest, RenamedLinkIsChargedOnlyItsNewBytes) {
   links[0].name = "former name";
   links[0].received_bytes = 5000;
