@@ -5,5 +5,6 @@
 **Cause.** Only one day passed between two boots, which the rule tolerates. So each boot returned to the period of 1970, whose total never reset. My random test had checked the totals only under correct dates.
 
 **Fix.** Days also count when they pass across a wrong date, and a period that the clock falls back to keeps the days that it has not made up. After two days, a fixed date only carries the current total.
+Counting all the days of such a return lost a total in the random test, when two wrong dates fell into one month, so it counts one.
 
 **Test.** `MeteredUsageTest.UnsetClockAtEachBootShowsOnlyTheLastPeriodsTotal`.

@@ -35,11 +35,14 @@ void BillingAccount::add_bytes(std::uint64_t bytes, sys_days today, unsigned res
   const auto known = std::find_if(periods.rbegin(), periods.rend(), is_todays_period);
   std::uint64_t later_day_count = known != periods.rend() ? known->later_day_count : 0;
   if (is_todays_period(current) || (known != periods.rend() && is_continued_on(*known, today))) {
+    // Two wrong dates can fall into one period by chance, so a return proves at most one day.
+    const std::uint64_t max_day_count = is_todays_period(current) ? UINT64_MAX : 1;
     if (known != periods.rend()) current = *known;
     const auto day_count = static_cast<std::uint64_t>(std::max(today - current.last_day, days(0)).count());
     const std::uint64_t explained_count = std::min(day_count, later_day_count);
     later_day_count -= explained_count;
-    for (BillingPeriod& period : periods) period.later_day_count += day_count - explained_count;
+    for (BillingPeriod& period : periods)
+      period.later_day_count += std::min(day_count - explained_count, max_day_count);
   } else if (today >= get_next_reset(current.earliest_day, reset_day)) {
     current = {.earliest_day = today, .previous_bytes = current.bytes};
   }
