@@ -107,7 +107,8 @@ class KeptFiles {
   struct Segment {
     std::string path;
     SegmentHeader header;
-    std::string owner;  // The present name of its peer, or empty.
+    Addressee addressee;  // Its last owner. The header has only the first, because its size cannot change.
+    std::string owner;    // The present name of its peer, or empty.
     dev_t device = 0;
     Duration clock_offset{};  // Of its times from the monotonic clock.
     FileSet present_files;

@@ -158,7 +158,7 @@ KeptFiles::Outcome KeptFiles::delete_file(const Entry& entry) {
 
 void KeptFiles::restore_file(const Segment& segment, const FileDescriptor& directory, const std::string& entry_name,
                              const std::string& name) const {
-  const std::string& peer = segment.owner.empty() ? segment.header.peer : segment.owner;
+  const std::string& peer = segment.owner.empty() ? segment.addressee.name : segment.owner;
   if (peer.empty()) throw FileError("its manifest is damaged; recover or delete the files of that directory");
   if (segment.owner.empty() && std::ranges::find(*context_.peers, peer, &BulkPeer::name) != context_.peers->end()) {
     throw FileError(fmt::format("it was sent to {:?} from another directory", peer));

@@ -51,6 +51,12 @@ TEST_F(SpareSigningTest, NewKeyIsASpareAndTheOperatorIsTold) {
   EXPECT_THAT(sign_key(2, "engine-1"), Optional(IsEmpty()));
 }
 
+TEST_F(SpareSigningTest, KeyThatIsSignedAgainAsASpareListsTheFormerKey) {
+  sign_key(1, "engine-1");
+  sign_key(2, "engine-1", "--no-spare");
+  EXPECT_THAT(sign_key(2, "engine-1", "--spare"), Optional(ElementsAre(make_public_key(1))));
+}
+
 TEST_F(SpareSigningTest, RenamedKeyIsASpareOnlyOnRequest) {
   sign_key(1, "post-1");
   sign_key(2, "spare-1");

@@ -82,6 +82,30 @@ TEST_F(FileRedirectTest, RedirectToAnotherPeerOverwritesNothingAndLeavesHiddenFi
   EXPECT_EQ(read_tree(source), (FileContents{{".unfinished", "hidden"}}));
 }
 
+TEST_F(FileRedirectTest, KeptFileFollowsARenameAndThenASpareThroughRestarts) {
+  for (const BulkPeer& peer :
+       {BulkPeer{PeerId{1}, "second", {1}}, {PeerId{2}, "second", {2}}, {PeerId{2}, "third", {2}}}) {
+    set_peers({});
+    restart_sender();
+    set_peers({peer});
+    EXPECT_THAT(kept_files->list_peers(), testing::ElementsAre(peer.name));
+  }
+  set_peers({{PeerId{3}, "other", {3}}});
+  EXPECT_EQ(redirect("third", "other"), 1);
+}
+
+TEST_F(FileRedirectTest, OnlyAnEmptyDirectoryForgetsItsRenamedPeer) {
+  const std::vector<BulkPeer> peers = {{PeerId{1}, "renamed", {1}}};
+  const FileDescriptor peer_directory = open_directory_beneath(root, "post");
+  clear_renamed_addressee(root, "post", peers);
+  EXPECT_TRUE(load_addressee(peer_directory));
+  fs::remove(source / "maps/waiting");
+  clear_renamed_addressee(root, "post", {});
+  EXPECT_TRUE(load_addressee(peer_directory));
+  clear_renamed_addressee(root, "post", peers);
+  EXPECT_FALSE(load_addressee(peer_directory));
+}
+
 TEST_F(FileRedirectTest, FilesOfAPresentPeerAndOtherPathsStay) {
   set_peers({{PeerId{1}, "post", {1}}, {PeerId{3}, "other", {3}}});
   for (const char* name : {"post~1", "post/maps", "..", ".kestrel-kept", "/post"}) {
