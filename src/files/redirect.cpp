@@ -2,35 +2,17 @@
 
 #include <fcntl.h>
 
+#include "files/held_files.hpp"
 #include "files/repeat_marks.hpp"
 
 namespace kestrel {
 namespace {
 
-// Appends the path of each file below `directory` that a scan would send or recover.
-void list_files(const FileDescriptor& directory, const std::string& prefix, std::vector<std::string>& paths) {
-  visit_entries(directory, [&](const std::string& name) {
-    const auto status = find_entry(directory, name);
-    if (!status) return true;
-    if (S_ISREG(status->st_mode) && (!name.starts_with('.') || name.starts_with(kStagedFilePrefix))) {
-      paths.push_back(prefix + name);
-    } else if (S_ISDIR(status->st_mode) && !name.starts_with('.') && check_file_name(prefix + name)) {
-      list_files(open_entry(directory, name, O_RDONLY | O_DIRECTORY), prefix + name + "/", paths);
-    }
-    return true;
-  });
-}
-
 std::uint64_t move_waiting_files(const OutboxContext& context, const std::string& source, const std::string& target) {
   const FileDescriptor source_directory = open_directory_beneath(context.root, source);
   check_outside_inbox(source_directory, context.inbox_directory, true);
-  std::vector<std::string> paths;
-  list_files(source_directory, "", paths);
-  if (source == target) {
-    clear_addressee(source_directory);
-    return paths.size();
-  }
-  if (paths.empty()) return 0;
+  const std::vector<std::string> paths = list_held_files(source_directory);
+  if (source == target || paths.empty()) return paths.size();
   SyncBatch sync_batch;
   const FileDescriptor target_directory = open_directory_beneath(context.root, target, &sync_batch);
   check_addressee(context.root, target_directory, target, *context.peers);
@@ -60,9 +42,12 @@ std::uint64_t redirect_files(const OutboxContext& context, KeptFiles& kept_files
   if (!check_file_name(source) || source.starts_with('.') || source.find('/') != std::string::npos) return 0;
   const std::string name(find_entry(context.root, source) ? source : remove_name_suffix(source));
   std::uint64_t count = 0;
-  if (find_entry(context.root, name) &&
-      (name == source || is_for_absent_key(open_directory_beneath(context.root, name), name, *context.peers))) {
-    count = move_waiting_files(context, name, target);
+  if (find_entry(context.root, name)) {
+    const FileDescriptor directory = open_directory_beneath(context.root, name);
+    if (name == source || is_for_other_key(directory, name, *context.peers)) {
+      count = move_waiting_files(context, name, target);
+      clear_addressee(directory);
+    }
   }
   return count + kept_files.redirect_files(name, target);
 }

@@ -68,6 +68,23 @@ TEST_F(FileRedirectTest, UnconfirmedFileKeepsItsMarkWhileItWaits) {
   EXPECT_TRUE(is_marked("maps/waiting"));
 }
 
+TEST_F(FileRedirectTest, FileThatIsStoredAfterTheChangeIsForTheNewHolder) {
+  replace_peer({});
+  write_test_file(source / "later", "new");
+  run_for(10s);
+  EXPECT_EQ(redirect("post~1", "other"), 2);
+  run_for(10s);
+  EXPECT_EQ(consume_files(), (FileContents{{"later", "new"}}));
+}
+
+TEST_F(FileRedirectTest, LaterFileIsSentOnceTheHeldOnesAreGone) {
+  replace_peer({});
+  write_test_file(source / "later", "new");
+  fs::remove(source / "maps/waiting");
+  run_for(10s);
+  EXPECT_EQ(consume_files(), (FileContents{{"later", "new"}}));
+}
+
 TEST_F(FileRedirectTest, RedirectToAnotherPeerOverwritesNothingAndLeavesHiddenFiles) {
   replace_peer({});
   const fs::path target = source.parent_path() / "other";

@@ -266,6 +266,11 @@ TEST_F(RepeatSenderTest, FilesFollowTheKeyAndOtherwiseTheName) {
   wipe_receiver();
   run_for(10s);
   EXPECT_EQ(read_tree(received), FileContents{});
+  // The retired key's name is "north", so the holder of its earlier name is not its spare.
+  set_peers({{PeerId{2}, "post", {2}}});
+  run_for(10s);
+  EXPECT_EQ(read_tree(received), FileContents{});
+  set_peers({{PeerId{1}, "post", {1}}});
   set_peers({{PeerId{2}, "post", {2}}});
   run_for(10s);
   EXPECT_EQ(read_tree(received), (FileContents{{"a", "first"}}));
