@@ -19,7 +19,7 @@ off, spare-1 takes its name, and post-1 later becomes post-9. Only the operator 
 | `ca sign` demands `--spare` or `--no-spare` | It would break the documented way to replace a vehicle. |
 | **The certificate lists the keys that it replaces** | Chosen. |
 
-A certificate has a list only if a rename is involved, and then costs 2 bytes, and 32 for each of up to four keys. Without a list it replaces every former key, as
+A certificate has a list only after a rename or an explicit choice, and then costs 2 bytes, and 32 for each of up to four keys. Without a list it replaces every former key, as
 those of 0.3.0 do. That also lets a vehicle return after its own spare, with its old certificate. The list only narrows what the name gives, so an authority gains
 no data outside its `names` by listing a key. `kestrel fleet` copies the list into `[[peer]]` tables, which are bound before their peer shows a certificate.
 
@@ -28,7 +28,8 @@ its own record, and gets the former key's outbox as by a redirect. Merging the t
 second copies under another. Data without an addressee waits under `NAME~1`, with an alert. Its key is looked up, and a redirect moves the files too.
 
 **What remains.** A new key that is signed before the former holder's rename is a spare. Both signings warn of that, and `--no-spare` corrects it until the node
-starts. A spare that is renamed before the sender has met it needs a redirect.
+starts. A spare that is renamed before the sender has met it needs a redirect. Files that wait in a renamed peer's directory stay there, with an alert: to move them
+would defeat the operator's own `mv` of the directory, and create a directory that the writing program may not own.
 
 ## One change of the receiver
 
@@ -43,3 +44,26 @@ new keys and wipes. For files, the inbox id has that job, in the outbox and now 
 
 `BulkRandomFaultSuccessionTest` swaps, renames and replaces three vehicles under restarts and outages, while the sender learns their certificates one at a time.
 It and the role's random test passed 3,600 new seeds each. `RandomSuccessionTest` does the same for files, and found [one more misdelivery](bugs/staged-file-reaches-next-holder.md) in its second seed.
+
+## Cost
+
+Two daemons ran on one core each, on a machine whose other cores were fully loaded. The versions alternated, and each figure is a median and its range.
+
+| `bench/main.py`, three runs | With the fixes | 1ac82ca |
+| --- | --- | --- |
+| 100-byte messages a second | 1,587 (1,436-2,527) | 2,358 (1,445-2,585) |
+| Their CPU time, ms each | 0.50 (0.41-0.53) | 0.48 (0.42-0.50) |
+| 4 MiB messages a second | 40.9 (40.8-43.1) | 41.1 (36.2-43.7) |
+| `kestrel send` of 10,000 files of 1 KiB, s | 1.07 (0.81-1.75) | 0.81 (0.79-0.97) |
+
+The ranges of the small messages overlap almost wholly, so this run cannot show a difference below about 40%. Their CPU time bounds it better.
+
+| `kestrel send` | With the fixes | 1ac82ca | ba2e32f |
+| --- | --- | --- | --- |
+| 1 GB, s, five runs | 4.18 (3.86-4.57) | 4.09 (3.88-4.20) | 4.02 (3.86-4.06) |
+| 100,000 files of 100 bytes, s, three runs | 10.1 (9.6-10.7) | 9.7 (7.9-10.4) | 9.2 (8.3-10.0) |
+| The command's CPU time for them, s | 2.82 (2.65-2.86) | 2.36 (2.32-2.62) | 2.45 (2.39-2.55) |
+| Its peak memory, MiB | 19 | 14 | 14 |
+
+The last walk of the tree and the 32 bytes for each file are the visible costs. The manual of 0.3.0 gave 5.5 s (3.7-7.0) for 1 GB against 3.4 s for ba2e32f. That
+slowdown did not repeat here, and the command's CPU time is the same in both. That run shared the machine with the tunnel's benchmarks, which may explain its range.

@@ -5,7 +5,6 @@ read twice without a mark, and out of order.
 
 **Cause.** The name was resolved for each request, and the two outboxes share no keys.
 
-**Fix.** A certified peer never takes the name from the role, unless an earlier version has left an outbox for it. A `[[peer]]` table still does,
-because only the operator's own edit adds one.
+**Fix.** A certified peer never takes the name from the role. A `[[peer]]` table still does, because only the operator's own edit adds one.
 
 **Tests.** `CertifiedPeerNamedPostLeavesTheNameToTheRole` in `BulkRoleTest` and `RoleChannelTest`; the case `store-peer-named-post-repeats-key`.

@@ -46,9 +46,9 @@ class KeptFiles {
   // Moves each file out of the outbox, unless it has changed or there is no space for it. One that the peer has lost
   // is moved whatever the space and the keep duration, because only its segment records that it is a possible repeat.
   // With `are_guarded`, the files could not be deleted safely. Returns the transient errors by staged name. Those files
-  // must not be deleted.
+  // must not be deleted. The files are for `key`, which defaults to that of `peer`.
   std::map<std::string, FileError> keep_files(const std::string& peer, std::span<const ReleasedFile> files,
-                                              bool are_guarded = false);
+                                              bool are_guarded = false, std::optional<Key> key = {});
   // Moves the files that were sent to `source` and have no owner into the directory of `target`, as possible repeats.
   // Returns their number. Throws FileError.
   std::uint64_t redirect_files(const std::string& source, const std::string& target);
@@ -159,6 +159,7 @@ class KeptFiles {
   struct Admission {
     const std::string& peer;
     bool is_guarded = false;
+    Key key{};
     SyncBatch sync_batch;
     std::map<dev_t, KeepBudget> budgets;
     LinkCounts link_counts;
@@ -180,8 +181,7 @@ class KeptFiles {
   void erase_deleted_segments();
 
   void admit_file(const ReleasedFile& source, Admission& admission);
-  Segment& select_segment(const std::string& keep_path, const std::string& peer, const FileId& run_id,
-                          SyncBatch& sync_batch);
+  Segment& select_segment(const std::string& keep_path, const FileId& run_id, Admission& admission);
   std::size_t append_files(Segment& segment, std::span<const Candidate> candidates, Admission& admission);
   void add_file(Segment& segment, std::size_t index, const KeptFile& file, const struct stat& status);
 

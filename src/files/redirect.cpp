@@ -52,4 +52,23 @@ std::uint64_t redirect_files(const OutboxContext& context, KeptFiles& kept_files
   return count + kept_files.redirect_files(name, target);
 }
 
+void follow_rename(const OutboxContext& context, KeptFiles& kept_files, const std::string& name) try {
+  const FileDescriptor directory = open_entry(context.root, name, O_RDONLY | O_DIRECTORY);
+  const std::optional<Addressee> addressee = load_addressee(directory);
+  if (!addressee || addressee->name != name) return;
+  const BulkPeer* peer = find_addressee(*context.peers, addressee->key, name);
+  if (peer == nullptr || peer->name == name) return;
+  // Without its release, a file counts as lost, so the peer is asked for it again.
+  std::vector<ReleasedFile> files;
+  for (const std::string& path : list_held_files(directory)) {
+    if (const std::optional<StagedName> staged = parse_staged_name(split_last_component(path).second)) {
+      files.push_back({path, {staged->name}, staged->ids.version_id});
+    }
+  }
+  kept_files.keep_files(name, files, false, addressee->key);
+  if (find_regular_file(context.root, name, true).empty()) clear_addressee(directory);
+} catch (const FileError&) {
+  return;
+}
+
 }  // namespace kestrel

@@ -20,7 +20,7 @@ def check_kept_file(fleet):
     post.wait_for_peers(vehicle)
     post.add_outbox_file(vehicle.name, "map.bin", b"map")
     post.post_message(vehicle.name, "orders", b"order")
-    require(wait_until(lambda: post.get_json("/v1/files")["kept_count"] == 1, 10), "the first delivery")
+    require(wait_until(lambda: not (post.outbox_directory / "engine-8/map.bin").exists(), 10), "the first delivery")
     if not IS_CONTROL:
         vehicle.name = "engine-18"
         vehicle.sign_certificate()

@@ -112,15 +112,34 @@ TEST_F(FileRedirectTest, KeptFileFollowsARenameAndThenASpareThroughRestarts) {
 }
 
 TEST_F(FileRedirectTest, OnlyAnEmptyDirectoryForgetsItsRenamedPeer) {
-  const std::vector<BulkPeer> peers = {{PeerId{1}, "renamed", {1}}};
   const FileDescriptor peer_directory = open_directory_beneath(root, "post");
-  clear_renamed_addressee(root, "post", peers);
-  EXPECT_TRUE(load_addressee(peer_directory));
+  const auto has_record = [&](std::vector<BulkPeer> peers) {
+    set_peers(std::move(peers));
+    follow_rename(context, *kept_files, "post");
+    return load_addressee(peer_directory).has_value();
+  };
+  EXPECT_TRUE(has_record({{PeerId{1}, "renamed", {1}}}));
   fs::remove(source / "maps/waiting");
-  clear_renamed_addressee(root, "post", {});
-  EXPECT_TRUE(load_addressee(peer_directory));
-  clear_renamed_addressee(root, "post", peers);
-  EXPECT_FALSE(load_addressee(peer_directory));
+  EXPECT_TRUE(has_record({}));
+  EXPECT_FALSE(has_record({{PeerId{1}, "renamed", {1}}}));
+}
+
+TEST_F(FileRedirectTest, StagedFileFollowsARenameAndDoesNotRepeat) {
+  ASSERT_TRUE(run_until([&] { return !fs::exists(source / "maps/waiting"); }));
+  ASSERT_EQ(consume_files(), all_files_);
+  outbox.reset();
+  set_peers({{PeerId{1}, "renamed", {1}}});
+  follow_rename(context, *kept_files, "post");
+  EXPECT_EQ(find_regular_file(root, "post", true), "");
+  ASSERT_EQ(kept_files->list_lost_segments("renamed").size(), 1);
+
+  transport = repeat_transport = nullptr;
+  outbox.emplace(context, *kept_files, "renamed");
+  run_for(10s);
+  EXPECT_THAT(consume_files(), IsEmpty());
+  wipe_receiver();
+  run_for(10s);
+  EXPECT_EQ(consume_files(), all_files_);
 }
 
 TEST_F(FileRedirectTest, FilesOfAPresentPeerAndOtherPathsStay) {
