@@ -41,8 +41,9 @@ void BillingAccount::add_bytes(std::uint64_t bytes, sys_days today, unsigned res
     const auto day_count = static_cast<std::uint64_t>(std::max(today - current.last_day, days(0)).count());
     const std::uint64_t explained_count = std::min(day_count, later_day_count);
     later_day_count -= explained_count;
-    for (BillingPeriod& period : periods)
+    for (BillingPeriod& period : periods) {
       period.later_day_count += std::min(day_count - explained_count, max_day_count);
+    }
   } else if (today >= get_next_reset(current.earliest_day, reset_day)) {
     current = {.earliest_day = today, .previous_bytes = current.bytes};
   }

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """The surviving post must get all unacknowledged messages of the role in order.
 
-The first post's daemon is paused while two messages are sent to it, and loses its link. It resumes after the lifetime of
-the first message, and within that of the second. The other post stores both, and is destroyed before its reader has
-taken them. --control resumes the first post within both lifetimes.
+The first post's daemon is paused while two messages are sent to it, and loses its link. It resumes after the
+lifetime of the first message, and within that of the second. The other post stores both, and is destroyed before
+its reader has taken them. --control resumes the first post within both lifetimes.
 """
 
 import signal

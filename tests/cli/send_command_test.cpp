@@ -39,6 +39,7 @@ TEST(SendCommandTest, OutlastsADaemonThatDiesDuringTheFirstRequest) {
   EXPECT_THAT(run_kestrel(arguments).error, HasSubstr("start kestreld"));
 
   FileDescriptor listener(socket(AF_UNIX, SOCK_STREAM, 0));
+  if (listener.get_number() < 0) FAIL() << "cannot create a socket";
   sockaddr_un address{AF_UNIX};
   socket_path.copy(address.sun_path, sizeof address.sun_path - 1);
   ASSERT_EQ(bind(listener.get_number(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
