@@ -9,10 +9,13 @@ using std::chrono::days;
 using std::chrono::sys_days;
 
 constexpr std::size_t kMaxPeriodCount = 8;
+// An earlier date precedes this program, and so is that of an unset clock.
+constexpr sys_days kMinValidDay = std::chrono::year(2025) / 1 / 1;
 
 // A wrong clock passes midnight at another time than a correct one, so it may count one day more.
 bool is_continued_on(const BillingPeriod& period, sys_days today) {
-  return today >= period.last_day && period.later_day_count <= std::uint64_t((today - period.last_day).count()) + 1;
+  return today >= std::max(period.last_day, kMinValidDay) &&
+         period.later_day_count <= std::uint64_t((today - period.last_day).count()) + 1;
 }
 
 }  // namespace
@@ -34,6 +37,7 @@ void BillingAccount::add_bytes(std::uint64_t bytes, sys_days today, unsigned res
   const bool is_forward_step = !is_todays_period(current) && today > current.last_day;
   const auto known = std::find_if(periods.rbegin(), periods.rend(), is_todays_period);
   std::uint64_t later_day_count = known != periods.rend() ? known->later_day_count : 0;
+  const bool is_repeated_day = known != periods.rend() && today < known->last_day;
   if (is_todays_period(current) || (known != periods.rend() && is_continued_on(*known, today))) {
     // Two wrong dates can fall into one period by chance, so a return proves at most one day.
     const std::uint64_t max_day_count = is_todays_period(current) ? UINT64_MAX : 1;
@@ -50,6 +54,8 @@ void BillingAccount::add_bytes(std::uint64_t bytes, sys_days today, unsigned res
   current.last_day = today;
   // A clock that falls back to one date at each boot never makes up the days, and so gets no total of its own back.
   current.later_day_count = is_forward_step ? 0 : later_day_count;
+  // A midnight that such a clock passes at each boot is one day.
+  if (is_repeated_day) current.later_day_count = std::max<std::uint64_t>(current.later_day_count, 1);
   std::erase_if(periods, is_todays_period);
   if (periods.size() >= kMaxPeriodCount) periods.erase(periods.begin());
   periods.push_back(current);

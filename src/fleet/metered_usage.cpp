@@ -57,6 +57,11 @@ MeteredUsage::MeteredUsage(std::string_view stored_text) {
   }
 }
 
+void MeteredUsage::merge_stored_text(std::string_view stored_text) {
+  other_accounts_ = MeteredUsage(stored_text).accounts_;
+  accounts_.merge(other_accounts_);
+}
+
 LinkUsages MeteredUsage::add_sample(const std::vector<LinkStatus>& links, sys_days today) {
   LinkUsages usages;
   auto old_totals = std::exchange(engine_totals_, {});
@@ -69,6 +74,12 @@ LinkUsages MeteredUsage::add_sample(const std::vector<LinkStatus>& links, sys_da
     BillingAccount& account = accounts_[link.name];
     has_changes_ |= increase > 0 || (!account.periods.empty() && account.periods.back().last_day != today);
     account.add_bytes(increase, today, link.allowance.reset_day);
+    if (auto other = other_accounts_.extract(link.name)) {
+      const std::uint64_t bytes = account.periods.back().bytes;
+      other.mapped().add_bytes(std::min(total, bytes), today, link.allowance.reset_day);
+      if (other.mapped().periods.back().bytes >= bytes) account = std::move(other.mapped());
+      has_changes_ = true;
+    }
     unsaved_bytes_ += increase;
     has_large_changes_ |= unsaved_bytes_ >= kMaxUnsavedBytes ||
                           (link.allowance.bytes > 0 && unsaved_bytes_ > link.allowance.bytes / kSavesPerAllowance);

@@ -107,13 +107,36 @@ TEST_F(MeteredUsageTest, RandomWrongDatesAtStartsKeepEachPeriodsTotal) {
 }
 
 TEST_F(MeteredUsageTest, UnsetClockAtEachBootShowsOnlyTheLastPeriodsTotal) {
-  std::uint64_t used_bytes = 0;
-  for (sys_days today = 2027y / 1 / 1; today < sys_days(2027y / 5 / 1); today += std::chrono::days(1)) {
-    restart_daemon();
-    ASSERT_EQ(add_bytes(0, 1970y / 1 / 1).used_bytes, used_bytes);
-    used_bytes = add_bytes(20, today).used_bytes;
-    ASSERT_LE(used_bytes, 31 * 20);
+  // The first pair starts on the last day of a period.
+  for (const auto& [boot_date, first_date] :
+       {std::pair(1970y / 1 / 1, 2027y / 1 / 14), {2026y / 6 / 1, 2027y / 1 / 1}}) {
+    usage = MeteredUsage("");
+    std::uint64_t used_bytes = 0;
+    for (sys_days today = first_date; today < sys_days(2027y / 5 / 1); today += std::chrono::days(1)) {
+      restart_daemon();
+      ASSERT_EQ(add_bytes(0, boot_date).used_bytes, used_bytes);
+      used_bytes = add_bytes(20, today).used_bytes;
+      ASSERT_LE(used_bytes, 31 * 20);
+    }
   }
+}
+
+TEST_F(MeteredUsageTest, WrongClockThatPassesOneMidnightAtEachBootKeepsTheTotal) {
+  add_bytes(500, 2027y / 1 / 20);
+  for (int count = 0; count < 5; ++count) {
+    restart_daemon();
+    add_bytes(2, 2020y / 3 / 1);
+    add_bytes(2, 2020y / 3 / 2);
+  }
+  EXPECT_EQ(add_bytes(0, 2027y / 1 / 20).used_bytes, 520);
+}
+
+TEST_F(MeteredUsageTest, FileThatAppearsLaterOnlyRaisesTheTotal) {
+  add_bytes(100, 2027y / 1 / 20);
+  usage.merge_stored_text("20838 500 0 0 my lte\n");
+  EXPECT_EQ(add_bytes(2, 2027y / 1 / 20).used_bytes, 602);
+  usage.merge_stored_text("20838 40 0 0 my lte\n");
+  EXPECT_EQ(add_bytes(2, 2027y / 1 / 20).used_bytes, 604);
 }
 
 TEST_F(MeteredUsageTest, RenamedLinkIsChargedOnlyItsNewBytes) {
