@@ -4,6 +4,8 @@
 
 **Cause.** No 16-byte datagram held a whole heartbeat.
 
-**Fix.** Any packet that may be MAVLink marks its source port.
+**Fix.** Any packet to a command flow marks its source port. The first fix covered only the built-in ports, and a second
+tester showed the same for the port of a `command` rule.
 
-**Test.** `MembershipTest.TelemetryThatASerialBridgeCutsProtectsItsLocalPort`.
+**Test.** `MembershipTest.TelemetryThatASerialBridgeCutsProtectsItsLocalPort` and
+`WhatACommandRuleMatchesProtectsItsLocalPort`.

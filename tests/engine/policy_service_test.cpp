@@ -354,6 +354,14 @@ TEST_F(MembershipTest, TelemetryThatASerialBridgeCutsProtectsItsLocalPort) {
   EXPECT_FALSE(deliver_to_port(2, 40000));
 }
 
+TEST_F(MembershipTest, WhatACommandRuleMatchesProtectsItsLocalPort) {
+  create_network({Role::kDrone, Role::kPost, Role::kCrew});
+  network->start_engines();
+  deliver_packet(0, TestFlow{0, 1, TrafficClass::kCommand, 40000}.make_template(), network->make_payload(16));
+  EXPECT_FALSE(deliver_to_port(2, 40000));
+  EXPECT_TRUE(deliver_to_port(1, 40000));
+}
+
 TEST_F(MembershipTest, DroneWithoutStoredPortsGuardsAllUdpUntilItCanHaveSeenAHeartbeat) {
   create_network({Role::kDrone, Role::kPost, Role::kCrew});
   network->start_engines(1s);

@@ -155,13 +155,30 @@ TEST_F(TrustStoreTest, OnlyPostsAndPilotsCommandADroneAndRulesNarrowThat) {
 
 TEST_F(TrustStoreTest, TheMostSpecificRuleAppliesAndTiesIntersect) {
   const Member other_pilot = make_test_member("pilot-3", 4, Role::kPilot);
-  ASSERT_TRUE(store.add_policy(home.make_policy(
-      1, {}, {{"drone-*", {"pilot-*", "post-*"}}, {"drone-1", {"pilot-3"}}, {"*rone-2", {"pilot-1", "crew-*"}}})));
+  ASSERT_TRUE(store.add_policy(home.make_policy(1, {},
+                                                {{"drone-*", {"pilot-*", "post-*"}, 2},
+                                                 {"drone-1", {"pilot-3"}, 3},
+                                                 {"*rone-2", {"pilot-1", "crew-*"}, 4},
+                                                 {"drone-[45]", {"pinned"}, 5}})));
   EXPECT_TRUE(store.permits_command(other_pilot, drone));
   EXPECT_FALSE(store.permits_command(pilot, drone));
   const Member other_drone = make_test_member("drone-2", 5, Role::kDrone);
   EXPECT_TRUE(store.permits_command(pilot, other_drone));
   EXPECT_FALSE(store.permits_command(other_pilot, other_drone));
+  EXPECT_TRUE(
+      store.permits_command(make_test_member("pinned", 9, std::nullopt), make_test_member("drone-4", 6, Role::kDrone)));
+}
+
+TEST_F(TrustStoreTest, LegacyRulesStayUnitedUntilTheNarrowestIsSignedAgain) {
+  for (const std::uint64_t serial : {0, 1, 2}) {
+    ASSERT_TRUE(store.add_policy(home.make_policy(
+        serial + 1, {},
+        {{"drone-*", {"post-*"}, std::min<std::uint64_t>(serial, 1)}, {"drone-1", {"pilot-1"}, serial}})));
+    EXPECT_TRUE(store.permits_command(pilot, drone));
+    EXPECT_FALSE(store.permits_command(make_test_member("pilot-3", 4, Role::kPilot), drone));
+    EXPECT_EQ(store.permits_command(post, drone), serial < 2);
+    EXPECT_EQ(store.has_united_rules(drone), serial < 2);
+  }
 }
 
 TEST_F(TrustStoreTest, RulesMergeByTheirSerialsInEveryOrder) {
