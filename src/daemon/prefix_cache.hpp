@@ -12,6 +12,9 @@
 namespace kestrel {
 
 std::vector<IpPrefix> read_cached_prefixes();
+// True if `state_directory` is on the cache's disk, and was once on another. Its files are then from a run without its
+// disk. Notes in the cache if it is on another now.
+bool check_missing_disk(const std::filesystem::path& state_directory);
 
 class PrefixCache {
  public:

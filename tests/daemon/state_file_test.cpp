@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include <future>
+#include <semaphore>
 
 #include "../support/temporary_directory.hpp"
 #include "base/file_output.hpp"
@@ -53,6 +56,36 @@ TEST(StateFileTest, LeavesAFileThatHasTheContent) {
   file.set_content("stored");
   file.stop();
   EXPECT_EQ(std::filesystem::hard_link_count(path), 2);
+}
+
+TEST(StateFileTest, RemovesItsFileBelowALateMountAndNeverThatOfTheDisk) {
+  // Only this thread and those that it starts get the new mounts.
+  std::thread([] {
+    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0) {
+      GTEST_SKIP() << "a mount namespace requires CAP_SYS_ADMIN";
+    }
+    TemporaryDirectory directory;
+    const std::string mount_point = directory.get_path("state");
+    for (const char* name : {"state", "disk"}) std::filesystem::create_directory(directory.get_path(name));
+    std::counting_semaphore<> writes(0);
+    StateFile file(directory.get_path("state/file"), 0us, [&](std::uint64_t number, const Result<>&) {
+      if (number > 0) writes.release();
+    });
+    file.start([](const StoredContent&) {});
+    const auto write_content = [&](const char* content) {
+      file.set_content(content);
+      writes.acquire();
+    };
+    write_content("before the mount");
+    ASSERT_EQ(mount(directory.get_path("disk").c_str(), mount_point.c_str(), nullptr, MS_BIND, nullptr), 0);
+    write_content("on the disk");
+    write_content("again");
+    ASSERT_EQ(umount2(mount_point.c_str(), MNT_DETACH), 0);
+    EXPECT_NE(directory.read_file("state/file"), "before the mount");
+    write_content("after the unmount");
+    file.stop();
+    EXPECT_EQ(directory.read_file("disk/file"), "again");
+  }).join();
 }
 
 TEST(StateFileTest, AWriteGoesToTheDirectoryThatWasChecked) {

@@ -97,7 +97,7 @@ TEST_F(TunRoutesTest, RoutesTheStoredCertificatesAndKeepsTheirRoutesWhileTheDisk
 }
 
 TEST_F(TunRoutesTest, ABootWithoutTheDiskRoutesTheCachedPrefixes) {
-  const TemporaryDirectory directory;
+  TemporaryDirectory directory;
   const TestAuthority home;
   ASSERT_EQ(setenv("CACHE_DIRECTORY", directory.get_path().c_str(), 1), 0);
   PrefixCache().update_prefixes(parse_prefixes({"192.168.7.0/24"}));
@@ -105,6 +105,12 @@ TEST_F(TunRoutesTest, ABootWithoutTheDiskRoutesTheCachedPrefixes) {
   config.node.state_directory = directory.get_path("missing");
   config.engine.certificate = home.sign_member(make_test_member("engine-7", 7));
   config.engine.trust_store = std::make_shared<TrustStore>(std::vector{home.authority});
+  EXPECT_TRUE(open_tunnel(config, "/a.toml"));
+  EXPECT_THAT(run_command("ip route"), HasSubstr("192.168.7.0/24"));
+
+  // That run has left a file below the mount point, and an earlier one had the disk, for which /proc stands.
+  directory.write_file("missing/certificates", "");
+  EXPECT_FALSE(check_missing_disk("/proc"));
   EXPECT_TRUE(open_tunnel(config, "/a.toml"));
   EXPECT_THAT(run_command("ip route"), HasSubstr("192.168.7.0/24"));
   unsetenv("CACHE_DIRECTORY");

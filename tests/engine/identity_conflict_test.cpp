@@ -42,13 +42,26 @@ TEST_F(IdentityConflictTest, ADronesCommandsDoNotMoveToAnotherWithItsAddress) {
   EXPECT_EQ(network.get_host(0).get_peer_status(1).address_conflict.value().other_name, get_node_name(2));
 }
 
+TEST_F(IdentityConflictTest, TheDroneThatWasKnownFirstKeepsItsAddressIfBothConnectAnew) {
+  for (const std::size_t index : {0, 1, 2}) {
+    network.get_host(index).start_engine();
+    send_commands(3s);
+  }
+  network.filter_frame = [](const WireFrame& frame) { return frame.source != 1 && frame.destination != 1; };
+  network.get_host(0).restart_engine();
+  send_commands(1s);
+  network.filter_frame = [](const WireFrame&) { return true; };
+  send_commands(5s);
+  EXPECT_EQ(network.get_host(2).delivered_count, 0);
+}
+
 TEST_F(IdentityConflictTest, ADroneThatHasReplacedAnAbsentOneGetsItsAddress) {
   for (const std::size_t index : {0, 1}) network.get_host(index).start_engine();
   network.run_for(3s);
   network.get_host(1).stop_engine();
   network.get_host(0).restart_engine();
   network.get_host(2).start_engine();
-  send_commands(5s);
+  send_commands(8s);
   EXPECT_GT(network.get_host(2).delivered_count, 0);
 }
 

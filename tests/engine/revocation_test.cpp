@@ -157,6 +157,22 @@ TEST_F(RevocationTest, ARevokedGuestStaysExcludedAfterRestartsAlthoughItsOwnAgen
   }
 }
 
+TEST_F(RevocationTest, NodesThatOnlyAGuestJoinsHearEachOtherWhileTheAgenciesDisagree) {
+  for (const bool is_by_county : {false, true}) {
+    create_network(5, 2);
+    separate_nodes(2, {0, 1, 4});
+    start_engines({3, 4});
+    measure_voice(0, {});
+    ASSERT_THAT(measure_voice(0, {2}), Each(kPacketCount));
+    network->run_for(60s);  // Idle connections end.
+    get_host(is_by_county ? 3 : 0)
+        .apply_policy((is_by_county ? county : home).make_policy(1, {get_key(is_by_county ? 1 : 4)}));
+    network->run_for(20s);
+    EXPECT_THAT(measure_voice(0, {1, 2}), Each(kPacketCount)) << is_by_county;
+    EXPECT_THAT(measure_voice(2, {0, 1}), Each(kPacketCount)) << is_by_county;
+  }
+}
+
 TEST_F(RevocationTest, AGuestThatWasRevokedBeforeItArrivedIsExcluded) {
   create_network(4, 2);
   for (const std::size_t index : {0, 1}) get_host(index).apply_policy(home.make_policy(1, {get_key(3)}));
@@ -293,6 +309,8 @@ TEST_F(RevocationTest, RenewalsAndChangesOfAuthoritiesAndPoliciesCostAPilotNoCom
     for (const std::size_t index : {1, 2, 0}) {
       Certificate fields = *get_host(index).settings.certificate;
       ++fields.serial;
+      // The daemon stores a confirmation for one authority.
+      if (&signer != &home) get_host(index).settings.policy_standing = PolicyStanding::kUnknown;
       network->set_certificate(index, fields, signer.key);
       get_host(index).reload_settings();
       expect_all_commands("certificate");

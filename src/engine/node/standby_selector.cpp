@@ -132,12 +132,16 @@ Assessment assess_peers(RouteTable::Route& route, const PeerList& peers, Traffic
   return {is_move_due ? best_index : selection.active_index, active_quality, best_quality};
 }
 
-// All classes stay with the first peer that has a connection.
+// All classes stay with the first peer that has a connection. The peer that was known first has a head start, because a
+// second holder can move it to another shard, where it connects anew.
 Peer& select_address_holder(RouteTable::Route& route, const PeerList& peers, TrafficClass traffic_class,
                             TimePoint now) {
   const RouteTable::Selection& selection = route.selections.front();
   for (std::size_t index = 0; index < route.peers.size() && selection.confirmation_time == kDistantPast; ++index) {
-    if (peers[to_index(route.peers[index])]->get_connection() != nullptr) route.selections.fill({index, now});
+    Connection* connection = peers[to_index(route.peers[index])]->get_connection();
+    if (connection != nullptr && (index == 0 || now - connection->get_state().start_time >= 2 * kConnectionDuration)) {
+      route.selections.fill({index, now});
+    }
   }
   // The first peer may be a drone that the next has replaced.
   for (std::size_t index = 1; index < route.peers.size() && selection.confirmation_time == kDistantPast; ++index) {
