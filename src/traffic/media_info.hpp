@@ -8,6 +8,9 @@ enum class MediaFormat { kOpaque, kRtpH264, kRtpH265, kMpegTs };
 // An MPEG-TS datagram can hold the end of one frame and the start of the next. It is then described as part of the
 // newer frame, except that is_reference is true if it is true of either.
 struct MediaInfo {
+  [[nodiscard]] bool is_rtp_video() const { return format == MediaFormat::kRtpH264 || format == MediaFormat::kRtpH265; }
+  [[nodiscard]] bool has_slice() const { return !is_undecided && !is_parameter_set_only; }
+
   MediaFormat format = MediaFormat::kOpaque;
   bool starts_frame = false;  // False when unknown.
   bool ends_frame = false;    // False when unknown.

@@ -18,6 +18,8 @@ constexpr std::int32_t kMinTimestampStep = kVideoClockHz / 1000;
 constexpr int kMaxSequenceLag = 16'384;
 // Below MAX_DROPOUT of RFC 3550, from which a receiver discards the packet after a gap.
 constexpr int kSequenceSkip = 2900;
+// MAX_MISORDER of RFC 3550.
+constexpr int kMaxMisorder = 100;
 
 bool is_same_clock(std::uint32_t timestamp, std::uint32_t expected_timestamp) {
   return std::abs(std::int64_t{static_cast<std::int32_t>(timestamp - expected_timestamp)}) < kVideoClockHz;
@@ -59,6 +61,15 @@ void RtpSplicer::restore_anchor(const SpliceAnchor& anchor, const RtpPacket& rtp
   output_.timestamp = rtp.timestamp + timestamp_offset_;
   output_time_ = time;
   observe_main_packet(rtp, time, false);
+}
+
+void RtpSplicer::detect_restart(const RtpPacket& rtp) {
+  if (has_switched_ || !main_) return;
+  const int step = static_cast<std::int16_t>(rtp.sequence - main_->sequence);
+  if (rtp.ssrc == main_->ssrc && step > -kMaxMisorder && step <= kSequenceSkip) return;
+  has_switched_ = true;
+  source_ssrc_ = main_->ssrc;
+  source_payload_type_ = main_->payload_type;
 }
 
 void RtpSplicer::observe_main_packet(const RtpPacket& rtp, TimePoint time, bool is_sent) {

@@ -21,12 +21,14 @@ struct SpliceAnchor {
   bool operator==(const SpliceAnchor&) const = default;
 };
 
-// The output equals the main stream until the first switch. From then on it keeps that SSRC, payload type and clock,
-// also if an encoder restarts.
+// The output equals the main stream until the first switch or restart. It keeps that SSRC, payload type and clock.
 class RtpSplicer {
  public:
   // If `rtp` is of the encoder of `anchor`, the output continues an earlier one. Call it before observe_main_packet.
   void restore_anchor(const SpliceAnchor& anchor, const RtpPacket& rtp, TimePoint time);
+  // If `rtp` is of a main encoder that has restarted, the output waits for start_group. Call it before
+  // observe_main_packet.
+  void detect_restart(const RtpPacket& rtp);
   // Call for each video packet of the main stream, and say whether it is sent unless a switch prevents that.
   void observe_main_packet(const RtpPacket& rtp, TimePoint time, bool is_sent);
   // False if the packet is of the other source, or of an encoder that has restarted since start_group.

@@ -65,6 +65,7 @@ class VideoFallbackTest : public testing::Test {
     UdpTemplate header =
         TestFlow{.source_port = static_cast<std::uint16_t>(encoder.port + 1000 + encoder.start_count)}.make_template();
     header.key.destination_port = encoder.port;
+    if (group) header.key.destination = *group;
     Bytes payload =
         make_rtp_packet(encoder.timestamp, has_marker, concatenate_bytes({unit, encode_integer(encoder.port, 2)}),
                         encoder.payload_type, encoder.sequence++);
@@ -125,6 +126,7 @@ class VideoFallbackTest : public testing::Test {
   Encoder main{kMainPort, 15, 96, 65'000, 4'294'000'000};
   Encoder small{kFallbackPort, 2, 97, 7, 1234};
   std::vector<Arrival> arrivals;
+  std::optional<IpAddress> group;  // Replaces the viewer's address.
 };
 
 TEST_F(VideoFallbackTest, OnlyTheUnmodifiedMainStreamIsSentWhileItFits) {
@@ -170,6 +172,86 @@ TEST_F(VideoFallbackTest, HidesTheRestartsOfBothEncoders) {
     EXPECT_LT(arrivals[index].time - arrivals[index - 1].time, 1100ms) << index;
   }
   EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
+}
+
+TEST_F(VideoFallbackTest, HidesARestartOfTheEncoderBeforeTheFirstSwitch) {
+  run_camera(3, 20'000);
+  restart_encoder(main);
+  run_camera(3, 20'000);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort));
+  network.run_for(200ms);
+  EXPECT_EQ(arrivals.size(), 6 * (kGroupFrameCount * main.packet_count + 1));
+}
+
+TEST_F(VideoFallbackTest, HidesARestartThatKeepsTheSsrc) {
+  run_camera(3, 20'000);
+  restart_encoder(main);
+  main.start_count = 0;
+  run_camera(3, 20'000);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort));
+  EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
+}
+
+TEST_F(VideoFallbackTest, ARestartedEncoderWithoutParameterSetsIsStillSent) {
+  main.sends_parameter_sets = false;
+  run_camera(3, 20'000);
+  restart_encoder(main);
+  run_camera(3, 20'000);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort));
+  EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
+}
+
+TEST_F(VideoFallbackTest, HidesARebootOfTheCameraThatOutlastsItsFlow) {
+  run_camera(3, 20'000);
+  main.is_running = small.is_running = false;
+  run_camera(30, 20'000);
+  restart_encoder(main);
+  restart_encoder(small);
+  run_camera(4, 20'000);
+  EXPECT_EQ(check_stream().back(), kMainPort);
+  EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
+}
+
+TEST_F(VideoFallbackTest, HidesARestartOfTheEncoderWhileTheViewerIsDown) {
+  run_camera(3, 20'000);
+  network.get_host(1).stop_engine();
+  run_camera(2, 20'000);
+  main.is_running = false;
+  network.get_host(1).start_engine();
+  run_camera(2, 20'000);
+  restart_encoder(main);
+  run_camera(4, 20'000);
+  EXPECT_EQ(check_stream(true).back(), kMainPort);
+  EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
+}
+
+TEST_F(VideoFallbackTest, TheSmallStreamKeepsTheMainPortWhenTheViewerRestarts) {
+  run_camera(3, 20'000);
+  main.is_running = false;
+  run_camera(3, 20'000);
+  network.get_host(1).start_engine();
+  run_camera(6, 20'000);
+  EXPECT_THAT(check_stream(true), ElementsAre(kMainPort, kFallbackPort));
+  EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
+}
+
+TEST_F(VideoFallbackTest, AReloadChangesThePriorityOfTheRunningStream) {
+  run_camera(3, 20'000);
+  TestHost& host = network.get_host(0);
+  host.settings.rules.back().priority = 3;
+  host.reload_settings();
+  run_camera(3, 20'000);
+  EXPECT_EQ(get_stream_status().priority, 3);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort));
+}
+
+TEST_F(VideoFallbackTest, AGroupGetsOnlyTheMainStreamAndTheStatusSaysWhy) {
+  group = get_group_address();
+  network.enable_multicast(0);
+  network.start_engines();
+  run_camera(5, 20'000);
+  EXPECT_THAT(check_stream(), ElementsAre(kMainPort));
+  EXPECT_THAT(get_stream_status().fallback_problem, HasSubstr("unicast"));
 }
 
 // The parameter is the index of the node that restarts.

@@ -44,7 +44,7 @@ TEST(FallbackRule, PairsThePortsInTheirOrder) {
   EXPECT_EQ(find_main_port("10.0.0.2:8001"), 6000);
   EXPECT_EQ(find_main_port("10.0.0.2:8101"), 6002);
   EXPECT_EQ(find_main_port("10.0.0.2:6001"), 6001);
-  EXPECT_EQ(find_main_port("239.0.0.2:8000"), 0);
+  EXPECT_EQ(find_main_port("239.0.0.2:8000"), 7000);
 }
 
 }  // namespace

@@ -47,6 +47,7 @@ struct OfferedPacket {
   bool prefers_radio = false;  // See PathRequest::radio_start_time.
   bool is_deferrable = false;  // Its deadline is the class's max_deadline.
   bool is_selected = false;    // A FlowQueue has judged its age, so the sender does not drop it as stale.
+  bool is_forwarded = false;   // See Classification.
   Duration onward_delay{};     // Video only: the part of the deadline that the receiver needs to pass it on.
 };
 
@@ -67,6 +68,7 @@ class FlowSender {
   void handle_item_outcome(PeerPath& path, const SentItem& item, bool has_arrived);
 
   [[nodiscard]] const FlowDescription& get_description() const { return description_; }
+  void set_priority(int priority) { description_.priority = priority; }
   [[nodiscard]] TrafficClass get_class() const { return get_flow_class(description_.id); }
   [[nodiscard]] bool is_idle() const { return packets_.empty() && unconfirmed_.empty(); }
   [[nodiscard]] std::uint64_t get_oldest_sequence() const { return packets_.get_begin(); }

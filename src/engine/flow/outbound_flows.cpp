@@ -1,5 +1,7 @@
 #include "engine/flow/outbound_flows.hpp"
 
+#include <ranges>
+
 #include "base/arithmetic.hpp"
 #include "engine/scheduler/bundle_sender.hpp"
 #include "engine/scheduler/retransmit_sender.hpp"
@@ -151,9 +153,11 @@ void OutboundFlows::unregister_flow(const Flow& flow) {
 OutboundFlows::Flow& OutboundFlows::get_ip_flow(const PacketInfo& info, const Classification& classification,
                                                 const std::optional<UdpTemplate>& udp_template) {
   const TrafficClass traffic_class = classification.traffic_class;
+  // A spliced stream has only one flow, and a hub's copy gains and loses the focus at any packet.
+  const bool may_change_priority = classification.main_port != 0 || classification.is_forwarded;
   Key key{.flow = info.key,
           .traffic_class = traffic_class,
-          .priority = classification.priority,
+          .priority = may_change_priority ? 0 : classification.priority,
           .is_deferred = classification.is_unordered && classification.is_deferrable};
   Flow* flow = find_flow(key);
   if (flow == nullptr && live_flow_counts_[to_index(traffic_class)] >= kMaxFlowCounts[to_index(traffic_class)]) {
@@ -202,12 +206,11 @@ bool OutboundFlows::has_only_command_radios() {
 
 void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                                     TimePoint ingress_time) {
-  if (classification.main_port != 0 && offer_spliced_packet(packet, info, classification.main_port, ingress_time)) {
-    return;
-  }
+  if (classification.main_port != 0 && offer_spliced_packet(packet, info, classification, ingress_time)) return;
   const TimePoint now = state_.get_now();
   const std::optional<UdpTemplate> udp_template = extract_udp_template(packet, info);
   Flow& flow = get_ip_flow(info, classification, udp_template);
+  flow.sender->set_priority(classification.priority);
   if (flow.key.flow != info.key) {
     flow.end_sequences.resize(kSharedKeyBucketCount);
     flow.end_sequences[FlowKeyHash()(info.key) % kSharedKeyBucketCount] = flow.get_end_sequence() + 1;
@@ -244,12 +247,13 @@ void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, con
       !limit_download(flow, info, classification, ingress_time)) {
     return state_.count_drop(classification.traffic_class, DropReason::kPoliced);
   }
+  offered.is_forwarded = classification.is_forwarded;
   offered.onward_delay = classification.onward_delay;
   if (flow.media_parser) {
     // Not one packet may show the viewer the encoder's own numbers.
-    if (classification.main_port != 0 && !flow.fallback && flow.get_end_sequence() == 0) {
-      const auto anchor = state_.node.output.find_splice_anchor({info.key.destination, info.key.destination_port});
-      if (anchor) add_fallback(flow, anchor);
+    if (classification.main_port != 0 && !flow.fallback && flow.get_end_sequence() == 0 &&
+        state_.node.output.find_splice_anchor({info.key.destination, info.key.destination_port})) {
+      add_fallback(flow);
     }
     return offer_video_packet(flow, info, offered);
   }
@@ -314,42 +318,64 @@ void OutboundFlows::offer_video_packet(Flow& flow, const PacketInfo& info, Offer
   deliver_feedback(request);
 }
 
-void OutboundFlows::add_fallback(Flow& flow, std::optional<SpliceAnchor> anchor) {
+void OutboundFlows::add_fallback(Flow& flow) {
+  const TimePoint now = state_.get_now();
+  const FlowKey& key = flow.key.flow;
+  std::shared_ptr<SplicedStream> stream = state_.node.spliced_streams.find_stream(key, now);
+  if (!stream) {
+    stream =
+        state_.node.spliced_streams.add_stream({.key = key, .udp_template = flow.udp_template, .packet_time = now});
+    // The flow exists, so the main stream has had a packet.
+    stream->main.observe_packet({}, now);
+    stream->recorded_anchor = state_.node.output.find_splice_anchor({key.destination, key.destination_port});
+    stream->is_restoring = stream->recorded_anchor && flow.get_end_sequence() == 0;
+  }
   flow.fallback = std::make_unique<Fallback>();
   flow.fallback->demand_flow =
       make_flow_id(TrafficClass::kVideo, created_flow_counts_[to_index(TrafficClass::kVideo)]++);
-  static_cast<BlockSender&>(*flow.sender)
-      .add_fallback(flow.fallback->demand_flow, {flow.key.flow.destination, flow.key.flow.destination_port}, anchor);
+  static_cast<BlockSender&>(*flow.sender).add_fallback(flow.fallback->demand_flow, std::move(stream));
 }
 
-bool OutboundFlows::offer_spliced_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port,
+OutboundFlows::Flow* OutboundFlows::find_main_flow(FlowKey key, const Classification& classification,
+                                                   bool is_fallback) {
+  // An encoder that restarts may send from another port. The viewer must not see that.
+  for (Flow* flow : video_flows_ | std::views::reverse) {
+    key.source_port = flow->key.flow.source_port;
+    if (flow->media_parser && flow->key.flow == key && (is_fallback || flow->fallback)) return flow;
+  }
+  const std::shared_ptr<SplicedStream> stream = state_.node.spliced_streams.find_stream(key, state_.get_now());
+  if (!stream) return nullptr;
+  Flow& flow = get_ip_flow({.key = stream->key}, classification, stream->udp_template);
+  return flow.media_parser && flow.key.flow == stream->key ? &flow : nullptr;
+}
+
+bool OutboundFlows::offer_spliced_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
                                          TimePoint ingress_time) {
   const TimePoint now = state_.get_now();
+  const std::uint16_t main_port = classification.main_port;
   const bool is_fallback = info.key.destination_port != main_port;
   FlowKey main_key = info.key;
   main_key.destination_port = main_port;
-  // An encoder that restarts may send from another port. The viewer must not see that.
-  const auto entry = std::find_if(video_flows_.rbegin(), video_flows_.rend(), [&](const Flow* flow) {
-    main_key.source_port = flow->key.flow.source_port;
-    return flow->media_parser && flow->key.flow == main_key && (is_fallback || flow->fallback);
-  });
-  if (entry == video_flows_.rend()) {
+  Flow* main_flow = find_main_flow(main_key, classification, is_fallback);
+  if (main_flow == nullptr) {
     if (!is_fallback) return false;
     if (now - std::exchange(lone_fallback_end_, now) > kMainStreamTimeout) lone_fallback_start_ = now;
     return now - lone_fallback_start_ < kMainStreamTimeout;
   }
-  Flow& flow = **entry;
-  if (!flow.fallback) add_fallback(flow, std::nullopt);
+  Flow& flow = *main_flow;
+  flow.sender->set_priority(classification.priority);
+  if (!flow.fallback) add_fallback(flow);
   // The flow's template replaces every field of a valid header.
   const bool is_compressed = flow.udp_template && extract_udp_template(packet, info);
   Bytes bytes = is_compressed ? Bytes() : copy_bytes(packet);
   if (!is_compressed && !info.is_later_fragment()) {
-    replace_udp_ports(bytes, packet.size() - info.payload.size(), main_key.source_port, main_port);
+    replace_udp_ports(bytes, packet.size() - info.payload.size(), flow.key.flow.source_port, main_port);
   }
   OfferedPacket offered{.payload = is_compressed ? info.payload : ByteView(bytes),
                         .ingress_time = ingress_time,
                         .is_fallback = is_fallback,
-                        .is_uncompressed = flow.udp_template && !is_compressed};
+                        .is_uncompressed = flow.udp_template && !is_compressed,
+                        .onward_delay = classification.onward_delay};
   offer_video_packet(flow, info, offered);
   return true;
 }
@@ -550,7 +576,7 @@ void OutboundFlows::send_class(TrafficClass traffic_class) {
       return 0.0;
     }
     return get_tier(traffic_class) == Tier::kUrgent ? flow->sender->get_offered_rate()
-                                                    : -static_cast<double>(flow->key.priority);
+                                                    : -static_cast<double>(flow->sender->get_description().priority);
   };
   if (flows.size() > 1) {
     for (Flow* flow : flows) flow->rank = get_rank(flow);
@@ -721,7 +747,8 @@ double OutboundFlows::get_committed_rate(const BlockSender& stream) const {
   double rate = 0;
   for (const Flow* flow : video_flows_) {
     const FlowSender& other = *flow->sender;
-    if (&other != &stream && !other.is_shedding() && flow->key.priority >= stream.get_description().priority &&
+    if (&other != &stream && !other.is_shedding() &&
+        other.get_description().priority >= stream.get_description().priority &&
         state_.get_now() - other.get_offer_time() < 500ms) {
       rate += other.get_offered_rate();
     }

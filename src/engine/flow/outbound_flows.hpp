@@ -62,7 +62,7 @@ class OutboundFlows final : public ItemListener {
     FlowKey flow;
     TrafficClass traffic_class{};
     Policy service_policy{};  // An IP flow keeps its policy across a reload, so its key has none.
-    int priority = 0;
+    int priority = 0;         // 0 if the flow's priority may change. Its sender has the current one.
     std::optional<Service> service;
     std::optional<LinkId> required_link;
     Bytes service_prefix;
@@ -127,9 +127,12 @@ class OutboundFlows final : public ItemListener {
   // Returns false if the packet is dropped, except for a part that this has sent.
   bool limit_download(Flow& flow, const PacketInfo& info, const Classification& classification, TimePoint ingress_time);
   void offer_video_packet(Flow& flow, const PacketInfo& info, OfferedPacket offered);
-  void add_fallback(Flow& flow, std::optional<SpliceAnchor> anchor);
+  void add_fallback(Flow& flow);
+  // `key` is that of the main stream. Returns the flow that carries it, or has carried it in an earlier connection.
+  Flow* find_main_flow(FlowKey key, const Classification& classification, bool is_fallback);
   // Returns false if the packet is to travel in a flow of its own, because the other stream of its pair does not exist.
-  bool offer_spliced_packet(ByteView packet, const PacketInfo& info, std::uint16_t main_port, TimePoint ingress_time);
+  bool offer_spliced_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
+                            TimePoint ingress_time);
   void queue_packet(Flow& flow, OfferedPacket offered, const PacketTraits& traits);
   void update_queue_delays(Flow& flow);
   bool read_queue(Flow& flow);

@@ -11,6 +11,7 @@
 #include "engine/engine.hpp"
 #include "engine/node/peer_directory.hpp"
 #include "engine/node/shard_router.hpp"
+#include "engine/video/splice_table.hpp"
 #include "traffic/classifier.hpp"
 #include "wire/frame_header.hpp"
 #include "wire/records.hpp"
@@ -105,6 +106,7 @@ struct NodeContext {
   SessionTable sessions;
   TimerQueue timers;
   Classifier classifier{{}};
+  SpliceTable spliced_streams;
   absl::flat_hash_set<NodeTag> heard_nodes;  // Those whose group beacons arrive.
   PoolCounts pool;
   std::uint64_t rule_version = 0;  // Counts the reloads that changed the rules.

@@ -19,7 +19,7 @@ class BlockSender final : public FlowSender {
   bool send_next() override;
 
   // Call before the first packet with is_fallback. Grants for `demand_flow` must come to this sender.
-  void add_fallback(FlowId demand_flow, const Endpoint& viewer, std::optional<SpliceAnchor> anchor);
+  void add_fallback(FlowId demand_flow, std::shared_ptr<SplicedStream> stream);
   void handle_grant(const GrantRecord& grant) override;
   [[nodiscard]] std::optional<double> get_fair_rate(const PeerPath& path) const override {
     return admission_.get_fair_rate(path);
@@ -73,6 +73,7 @@ class BlockSender final : public FlowSender {
   absl::InlinedVector<std::pair<std::uint8_t, Remainder>, 1> remainders_;  // By path id.
   std::uint64_t next_block_ = 0;                                           // No earlier block has anything to send.
   std::size_t backlog_bytes_ = 0;
+  bool is_forwarded_ = false;
   DecayingSum source_shards_{2s};
   DecayingSum parity_shards_{2s};
   DecayingSum finished_blocks_{5s};

@@ -3,15 +3,7 @@
 namespace kestrel {
 namespace {
 
-// A stream without a packet for this long has stopped.
-constexpr Duration kMaxPacketInterval = 700ms;
 constexpr std::size_t kMaxHeldPacketCount = 512;
-
-bool is_rtp_video(const MediaInfo& media) {
-  return media.format == MediaFormat::kRtpH264 || media.format == MediaFormat::kRtpH265;
-}
-
-bool has_slice(const MediaInfo& media) { return !media.is_undecided && !media.is_parameter_set_only; }
 
 std::optional<RtpPacket> parse_rtp_header(const OfferedPacket& offered, ByteView payload) {
   if (offered.media.is_fragment_continuation || offered.media.format == MediaFormat::kMpegTs) return std::nullopt;
@@ -22,37 +14,16 @@ std::optional<RtpPacket> parse_rtp_header(const OfferedPacket& offered, ByteView
 
 std::optional<RtpPacket> FallbackSwitch::HeldPacket::parse_header() const { return parse_rtp_header(offered, bytes); }
 
-void FallbackSwitch::Track::observe_packet(const MediaInfo& media, TimePoint now) {
-  if (!is_arriving(now)) start_time = now;
-  packet_time = now;
-  if (!is_rtp_video(media)) return;
-  format = media.format;
-  format_time = now;
-  has_new_parameter_set |= media.has_parameter_set;
-  if (!has_slice(media)) return;
-  // A stream that is first seen within a keyframe has had its parameter sets.
-  if (media.is_keyframe && !media.is_inside_frame) lacks_parameter_sets = !has_new_parameter_set;
-  has_new_parameter_set &= media.is_keyframe;
-}
-
-bool FallbackSwitch::Track::is_arriving(TimePoint now) const { return now - packet_time < kMaxPacketInterval; }
-
-bool FallbackSwitch::Track::lacks_format() const {
-  return packet_time - std::max(format_time, start_time) > kMaxPacketInterval;
-}
-
-FallbackSwitch::FallbackSwitch(SendContext& context, FlowId demand_flow, const StreamAdmission& main_admission,
-                               const FrameShedder& main_shedder, std::function<StreamLoad()> get_main_load,
-                               Output output)
+FallbackSwitch::FallbackSwitch(SendContext& context, FlowId demand_flow, std::shared_ptr<SplicedStream> stream,
+                               const StreamAdmission& main_admission, const FrameShedder& main_shedder,
+                               std::function<StreamLoad()> get_main_load, Output output)
     : state_(context.state),
       main_admission_(main_admission),
       main_shedder_(main_shedder),
       get_main_load_(std::move(get_main_load)),
       output_(std::move(output)),
-      admission_(context.state, context.selector, demand_flow, context.pending_demands) {
-  // The flow exists, so the main stream has had a packet.
-  main_.observe_packet({}, state_.get_now());
-}
+      admission_(context.state, context.selector, demand_flow, context.pending_demands),
+      stream_(std::move(stream)) {}
 
 StreamLoad FallbackSwitch::get_load() const {
   const TimePoint now = state_.get_now();
@@ -69,8 +40,9 @@ StreamLoad FallbackSwitch::get_load() const {
 
 std::string_view FallbackSwitch::describe_problem() const {
   const TimePoint now = state_.get_now();
+  if (stream_->key.destination.is_multicast()) return "both streams must be unicast";
   if (!fallback_.is_arriving(now)) return "the fallback stream has stopped";
-  for (const Track* track : {&main_, &fallback_}) {
+  for (const VideoTrack* track : {&std::as_const(main_), &fallback_}) {
     if (track->lacks_format()) {
       return "both streams must be H.264 or H.265 in unencrypted RTP";
     }
@@ -83,7 +55,7 @@ std::string_view FallbackSwitch::describe_problem() const {
 // The main stream must have a keyframe to return at.
 bool FallbackSwitch::is_usable() const {
   return main_.format != MediaFormat::kOpaque && main_.format == fallback_.format && describe_problem().empty() &&
-         main_shedder_.has_groups(main_.packet_time);
+         stream_->has_main_groups;
 }
 
 bool FallbackSwitch::is_main_off() const { return main_shedder_.is_shedding() || !main_.is_arriving(state_.get_now()); }
@@ -101,32 +73,31 @@ FallbackSwitch::HeldPacket FallbackSwitch::copy_packet(const OfferedPacket& offe
   return packet;
 }
 
-void FallbackSwitch::set_viewer(const Endpoint& viewer, std::optional<SpliceAnchor> anchor) {
-  viewer_ = viewer;
-  recorded_anchor_ = anchor;
-  is_restoring_ = anchor.has_value();
-}
-
 void FallbackSwitch::record_anchor() {
-  if (is_restoring_ || recorded_anchor_ == splicer_.get_anchor()) return;
-  recorded_anchor_ = splicer_.get_anchor();
-  state_.node.output.record_splice_anchor(viewer_, recorded_anchor_);
+  if (stream_->is_restoring || stream_->recorded_anchor == splicer_.get_anchor()) return;
+  stream_->recorded_anchor = splicer_.get_anchor();
+  state_.node.output.record_splice_anchor({stream_->key.destination, stream_->key.destination_port},
+                                          stream_->recorded_anchor);
 }
 
 void FallbackSwitch::handle_main_packet(const OfferedPacket& offered, FrameShedder::Verdict verdict) {
   const MediaInfo& media = offered.media;
   const std::optional<RtpPacket> rtp = parse_rtp_header(offered, offered.payload);
   const bool is_auxiliary = media.has_auxiliary_data && media.format == MediaFormat::kOpaque;
-  if (rtp && is_restoring_ && (rtp->ssrc == recorded_anchor_->main_ssrc || is_rtp_video(media))) {
-    is_restoring_ = false;
-    splicer_.restore_anchor(*recorded_anchor_, *rtp, offered.ingress_time);
+  if (rtp && stream_->is_restoring && (rtp->ssrc == stream_->recorded_anchor->main_ssrc || media.is_rtp_video())) {
+    stream_->is_restoring = false;
+    splicer_.restore_anchor(*stream_->recorded_anchor, *rtp, offered.ingress_time);
   }
   // Sound and RTCP have numbers of their own, but parity shares those of the video.
   if (is_auxiliary && !(rtp && splicer_.is_main_ssrc(rtp->ssrc))) return output_(offered, verdict);
+  // A restarted encoder joins the output at a keyframe.
+  if (rtp && stream_->has_main_groups && !stream_->key.destination.is_multicast()) splicer_.detect_restart(*rtp);
   main_.observe_packet(media, state_.get_now());
+  stream_->has_main_groups = main_shedder_.has_groups(state_.get_now());
+  stream_->packet_time = state_.get_now();
   if (main_.lacks_format()) splicer_ = {};
   record_anchor();
-  if (rtp && is_rtp_video(media)) splicer_.observe_main_packet(*rtp, offered.ingress_time, !verdict.is_shed);
+  if (rtp && media.is_rtp_video()) splicer_.observe_main_packet(*rtp, offered.ingress_time, !verdict.is_shed);
   if (rtp) is_main_continued_ = splicer_.is_continued_by(VideoSource::kMain, *rtp, offered.ingress_time);
   if (!splicer_.has_switched() || (is_main_continued_ && !is_active())) {
     if (verdict.is_shed || !splicer_.has_switched()) {
@@ -139,7 +110,7 @@ void FallbackSwitch::handle_main_packet(const OfferedPacket& offered, FrameShedd
   if (media.starts_frame) main_prefix_.clear();
   const bool is_prefix = media.is_undecided && main_prefix_.size() < kMaxHeldPacketCount;
   // Without its parameter sets, the viewer would decode the main stream with those of the fallback.
-  const bool can_return = verdict.starts_group && main_.has_new_parameter_set;
+  const bool can_return = verdict.starts_group && (main_.has_new_parameter_set || !is_active());
   if (!verdict.is_shed && (is_prefix || can_return)) {
     main_prefix_.push_back(copy_packet(offered, verdict));
     if (can_return) send_group(VideoSource::kMain, std::exchange(main_prefix_, {}));
@@ -154,11 +125,12 @@ void FallbackSwitch::handle_fallback_packet(const OfferedPacket& offered) {
     return state_.count_drop(TrafficClass::kVideo, DropReason::kSuperseded);
   }
   // Not every encoder marks the end of a frame.
-  if (media.starts_frame && !fallback_frame_.empty() && has_slice(fallback_frame_.back().offered.media)) {
+  if (media.starts_frame && !fallback_frame_.empty() && fallback_frame_.back().offered.media.has_slice()) {
     finish_fallback_frame();
   }
   if (!fallback_.is_arriving(state_.get_now())) discard_fallback_packets(fallback_frame_);
   fallback_.observe_packet(media, state_.get_now());
+  stream_->packet_time = state_.get_now();
   fallback_bytes_.add_value(static_cast<double>(offered.payload.size()), state_.get_now());
   if (!is_active() && !is_usable()) return state_.count_drop(TrafficClass::kVideo, DropReason::kSuperseded);
   fallback_frame_.push_back(copy_packet(offered));

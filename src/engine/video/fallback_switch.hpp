@@ -4,7 +4,7 @@
 
 #include "engine/flow/flow_sender.hpp"
 #include "engine/video/frame_shedder.hpp"
-#include "traffic/rtp_splicer.hpp"
+#include "engine/video/splice_table.hpp"
 
 namespace kestrel {
 
@@ -14,11 +14,10 @@ class FallbackSwitch {
   using Output = std::function<void(const OfferedPacket&, const FrameShedder::Verdict&)>;
 
   // `demand_flow` identifies the fallback stream to the allocators.
-  FallbackSwitch(SendContext& context, FlowId demand_flow, const StreamAdmission& main_admission,
-                 const FrameShedder& main_shedder, std::function<StreamLoad()> get_main_load, Output output);
+  FallbackSwitch(SendContext& context, FlowId demand_flow, std::shared_ptr<SplicedStream> stream,
+                 const StreamAdmission& main_admission, const FrameShedder& main_shedder,
+                 std::function<StreamLoad()> get_main_load, Output output);
 
-  // The driver keeps the anchor of the stream to `viewer`, and has kept `anchor` from an earlier flow.
-  void set_viewer(const Endpoint& viewer, std::optional<SpliceAnchor> anchor);
   void handle_main_packet(const OfferedPacket& offered, FrameShedder::Verdict verdict);
   void handle_fallback_packet(const OfferedPacket& offered);
   void handle_grant(const GrantRecord& grant) { admission_.handle_grant(grant); }
@@ -42,20 +41,6 @@ class FallbackSwitch {
     FrameShedder::Verdict verdict;
   };
 
-  // What one stream's packets have shown.
-  struct Track {
-    void observe_packet(const MediaInfo& media, TimePoint now);
-    [[nodiscard]] bool is_arriving(TimePoint now) const;
-    [[nodiscard]] bool lacks_format() const;
-
-    TimePoint packet_time = kDistantPast;
-    TimePoint start_time;
-    MediaFormat format = MediaFormat::kOpaque;  // The last one of RTP video.
-    TimePoint format_time = kDistantPast;
-    bool has_new_parameter_set = false;  // Since the last frame that was no keyframe.
-    bool lacks_parameter_sets = false;   // In the last keyframe.
-  };
-
   static HeldPacket copy_packet(const OfferedPacket& offered, const FrameShedder::Verdict& verdict = {});
   [[nodiscard]] bool is_main_off() const;
   void discard_fallback_packets(std::vector<HeldPacket>& packets);
@@ -73,13 +58,11 @@ class FallbackSwitch {
   Output output_;
   StreamAdmission admission_;
   FrameShedder shedder_{admission_, [this] { return get_load(); }};
-  RtpSplicer splicer_;
-  Endpoint viewer_;
-  std::optional<SpliceAnchor> recorded_anchor_;
-  bool is_restoring_ = false;      // Until the first RTP header of the main stream.
+  std::shared_ptr<SplicedStream> stream_;
+  RtpSplicer& splicer_ = stream_->splicer;
+  VideoTrack& main_ = stream_->main;
   bool is_main_continued_ = true;  // Of its last RTP header, which later IP fragments follow.
-  Track main_;
-  Track fallback_;
+  VideoTrack fallback_;
   DecayingSum fallback_bytes_{2s};
   // A fallback frame is sent whole, so that a switch never cuts it.
   std::vector<HeldPacket> fallback_frame_;

@@ -59,6 +59,8 @@ FrameShedder::Verdict FrameShedder::judge_video_packet(const MediaInfo& info, Ti
     ++group_index_;
   }
   const bool starts_picture = !std::exchange(is_decided_, true);
+  // The flow has started within a group of pictures, as after a restart of either daemon.
+  is_picture_damaged_ |= starts_picture && group_index_ == 0 && info.is_rtp_video();
   if (starts_group || (starts_picture && !has_groups(now))) {
     const StreamLoad load = get_load_();
     reason_ = admission_.admit_group(load, starts_group ? keyframe_interval_ : frame_interval_);
