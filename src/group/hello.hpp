@@ -11,8 +11,32 @@ namespace kestrel {
 
 inline constexpr std::size_t kMaxDirectOriginCount = 64;
 
-inline constexpr std::size_t kMaxVideoOriginCount = 32;
+inline constexpr std::size_t kMaxStreamPriorityCount = 64;
 inline constexpr std::size_t kMaxSeedCount = 50;
+
+// In a StreamSelector, every node but the receiver of the hello.
+inline constexpr NodeTag kAnyOrigin{0};
+
+// The packets of one class that one node sends to one group.
+struct StreamSelector {
+  auto operator<=>(const StreamSelector&) const = default;
+
+  GroupHash group{};
+  TrafficClass traffic_class{};  // `video` or `default`.
+  NodeTag origin{};
+};
+
+// If the sorted `selectors` are too many for a hello, replaces their origins with kAnyOrigin.
+void merge_selectors(std::vector<StreamSelector>& selectors);
+
+// What a rule of the sender gives its video to one port of a group.
+struct StreamPriority {
+  bool operator==(const StreamPriority&) const = default;
+
+  GroupHash group{};
+  std::uint16_t port = 0;
+  int priority = 0;
+};
 
 // Which of its own packets the receiver of a hello is to send directly.
 enum class OwnCopies : std::uint8_t {
@@ -34,6 +58,14 @@ struct Hello {
     bool is_attached = false;  // The receiver is the sender's parent.
     GroupFilter groups;        // Of the sender and its descendants. Only if `is_attached`.
   };
+  struct VideoState {
+    bool operator==(const VideoState&) const = default;
+
+    std::vector<StreamSelector> subscriptions;  // Sorted: what the sender needs from the receiver.
+    // To the sender's hub.
+    std::vector<StreamPriority> priorities;
+    bool has_focus = false;
+  };
   struct State {
     bool operator==(const State&) const = default;
 
@@ -45,7 +77,7 @@ struct Hello {
     bool has_viewers = false;  // The sender passes the receiver's video on.
     std::array<TreeState, kTreeCount> trees;
     std::vector<NodeTag> direct_origins;  // To a parent: the nodes that the sender has asked for their own copies.
-    std::vector<NodeTag> video_origins;   // The nodes whose video the sender needs from the receiver.
+    VideoState video;
   };
 
   std::uint64_t acknowledged_version = 0;

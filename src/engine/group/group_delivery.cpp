@@ -1,5 +1,8 @@
 #include "engine/group/group_delivery.hpp"
 
+#include <climits>
+
+#include "engine/group/video_relay.hpp"
 #include "engine/node/node.hpp"
 
 namespace kestrel {
@@ -77,7 +80,8 @@ void GroupDelivery::look_up_sender(const Packet& packet) {
       {.run = [sender = packet.sender](const ShardComponents& shard) { shard.node.look_up_peer(sender); }});
 }
 
-std::optional<PeerId> GroupDelivery::resolve_origin(const Packet& packet, const IpAddress& source) {
+std::optional<PeerId> GroupDelivery::resolve_origin(const Packet& packet, const FlowKey& key) {
+  const IpAddress& source = key.source;
   const PeerId sender = packet.delivery.peer;
   const RouteTable::Route* route = routes_.find_route(source);
   const GroupService& groups = node_.shards.components->groups;
@@ -86,11 +90,19 @@ std::optional<PeerId> GroupDelivery::resolve_origin(const Packet& packet, const 
     const bool is_admitted = !packet.is_unicast_copy && !groups.is_revoked(packet.sender);
     return is_admitted && callbacks_.may_be_stranger(source, route) ? std::optional(sender) : std::nullopt;
   }
-  if (route == nullptr) return std::nullopt;
-  if (std::ranges::count(route->peers, sender) > 0) return sender;
-  if (!packet.is_unicast_copy || packet.delivery.traffic_class != TrafficClass::kVideo) return std::nullopt;
-  const auto origin = std::ranges::find_if(route->peers, [&](PeerId peer) { return groups.is_hub(peer, sender); });
-  return origin != route->peers.end() ? std::optional(*origin) : std::nullopt;
+  const VideoRelay* relay = packet.is_unicast_copy ? groups.find_video_relay() : nullptr;
+  const auto is_hub = [&](std::optional<PeerId> origin) {
+    return relay != nullptr && relay->is_hub(sender, key.destination, packet.delivery.traffic_class, origin);
+  };
+  if (route != nullptr && std::ranges::count(route->peers, sender) > 0) {
+    // A hub's own prefix may contain the address of an unknown origin, which must not gain the hub's rights.
+    const bool is_host_route = route->prefix_length == source.get_bytes().size() * CHAR_BIT;
+    return !is_host_route && is_hub(std::nullopt) ? kUnknownPeer : sender;
+  }
+  if (route != nullptr) {
+    if (const auto origin = std::ranges::find_if(route->peers, is_hub); origin != route->peers.end()) return *origin;
+  }
+  return is_hub(std::nullopt) && callbacks_.may_be_stranger(source, route) ? std::optional(kUnknownPeer) : std::nullopt;
 }
 
 bool GroupDelivery::try_deliver_packet(const Packet& packet, bool may_wait) {
@@ -102,14 +114,20 @@ bool GroupDelivery::try_deliver_packet(const Packet& packet, bool may_wait) {
   if (delivery.expiry_time <= node_.now) return drop_packet(DropReason::kLate);
   const std::optional<PacketInfo> info = parse_ip_packet(delivery.bytes);
   if (!info || !info->key.destination.is_multicast()) return drop_packet(DropReason::kWrongSource);
-  const std::optional<PeerId> origin = resolve_origin(packet, info->key.source);
+  const std::optional<PeerId> origin = resolve_origin(packet, info->key);
   if (!origin) return !may_wait && drop_packet(DropReason::kWrongSource);
   GroupService& groups = node_.shards.components->groups;
   if (!groups.is_member(info->key.destination)) return drop_packet(DropReason::kNoRoute);
   const DuplicateFilter::Copy copy{packet.sender, delivery.traffic_class, delivery.ingress_time, packet.is_unordered};
   if (const auto reason = duplicates_.admit_packet(*info, copy, node_.now)) return drop_packet(*reason);
-  if (delivery.traffic_class == TrafficClass::kVideo && origin == delivery.peer) {
-    groups.forward_video(*origin, delivery.bytes, packet.likely_ingress_time);
+  if (VideoRelay* relay = packet.is_unicast_copy ? groups.find_video_relay() : nullptr) {
+    const bool is_video = delivery.traffic_class == TrafficClass::kVideo;
+    if (origin == delivery.peer && (is_video || delivery.traffic_class == TrafficClass::kDefault)) {
+      relay->forward_packet(delivery, packet.likely_ingress_time);
+    }
+    if (const RouteTable::Route* route = is_video ? routes_.find_route(info->key.source) : nullptr) {
+      for (const PeerId peer : route->peers) relay->count_delivery(peer, info->key.destination);
+    }
   }
   run_on_shard(get_shard_index(*origin), packet,
                [origin](GroupDelivery& target, const Packet& admitted) { target.write_packet(admitted, *origin); });

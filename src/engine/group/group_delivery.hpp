@@ -53,7 +53,7 @@ class GroupDelivery {
   void receive_packet(Packet packet);
   void look_up_sender(const Packet& packet);
   // Returns the origin, or nothing if the sender may not use the packet's source address.
-  std::optional<PeerId> resolve_origin(const Packet& packet, const IpAddress& source);
+  std::optional<PeerId> resolve_origin(const Packet& packet, const FlowKey& key);
   // Returns false, and neither delivers nor counts the packet, if `resolve_origin` refuses it and it `may_wait`.
   bool try_deliver_packet(const Packet& packet, bool may_wait);
   void release_held_packets(std::vector<HeldPacket>& packets);

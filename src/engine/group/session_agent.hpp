@@ -13,6 +13,14 @@ struct HopTiming {
   Duration opposite_delay{};  // A time on the sender's clock less this is no later than the same time on the local one.
 };
 
+// The best way to a peer without a radio: a direct path that is not dead, or else a live route through relays.
+struct VideoRoute {
+  Duration delay{};
+  bool is_metered = false;
+  bool is_relayed = false;
+  bool is_local = false;  // Some live path, which need not be this one, is unmetered and stays within one mesh.
+};
+
 // What the trees need to know about a session.
 struct SessionReport {
   bool is_reachable = false;           // Also through relays.
@@ -27,6 +35,7 @@ struct SessionReport {
   std::size_t mtu = 0;
   double loss = 0;
   std::optional<HopTiming> timing;
+  std::optional<VideoRoute> video_route;  // A change of this alone is reported only after refresh_report.
 };
 
 // A group packet from a session.
@@ -54,6 +63,7 @@ class SessionAgent {
   // Each of these may be called on any shard, and runs on the peer's.
   void send_packet(PeerId peer, const ServicePacket& packet, bool uses_all_paths = false);
   void run_with_peer(PeerId peer, std::optional<TrafficClass> traffic_class, std::function<void(Peer&)> action);
+  void refresh_report(PeerId peer);
   // Tests the paths that have been idle, because the peer may have failed.
   void ping_paths(PeerId peer);
   // Lets the session measure the queue that a group frame of the peer has met. `send_time` is on the peer's clock.
