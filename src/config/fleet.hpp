@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "identity/certificate.hpp"
@@ -24,6 +25,7 @@ struct GeneratedFleet {
   std::vector<NodeConfigText> configs;
   std::vector<std::string> warnings;  // See TopologyChecker.
   bool has_certificates = true;       // The configurations name a certificate, an authority and a policy beside them.
+  bool has_transitional_tables = false;  // Some pair has [[peer]] tables only because of `uncertified_names`.
 };
 
 // True if the file has a list of nodes, where a configuration has one table.
@@ -32,7 +34,15 @@ bool is_fleet_file(const std::filesystem::path& path);
 // `listed_key` is the node's public_key in the fleet file.
 using PublicKeySource = std::function<Result<Key>(const std::string& name, const std::optional<Key>& listed_key)>;
 
-// Calls `get_public_key` once for each node. Errors name lines of the fleet file.
-Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key);
+// Returns Certificate::replaced_keys. `is_spare` is the node's `spare` in the fleet file.
+using ReplacedKeySource =
+    std::function<std::optional<std::vector<Key>>(const Member& member, std::optional<bool> is_spare)>;
+
+// Calls `get_public_key` once for each node, and then `get_replaced_keys` if it is set. Errors name lines of the fleet
+// file. The nodes of `uncertified_names` may still run without a certificate, so their pairs keep their [[peer]]
+// tables.
+Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key,
+                                      const ReplacedKeySource& get_replaced_keys = {},
+                                      const std::set<std::string>& uncertified_names = {});
 
 }  // namespace kestrel
