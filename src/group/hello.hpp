@@ -11,6 +11,7 @@ namespace kestrel {
 
 inline constexpr std::size_t kMaxDirectOriginCount = 64;
 
+inline constexpr std::size_t kMaxExactSelectorCount = 128;
 inline constexpr std::size_t kMaxStreamPriorityCount = 64;
 inline constexpr std::size_t kMaxSeedCount = 50;
 
@@ -26,7 +27,7 @@ struct StreamSelector {
   NodeTag origin{};
 };
 
-// If the sorted `selectors` are too many for a hello, replaces their origins with kAnyOrigin.
+// Sorts `selectors`. If they are more than kMaxExactSelectorCount, replaces their origins with kAnyOrigin.
 void merge_selectors(std::vector<StreamSelector>& selectors);
 
 // What a rule of the sender gives its video to one port of a group.

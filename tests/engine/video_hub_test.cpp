@@ -183,6 +183,21 @@ TEST(VideoHubTest, AMemberThatMayNotBeTheSendersPeerGetsVideoAndDefaultPackets) 
   EXPECT_FALSE(fleet.hosts[kViewer].engine->find_peer("node2"));
 }
 
+TEST(VideoHubTest, APostPassesOnAGroupThatItDoesNotListBetweenMembersThatMayNotBePeers) {
+  HubFleet fleet(3);
+  fleet.use_star_certificates();
+  fleet.hosts[kPost].settings.groups.clear();
+  fleet.hosts[kDrone].settings.rules[to_index(TrafficClass::kVideo)].priority = 1;
+  expect_delivery(fleet, {{}, {.payload_size = 100, .port = FieldNetwork::kDefaultPort}});
+  EXPECT_THAT(fleet.hosts[kPost].arrivals, testing::IsEmpty());
+  EXPECT_THAT(fleet.list_hub_priorities(), testing::ElementsAre(1));
+
+  fleet.hosts[kViewer].engine.reset();
+  fleet.send_streams({{}}, 20s);
+  fleet.send_streams({{}}, 5s);
+  EXPECT_LT(fleet.count_uplink_copies({}), 0.1);
+}
+
 TEST(VideoHubTest, AnUnknownSenderDoesNotGainTheRightsOfAPostWithADefaultRoute) {
   HubFleet fleet(3);
   fleet.use_star_certificates("0.0.0.0/0");

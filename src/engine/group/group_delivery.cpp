@@ -1,7 +1,5 @@
 #include "engine/group/group_delivery.hpp"
 
-#include <climits>
-
 #include "engine/group/video_relay.hpp"
 #include "engine/node/node.hpp"
 
@@ -85,14 +83,17 @@ std::optional<PeerId> GroupDelivery::resolve_origin(const Packet& packet, const 
   const PeerId sender = packet.delivery.peer;
   const RouteTable::Route* route = routes_.find_route(source);
   const GroupService& groups = node_.shards.components->groups;
+  const bool is_wide_route = route != nullptr && route->prefix_length < 8 * source.get_bytes().size();
+  const auto may_be_stranger = [&] {
+    // A node whose certificate restricts its peers can never learn of a longer prefix that the origin may have.
+    const bool may_hide_origin =
+        is_wide_route && node_.settings.certificate && !node_.settings.certificate->peer_patterns.empty();
+    return callbacks_.may_be_stranger(source, may_hide_origin ? nullptr : route);
+  };
   if (sender == kUnknownPeer) {
     // The sender may have been revoked while the packet waited.
     const bool is_admitted = !packet.is_unicast_copy && !groups.is_revoked(packet.sender);
-    // A node whose certificate restricts its peers can never learn of a longer prefix that the sender may have.
-    const bool may_hide_sender = route != nullptr && route->prefix_length < 8 * source.get_bytes().size() &&
-                                 node_.settings.certificate && !node_.settings.certificate->peer_patterns.empty();
-    return is_admitted && callbacks_.may_be_stranger(source, may_hide_sender ? nullptr : route) ? std::optional(sender)
-                                                                                                : std::nullopt;
+    return is_admitted && may_be_stranger() ? std::optional(sender) : std::nullopt;
   }
   const VideoRelay* relay = packet.is_unicast_copy ? groups.find_video_relay() : nullptr;
   const auto is_hub = [&](std::optional<PeerId> origin) {
@@ -100,13 +101,12 @@ std::optional<PeerId> GroupDelivery::resolve_origin(const Packet& packet, const 
   };
   if (route != nullptr && std::ranges::count(route->peers, sender) > 0) {
     // A hub's own prefix may contain the address of an unknown origin, which must not gain the hub's rights.
-    const bool is_host_route = route->prefix_length == source.get_bytes().size() * CHAR_BIT;
-    return !is_host_route && is_hub(std::nullopt) ? kUnknownPeer : sender;
+    return is_wide_route && is_hub(std::nullopt) ? kUnknownPeer : sender;
   }
   if (route != nullptr) {
     if (const auto origin = std::ranges::find_if(route->peers, is_hub); origin != route->peers.end()) return *origin;
   }
-  return is_hub(std::nullopt) && callbacks_.may_be_stranger(source, route) ? std::optional(kUnknownPeer) : std::nullopt;
+  return is_hub(std::nullopt) && may_be_stranger() ? std::optional(kUnknownPeer) : std::nullopt;
 }
 
 bool GroupDelivery::try_deliver_packet(const Packet& packet, bool may_wait) {
@@ -121,10 +121,15 @@ bool GroupDelivery::try_deliver_packet(const Packet& packet, bool may_wait) {
   const std::optional<PeerId> origin = resolve_origin(packet, info->key);
   if (!origin) return !may_wait && drop_packet(DropReason::kWrongSource);
   GroupService& groups = node_.shards.components->groups;
-  if (!groups.is_member(info->key.destination)) return drop_packet(DropReason::kNoRoute);
+  VideoRelay* relay = packet.is_unicast_copy ? groups.find_video_relay() : nullptr;
+  const bool is_member = groups.is_member(info->key.destination);
+  if (!is_member &&
+      (relay == nullptr || origin != delivery.peer || !relay->is_proxy(delivery, info->key.destination))) {
+    return drop_packet(DropReason::kNoRoute);
+  }
   const DuplicateFilter::Copy copy{packet.sender, delivery.traffic_class, delivery.ingress_time, packet.is_unordered};
   if (const auto reason = duplicates_.admit_packet(*info, copy, node_.now)) return drop_packet(*reason);
-  if (VideoRelay* relay = packet.is_unicast_copy ? groups.find_video_relay() : nullptr) {
+  if (relay != nullptr) {
     const bool is_video = delivery.traffic_class == TrafficClass::kVideo;
     if (origin == delivery.peer && (is_video || delivery.traffic_class == TrafficClass::kDefault)) {
       relay->forward_packet(delivery, packet.likely_ingress_time);
@@ -132,6 +137,10 @@ bool GroupDelivery::try_deliver_packet(const Packet& packet, bool may_wait) {
     if (const RouteTable::Route* route = is_video ? routes_.find_route(info->key.source) : nullptr) {
       for (const PeerId peer : route->peers) relay->count_delivery(peer, info->key.destination);
     }
+  }
+  if (!is_member) {
+    finish_packet(packet, std::nullopt);
+    return true;
   }
   run_on_shard(get_shard_index(*origin), packet,
                [origin](GroupDelivery& target, const Packet& admitted) { target.write_packet(admitted, *origin); });

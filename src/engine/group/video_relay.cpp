@@ -93,10 +93,15 @@ bool VideoRelay::is_subscriber(const GroupSession& session, StreamSelector selec
   return std::exchange(selector.origin, kAnyOrigin) != state_.tag && std::ranges::binary_search(selectors, selector);
 }
 
-// On a medium that all three share, the hub's copy would take the same airtime as the sender's, and arrive later.
-bool VideoRelay::needs_own_copy(const GroupSession& member, const IpAddress& group, const GroupSession& hub) const {
-  return (is_adjacent(hub) && is_adjacent(member)) ||
-         is_subscriber(member, {hash_group(group), TrafficClass::kVideo, state_.tag});
+bool VideoRelay::needs_own_copy(const GroupSession& session, const IpAddress& group, TrafficClass traffic_class,
+                                const GroupSession* hub) const {
+  const auto has_subscription = [&] {
+    return !session.remote.video.subscriptions.empty() &&
+           is_subscriber(session, {hash_group(group), traffic_class, state_.tag});
+  };
+  if (!session.is_member(group)) return has_subscription() && can_forward(session);
+  // On a medium that all three share, the hub's copy would take the same airtime as the sender's, and arrive later.
+  return hub == nullptr || (hub != &session && ((is_adjacent(*hub) && is_adjacent(session)) || has_subscription()));
 }
 
 void VideoRelay::handle_solicitation(NodeTag origin, GroupHash group, const Solicitation& solicitation) {
@@ -163,13 +168,17 @@ void VideoRelay::request_routes(std::optional<PeerId> origin, const Subscription
   if (origin && needs_sender && (sender == nullptr || !sender->report.is_reachable)) add_demand(*origin);
 }
 
-std::optional<PeerId> VideoRelay::find_member_post(GroupHash group) const {
+// A post that lists the group has its packets already.
+std::optional<PeerId> VideoRelay::find_post(GroupHash group) const {
   const auto address = std::ranges::find(state_.groups, group, hash_group);
   if (address == state_.groups.end()) return std::nullopt;
+  std::optional<PeerId> post;
   for (const auto& [peer, session] : sessions_.get_table()) {
-    if (session->is_member(*address) && can_forward(*session)) return peer;
+    if (!can_forward(*session)) continue;
+    if (session->is_member(*address)) return peer;
+    if (!post) post = peer;
   }
-  return std::nullopt;
+  return post;
 }
 
 // Returns nothing while no source is connected.
@@ -184,7 +193,7 @@ std::optional<PeerId> VideoRelay::select_source(const StreamSelector& selector,
   if (!origin) {
     if (!node.settings.certificate || state_.is_revoked(selector.origin)) return std::nullopt;
     if (has_hub) return hub->peer;
-    return is_connecting ? std::nullopt : find_member_post(selector.group);
+    return is_connecting ? std::nullopt : find_post(selector.group);
   }
   const GroupSession* sender = sessions_.find_session(*origin);
   if (!has_hub) {
@@ -210,12 +219,15 @@ void VideoRelay::update_publications() {
   std::erase_if(publications_, [&](const auto& entry) { return now >= entry.second.end_time; });
   for (auto& [group, publication] : publications_) {
     std::erase_if(publication.streams, [&](const auto& entry) { return now >= entry.second.end_time; });
-    GroupSession* hub = publication.hub ? sessions_.find_session(*publication.hub) : nullptr;
-    if (hub == nullptr) continue;
-    hub->video.has_focus = state_.node.has_video_focus();
-    for (const auto& [port, stream] : publication.streams) {
-      if (hub->video.priorities.size() == kMaxStreamPriorityCount) break;
-      hub->video.priorities.push_back({hash_group(group), port, stream.priority});
+    for (const auto& [peer, session] : sessions_.get_table()) {
+      const bool is_proxy =
+          !session->is_member(group) && needs_own_copy(*session, group, TrafficClass::kVideo, nullptr);
+      if (peer != publication.hub && !is_proxy) continue;
+      session->video.has_focus = state_.node.has_video_focus();
+      for (const auto& [port, stream] : publication.streams) {
+        if (session->video.priorities.size() == kMaxStreamPriorityCount) break;
+        session->video.priorities.push_back({hash_group(group), port, stream.priority});
+      }
     }
   }
   if (publications_.empty() || now - report_time_ < kReportInterval) return;
@@ -225,8 +237,26 @@ void VideoRelay::update_publications() {
   }
 }
 
+void VideoRelay::update_proxy_selectors() {
+  proxy_selectors_.clear();
+  if (state_.get_rank() != RootRank::kPost) return;
+  std::vector<GroupHash> own_groups;
+  for (const auto& [peer, session] : sessions_.get_table()) {
+    if (session->remote.video.subscriptions.empty() || !session->report.is_reachable || sessions_.is_excluded(*session))
+      continue;
+    if (own_groups.empty()) std::ranges::transform(state_.groups, std::back_inserter(own_groups), hash_group);
+    for (const StreamSelector& selector : session->remote.video.subscriptions) {
+      if (std::ranges::count(own_groups, selector.group) == 0 && selector.origin != state_.tag) {
+        proxy_selectors_.insert(selector);
+      }
+    }
+  }
+}
+
 void VideoRelay::update_subscriptions() {
-  if (subscriptions_.empty() && publications_.empty()) return;
+  const bool was_proxy = !proxy_selectors_.empty();
+  update_proxy_selectors();
+  if (subscriptions_.empty() && publications_.empty() && proxy_selectors_.empty() && !was_proxy) return;
   const NodeContext& node = state_.node;
   for (const auto& [peer, session] : sessions_.get_table()) session->video = {};
   update_publications();
@@ -242,9 +272,20 @@ void VideoRelay::update_subscriptions() {
     }
     sessions_.introduce_node(*session);
   }
+  for (const StreamSelector& selector : proxy_selectors_) {
+    GroupSession* session = sessions_.find_session(selector.origin);
+    if (session != nullptr && session->video.subscriptions.size() < kMaxExactSelectorCount) {
+      session->video.subscriptions.push_back(selector);
+    }
+  }
   for (const auto& [peer, session] : sessions_.get_table()) merge_selectors(session->video.subscriptions);
   std::erase_if(subscriptions_,
                 [&](const auto& entry) { return node.now >= entry.second.end_time + kEndedSubscriptionLifetime; });
+}
+
+bool VideoRelay::is_proxy(const Delivery& delivery, const IpAddress& group) const {
+  return proxy_selectors_.contains(
+      {hash_group(group), delivery.traffic_class, state_.node.directory.get_tag(delivery.peer)});
 }
 
 void VideoRelay::forward_packet(const Delivery& delivery, TimePoint ingress_time) {

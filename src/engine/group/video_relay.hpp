@@ -2,7 +2,8 @@
 // each viewer a flow of its own. See journal/video-hub.md.
 //
 // The sender names the hub in its solicitations. Each viewer then subscribes there or at the sender, for that group and
-// origin. A member that is no peer of a sender also gets its `default` packets from a post.
+// origin. A member that is no peer of a sender gets its video and `default` packets from any post, which subscribes in
+// turn if it does not list the group.
 #pragma once
 
 #include "engine/group/group_sessions.hpp"
@@ -26,8 +27,9 @@ class VideoRelay {
 
   // At the sender, for each video packet to a group. Returns the hub, or null if each member gets its own copy.
   const GroupSession* publish_packet(const FlowKey& key, const Classification& classification);
-  // At the sender. Returns true if `member` gets the video of `group` from this node, although `hub` has it.
-  [[nodiscard]] bool needs_own_copy(const GroupSession& member, const IpAddress& group, const GroupSession& hub) const;
+  // At the sender. Returns true if the peer gets a copy from this node, other than that for `hub`, which may be null.
+  [[nodiscard]] bool needs_own_copy(const GroupSession& session, const IpAddress& group, TrafficClass traffic_class,
+                                    const GroupSession* hub) const;
   [[nodiscard]] std::uint64_t get_packet_count(const IpAddress& group) const;
 
   // At a viewer.
@@ -38,6 +40,8 @@ class VideoRelay {
   // Call for each delivered video packet, with each peer that may use its source address.
   void count_delivery(PeerId origin, const IpAddress& group);
 
+  // At the hub. Returns true if it has subscribed at the sender of `delivery` only for its viewers.
+  [[nodiscard]] bool is_proxy(const Delivery& delivery, const IpAddress& group) const;
   // At the hub, for each unicast copy that has come from its origin, `delivery.peer`.
   void forward_packet(const Delivery& delivery, TimePoint ingress_time);
 
@@ -67,12 +71,13 @@ class VideoRelay {
 
   const GroupSession* select_hub(const IpAddress& group, Publication& publication);
   [[nodiscard]] bool can_forward(const GroupSession& session) const;
-  [[nodiscard]] std::optional<PeerId> find_member_post(GroupHash group) const;
+  [[nodiscard]] std::optional<PeerId> find_post(GroupHash group) const;
   [[nodiscard]] std::optional<PeerId> select_source(const StreamSelector& selector,
                                                     const Subscription& subscription) const;
   void update_source(const StreamSelector& selector, Subscription& subscription) const;
   void request_routes(std::optional<PeerId> origin, const Subscription& subscription);
   void update_publications();
+  void update_proxy_selectors();
   [[nodiscard]] bool is_subscriber(const GroupSession& session, StreamSelector selector) const;
 
   GroupState& state_;
@@ -80,7 +85,8 @@ class VideoRelay {
   MemberFanOut& fan_out_;
   std::map<IpAddress, Publication> publications_;
   std::map<StreamSelector, Subscription> subscriptions_;
-  TimePoint report_time_ = kDistantPast;  // When the sender last refreshed the reports of the posts.
+  std::set<StreamSelector> proxy_selectors_;  // What viewers need of the groups that this node does not list.
+  TimePoint report_time_ = kDistantPast;      // When the sender last refreshed the reports of the posts.
 };
 
 }  // namespace kestrel
