@@ -748,9 +748,10 @@ double OutboundFlows::get_committed_rate(const BlockSender& stream) const {
   double rate = 0;
   for (const Flow* flow : video_flows_) {
     const FlowSender& other = *flow->sender;
-    if (&other != &stream && !other.is_shedding() &&
-        other.get_description().priority >= stream.get_description().priority &&
-        state_.get_now() - other.get_offer_time() < 500ms) {
+    const int priority_gap = other.get_description().priority - stream.get_description().priority;
+    if (&other == &stream || priority_gap < 0 || state_.get_now() - other.get_offer_time() >= 500ms) continue;
+    // Only a BlockSender sheds.
+    if (!other.is_shedding() || (priority_gap == 0 && stream.yields_to(static_cast<const BlockSender&>(other)))) {
       rate += other.get_offered_rate();
     }
   }

@@ -25,6 +25,8 @@ class BlockSender final : public FlowSender {
     return admission_.get_fair_rate(path);
   }
   [[nodiscard]] bool is_shedding() const override { return shedder_.is_shedding(); }
+  // Returns true if `other`, which is shed and has the same priority, has the next turn.
+  [[nodiscard]] bool yields_to(const BlockSender& other) const;
   [[nodiscard]] bool needs_keyframe(bool is_fallback) const {
     return is_fallback ? fallback_->needs_keyframe() : shedder_.needs_keyframe();
   }
