@@ -7,8 +7,8 @@
 //   microseconds, rounded up.
 // - Session packet: a type (0 own, 1 own and dense, 2 own and final, 3 forwarded), a stream header, a packet number,
 //   for type 3 a route, and the bytes.
-// - The bytes of a solicitation: a class (1), and for video optionally the tag of the hub and a varint count of
-//   packets. secret_message.cpp has those of the kind kSecret.
+// - The bytes of a solicitation: a class (1), and for video optionally the tag of the hub, a varint count of packets
+//   and a byte that is 1 if video to the hub is shed. secret_message.cpp has those of the kind kSecret.
 //
 // Sealed bytes are under AES-256-CCM with an 8-byte tag. The nonce is the stream id and the sequence number (4), and
 // the associated data is the stream header. The key is HMAC-SHA256 of "kestrel group ADDRESS" under the zero-padded

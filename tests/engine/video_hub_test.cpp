@@ -86,14 +86,15 @@ class HubFleet : public FieldNetwork {
     Host& post = hosts[kPost];
     const PeerStatus status = *post.engine->get_peer_status(*post.engine->find_peer("node1"), post.get_now());
     std::vector<int> priorities;
-    for (const StreamStatus& stream : status.streams) priorities.push_back(stream.priority);
+    std::ranges::transform(status.streams, std::back_inserter(priorities), &StreamStatus::priority);
     return priorities;
   }
 
   std::set<std::size_t> mesh_nodes;
   std::set<std::size_t> nodes_without_cellular;
-  std::map<std::size_t, double> downlink_rates_kbit;  // By node, on the cellular link.
-  std::size_t uplink_bytes = 0;                       // That kDrone has sent, on any link.
+  std::map<std::size_t, double> downlink_rates_kbit;  // By node, on the cellular link. A test limits only one.
+  std::map<std::size_t, double> uplink_rates_kbit;
+  std::size_t uplink_bytes = 0;  // That kDrone has sent, on any link.
 
  private:
   std::optional<Duration> model_link(const Datagram& datagram) {
@@ -104,13 +105,14 @@ class HubFleet : public FieldNetwork {
     if (!is_heard) return std::nullopt;
     if (datagram.source == kDrone && !datagram.is_broadcast) uplink_bytes += datagram.bytes.size();
     if (datagram.link == kMeshLink) return 3ms;
-    const auto rate = downlink_rates_kbit.find(datagram.destination);
-    if (rate == downlink_rates_kbit.end()) return 15ms;
+    const bool has_uplink_rate = uplink_rates_kbit.contains(datagram.source);
+    if (!has_uplink_rate && !downlink_rates_kbit.contains(datagram.destination)) return 15ms;
+    const std::size_t node = has_uplink_rate ? datagram.source : datagram.destination;
+    const double rate = (has_uplink_rate ? uplink_rates_kbit : downlink_rates_kbit).at(node) * 125;
     const TimePoint now = hosts[0].get_now();
-    TimePoint& busy_time = busy_times_[datagram.destination];
+    TimePoint& busy_time = busy_times_[node];
     if (busy_time - now > 200ms) return std::nullopt;
-    busy_time =
-        std::max(busy_time, now) + from_seconds(static_cast<double>(datagram.bytes.size()) / 125 / rate->second);
+    busy_time = std::max(busy_time, now) + from_seconds(static_cast<double>(datagram.bytes.size()) / rate);
     return busy_time - now + 15ms;
   }
 
@@ -220,13 +222,26 @@ TEST(VideoHubTest, AViewerWithAWeakLinkToTheHubTakesTheVideoFromAnAdjacentSender
   fleet.expect_arrivals(kViewer, 950, 300ms);
 }
 
-TEST(VideoHubTest, AViewerTakesTheVideoFromADistantSenderIfTheHubsLinkIsWeak) {
+TEST(VideoHubTest, AViewerTakesTheVideoFromADistantSenderIfTheHubsUplinkIsWeak) {
   HubFleet fleet(3);
-  fleet.downlink_rates_kbit[kPost] = 300;
+  fleet.uplink_rates_kbit[kPost] = 300;
   fleet.start_nodes();
   fleet.send_streams({{}}, 30s);
   fleet.send_streams({{}}, 10s);
   EXPECT_GT(fleet.get_delivery_ratio({}), 0.95);
+}
+
+TEST(VideoHubTest, AViewerDoesNotAddACopyToASendersUplinkThatIsTooWeakForTheHubs) {
+  HubFleet fleet(3);
+  fleet.uplink_rates_kbit[kDrone] = 300;
+  fleet.start_nodes();
+  for (int second = 0; second < 40; ++second) {
+    fleet.send_streams({{}}, 1s);
+    const FieldNetwork::Host& drone = fleet.hosts[kDrone];
+    ASSERT_THAT(drone.engine->get_peer_status(*drone.engine->find_peer("node1"), drone.get_now())->streams,
+                testing::IsEmpty())
+        << "after " << second << " s";
+  }
 }
 
 TEST(VideoHubTest, AViewerWhoseOwnLinkIsWeakRarelyAddsACopyToTheUplink) {
@@ -255,6 +270,15 @@ TEST(VideoHubTest, TheFocusedStreamGoesFirstBehindTheHub) {
     EXPECT_GT(fleet.get_delivery_ratio(stream), 0.9) << "from node " << stream.source;
     EXPECT_THAT(fleet.list_hub_priorities(), testing::UnorderedElementsAre(0, kFocusPriority));
   }
+}
+
+TEST(VideoHubTest, StreamsOfEqualPriorityTakeTurnsOnAViewersLink) {
+  HubFleet fleet(4);
+  fleet.downlink_rates_kbit[kViewer] = 1400;
+  const std::vector<Stream> streams = {{}, {kDrone + 1, 990}};
+  fleet.start_nodes();
+  fleet.send_streams(streams, 60s);
+  for (const Stream& stream : streams) EXPECT_GT(fleet.get_delivery_ratio(stream), 0.3);
 }
 
 // The three viewers and the post would take four copies.

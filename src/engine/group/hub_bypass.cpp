@@ -10,8 +10,8 @@ namespace {
 constexpr std::uint64_t kMinPacketCount = 20;
 constexpr double kMinGoodRatio = 0.85;
 constexpr int kMinPoorIntervalCount = 2;
-// A dip of the sender's uplink starves all viewers at once, and their direct copies would prolong it. So each
-// waits for a number of intervals that depends on its tag.
+// A distant sender's uplink may carry only a few direct copies, so each viewer waits for a number of intervals that
+// depends on its tag.
 constexpr double kMinDistantRatio = 0.5;
 constexpr int kMinDistantIntervalCount = 5;
 constexpr std::uint32_t kDistantIntervalSpread = 6;
@@ -35,7 +35,7 @@ void HubBypass::end_interval(std::uint64_t offered_count, bool is_from_hub, Send
   if (is_from_hub) {
     hub_ratio_ = poor_interval_count_ > 0 ? (hub_ratio_ + ratio) / 2 : ratio;
     const bool is_local = sender == Sender::kLocal;
-    const bool is_poor = sender != Sender::kOutranked && ratio < (is_local ? kMinGoodRatio : kMinDistantRatio);
+    const bool is_poor = is_local ? ratio < kMinGoodRatio : sender == Sender::kDistant && ratio < kMinDistantRatio;
     poor_interval_count_ = is_poor ? poor_interval_count_ + 1 : 0;
     const int distant_count = kMinDistantIntervalCount + static_cast<int>(to_index(viewer) % kDistantIntervalSpread);
     is_active_ = poor_interval_count_ >= (is_local ? kMinPoorIntervalCount : distant_count) && now >= retry_time_;
@@ -43,7 +43,7 @@ void HubBypass::end_interval(std::uint64_t offered_count, bool is_from_hub, Send
   }
   hub_ratio_ = std::min(1.0, hub_ratio_ + kHubRecoveryStep);
   poor_interval_count_ = ratio < std::min(kMinGoodRatio, hub_ratio_ + kMinRatioGain) ? poor_interval_count_ + 1 : 0;
-  if (poor_interval_count_ < kMinPoorIntervalCount) return;
+  if (poor_interval_count_ < kMinPoorIntervalCount && sender != Sender::kCongested) return;
   is_active_ = false;
   retry_delay_ = now - retry_time_ > kMaxRetryDelay ? kMinRetryDelay : std::min(2 * retry_delay_, kMaxRetryDelay);
   retry_time_ = now + retry_delay_;

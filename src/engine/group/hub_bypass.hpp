@@ -13,9 +13,10 @@ namespace kestrel {
 class HubBypass {
  public:
   enum class Sender : std::uint8_t {
-    kLocal,     // On the viewer's mesh.
-    kDistant,   // Its copy would share the sender's uplink with the hub's.
-    kOutranked  // Distant, and the hub delivers another stream in its place.
+    kLocal,      // On the viewer's mesh.
+    kDistant,    // Its copy would share the sender's uplink with the hub's.
+    kOutranked,  // Distant, and the hub delivers another stream in its place.
+    kCongested,  // Distant, and it sheds the hub's copy, which the viewer's would displace further.
   };
 
   void count_delivery() { ++delivered_count_; }

@@ -14,6 +14,8 @@ constexpr Duration kEndedSubscriptionLifetime = 60s;
 // For a viewer's connection to the hub, and for the look-up of a sender.
 constexpr Duration kHubTimeout = 1s;
 constexpr Duration kReportInterval = 2s;
+// Spans two solicitations.
+constexpr Duration kSheddingMemory = 4s;
 // As many as the flows that a member tracks.
 constexpr std::size_t kMaxSubscriptionCount = 16'384;
 
@@ -82,9 +84,9 @@ const GroupSession* VideoRelay::publish_packet(const FlowKey& key, const Classif
   return select_hub(key.destination, publication);
 }
 
-std::uint64_t VideoRelay::get_packet_count(const IpAddress& group) const {
-  const auto entry = publications_.find(group);
-  return entry != publications_.end() ? entry->second.packet_count : 0;
+void VideoRelay::write_progress(ByteWriter& writer, const IpAddress& group) const {
+  writer.write_varint(publications_.at(group).packet_count);
+  writer.write_byte(state_.node.now - shed_time_ < kSheddingMemory ? 1 : 0);
 }
 
 bool VideoRelay::is_subscriber(const GroupSession& session, StreamSelector selector) const {
@@ -129,6 +131,7 @@ void VideoRelay::handle_solicitation(NodeTag origin, GroupHash group, const Soli
     };
     using enum HubBypass::Sender;
     const HubBypass::Sender sender = is_local(sessions_.find_session(origin))            ? kLocal
+                                     : solicitation.is_shedding                          ? kCongested
                                      : std::ranges::any_of(subscriptions_, is_delivered) ? kOutranked
                                                                                          : kDistant;
     subscription.bypass.end_interval(solicitation.packet_count, subscription.source != origin_peer, sender, state_.tag,
@@ -214,11 +217,23 @@ void VideoRelay::update_source(const StreamSelector& selector, Subscription& sub
   if (std::exchange(subscription.source, source) != source) subscription.bypass.handle_source_change();
 }
 
+void VideoRelay::check_shedding(PeerId hub) {
+  state_.agent.run_with_peer(hub, TrafficClass::kPosition, [](Peer& peer) {
+    Connection* connection = peer.get_connection();
+    if (connection == nullptr || !connection->get_outbound_flows().is_shedding()) return;
+    connection->get_state().node.shards.run_on_primary({.run = [](const ShardComponents& shard) {
+      VideoRelay& relay = *shard.groups.find_video_relay();
+      relay.shed_time_ = relay.state_.node.now;
+    }});
+  });
+}
+
 void VideoRelay::update_publications() {
   const TimePoint now = state_.node.now;
   std::erase_if(publications_, [&](const auto& entry) { return now >= entry.second.end_time; });
   for (auto& [group, publication] : publications_) {
     std::erase_if(publication.streams, [&](const auto& entry) { return now >= entry.second.end_time; });
+    if (publication.hub) check_shedding(*publication.hub);
     for (const auto& [peer, session] : sessions_.get_table()) {
       const bool is_proxy =
           !session->is_member(group) && needs_own_copy(*session, group, TrafficClass::kVideo, nullptr);
@@ -242,8 +257,10 @@ void VideoRelay::update_proxy_selectors() {
   if (state_.get_rank() != RootRank::kPost) return;
   std::vector<GroupHash> own_groups;
   for (const auto& [peer, session] : sessions_.get_table()) {
-    if (session->remote.video.subscriptions.empty() || !session->report.is_reachable || sessions_.is_excluded(*session))
+    if (session->remote.video.subscriptions.empty() || !session->report.is_reachable ||
+        sessions_.is_excluded(*session)) {
       continue;
+    }
     if (own_groups.empty()) std::ranges::transform(state_.groups, std::back_inserter(own_groups), hash_group);
     for (const StreamSelector& selector : session->remote.video.subscriptions) {
       if (std::ranges::count(own_groups, selector.group) == 0 && selector.origin != state_.tag) {

@@ -17,6 +17,7 @@ struct Solicitation {
   TrafficClass traffic_class{};
   std::optional<NodeTag> hub;
   std::uint64_t packet_count = 0;  // Only with `hub`: the running total of the sender's video packets to the group.
+  bool is_shedding = false;        // The sender has recently shed video to a hub.
 };
 
 // Runs on the primary shard.
@@ -30,7 +31,8 @@ class VideoRelay {
   // At the sender. Returns true if the peer gets a copy from this node, other than that for `hub`, which may be null.
   [[nodiscard]] bool needs_own_copy(const GroupSession& session, const IpAddress& group, TrafficClass traffic_class,
                                     const GroupSession* hub) const;
-  [[nodiscard]] std::uint64_t get_packet_count(const IpAddress& group) const;
+  // Writes what follows the hub's tag in a solicitation.
+  void write_progress(ByteWriter& writer, const IpAddress& group) const;
 
   // At a viewer.
   void handle_solicitation(NodeTag origin, GroupHash group, const Solicitation& solicitation);
@@ -76,6 +78,7 @@ class VideoRelay {
                                                     const Subscription& subscription) const;
   void update_source(const StreamSelector& selector, Subscription& subscription) const;
   void request_routes(std::optional<PeerId> origin, const Subscription& subscription);
+  void check_shedding(PeerId hub);
   void update_publications();
   void update_proxy_selectors();
   [[nodiscard]] bool is_subscriber(const GroupSession& session, StreamSelector selector) const;
@@ -86,6 +89,7 @@ class VideoRelay {
   std::map<IpAddress, Publication> publications_;
   std::map<StreamSelector, Subscription> subscriptions_;
   std::set<StreamSelector> proxy_selectors_;  // What viewers need of the groups that this node does not list.
+  TimePoint shed_time_ = kDistantPast;        // When the sender last found video to a hub shed.
   TimePoint report_time_ = kDistantPast;      // When the sender last refreshed the reports of the posts.
 };
 
