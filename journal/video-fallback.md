@@ -58,3 +58,12 @@ the group during which the rate fell, ffmpeg showed about 30 concealed frames.
 ## Restarts
 
 Offsets that hide an encoder's restart [outlive the connection and the daemon](bugs/fallback-numbers-jump-at-restart.md).
+
+The rest of the splicer's state once belonged to one flow, which ends with its connection or after 20 s of silence. That caused three bugs. The node now keeps it in a `SpliceTable`, by viewer and for 10 minutes
+after the last packet, and any later flow continues from it.
+
+| Option, compared by reasoning | Result |
+| --- | --- |
+| Never retire a flow that has a fallback | It covers a camera's reboot, but not a new connection. |
+| Keep the state on the node | Chosen. It covers everything but a restart of the sender's daemon, which the anchor covers. |
+| Also write an upper bound of the output's numbers every few seconds | It would hide a reboot of the whole drone. But the daemon cannot tell a player that has stayed open from one that starts the next day, and for that one the old SSRC breaks RTCP for good. Not built. |
