@@ -19,12 +19,14 @@ class BlockSender final : public FlowSender {
   bool send_next() override;
 
   // Call before the first packet with is_fallback. Grants for `demand_flow` must come to this sender.
-  void add_fallback(FlowId demand_flow, const Endpoint& viewer, std::optional<SpliceAnchor> anchor);
+  void add_fallback(FlowId demand_flow, std::shared_ptr<SplicedStream> stream);
   void handle_grant(const GrantRecord& grant) override;
   [[nodiscard]] std::optional<double> get_fair_rate(const PeerPath& path) const override {
     return admission_.get_fair_rate(path);
   }
   [[nodiscard]] bool is_shedding() const override { return shedder_.is_shedding(); }
+  // Returns true if `other`, which is shed and has the same priority, has the next turn.
+  [[nodiscard]] bool yields_to(const BlockSender& other) const;
   [[nodiscard]] bool needs_keyframe(bool is_fallback) const {
     return is_fallback ? fallback_->needs_keyframe() : shedder_.needs_keyframe();
   }
@@ -73,6 +75,7 @@ class BlockSender final : public FlowSender {
   absl::InlinedVector<std::pair<std::uint8_t, Remainder>, 1> remainders_;  // By path id.
   std::uint64_t next_block_ = 0;                                           // No earlier block has anything to send.
   std::size_t backlog_bytes_ = 0;
+  bool is_forwarded_ = false;
   DecayingSum source_shards_{2s};
   DecayingSum parity_shards_{2s};
   DecayingSum finished_blocks_{5s};
