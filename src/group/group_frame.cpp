@@ -2,7 +2,8 @@
 //
 // The header is 0xf4, the link key's id (4), the sender's tag (4), the sender nonce (8) and a counter (4). The last two
 // are the nonce of AES-256-GCM, which covers the rest:
-// - Flags (1): 1 directed, 2 beacon, 4 extensions, 8 the sender has commands on this link.
+// - Flags (1): 1 directed, 2 beacon, 4 extensions, 8 the sender has commands on this link, 16 it sends those of a
+//   relayed route there.
 // - A varint send time in fine ticks, the link sequence (1), and a varint frame interval in ms.
 // - With their flags, a sized list of extensions, and the beacon. The beacon follows the newest link key's varint epoch
 //   and id (4).
@@ -26,6 +27,7 @@ constexpr std::uint8_t kDirectedFlag = 1;
 constexpr std::uint8_t kBeaconFlag = 2;
 constexpr std::uint8_t kExtensionFlag = 4;
 constexpr std::uint8_t kCommandFlag = 8;
+constexpr std::uint8_t kRoutedCommandFlag = 16;
 constexpr std::uint64_t kMaxIntervalMilliseconds = 60'000;
 constexpr std::uint64_t kMaxTimeTicks = std::uint64_t{1} << 50;
 // With the usual sizes of the varints.
@@ -59,7 +61,7 @@ Bytes seal_group_frame(const GroupFrameHeader& header, const GroupFrame& frame, 
   writer.write_integer(header.counter, sizeof(header.counter));
   const bool has_extensions = frame.extensions.get_sized_list_size() > 1;
   writer.write_byte((frame.is_directed ? kDirectedFlag : 0) | (frame.beacon ? kBeaconFlag : 0) |
-                    (has_extensions ? kExtensionFlag : 0) | (frame.has_commands ? kCommandFlag : 0));
+                    (has_extensions ? kExtensionFlag : 0) | (frame.has_commands ? kCommandFlag : 0) | (frame.has_routed_commands ? kRoutedCommandFlag : 0));
   writer.write_varint(to_ticks(frame.send_time, kFineTick));
   writer.write_byte(frame.link_sequence);
   writer.write_varint(frame.frame_interval / 1ms);
@@ -99,12 +101,12 @@ std::optional<GroupFrame> open_group_frame(ByteView bytes, Aead& cipher, Mutable
     return std::nullopt;
   }
   ByteReader reader(plaintext.first(bytes.size() - kHeaderSize - kTagSize));
-  const std::uint64_t flags = reader.read_varint(kDirectedFlag | kBeaconFlag | kExtensionFlag | kCommandFlag);
+  const std::uint64_t flags = reader.read_varint(kDirectedFlag | kBeaconFlag | kExtensionFlag | kCommandFlag | kRoutedCommandFlag);
   GroupFrame frame{.send_time = from_ticks(static_cast<std::int64_t>(reader.read_varint(kMaxTimeTicks)), kFineTick),
                    .is_directed = (flags & kDirectedFlag) != 0,
                    .link_sequence = reader.read_byte(),
                    .frame_interval = 1ms * reader.read_varint(kMaxIntervalMilliseconds),
-                   .has_commands = (flags & kCommandFlag) != 0};
+                   .has_commands = (flags & kCommandFlag) != 0, .has_routed_commands = (flags & kRoutedCommandFlag) != 0};
   if ((flags & kExtensionFlag) != 0) frame.extensions = ExtensionList::read_sized_list(reader);
   if ((flags & kBeaconFlag) != 0) {
     frame.newest_key = {static_cast<std::uint32_t>(reader.read_varint(UINT32_MAX)),

@@ -47,6 +47,7 @@ struct GroupFrame {
   std::vector<Entry> entries;
   ExtensionList extensions;
   bool has_commands = false;  // The sender sends or receives commands on this link, which a queue would delay.
+  bool has_routed_commands = false;  // It sends those of a relayed route there.
 };
 
 // Returns an upper bound. Consecutive entries of one stream share its header.

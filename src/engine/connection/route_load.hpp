@@ -29,6 +29,13 @@ inline bool is_silent_beside_route(const ConnectionState& state, const PeerPath&
   });
 }
 
+// True if `path` is dead on a mesh of many nodes whose beacons arrive. The peer has then probably moved out of range, and
+// a radio spends all its retries on each frame for it.
+inline bool has_left_range(const ConnectionState& state, const PeerPath& path) {
+  return path.get_state(state.get_now()) == PathState::kDead && state.get_now() - path.link.prompt_broadcast_time < 3s &&
+         path.get_budget().get_load().has_many_nodes();
+}
+
 // True if `path` is a dead direct path, and its frames would only take airtime from a route on the same link. A queue
 // on that link also fails the route, or makes it slow.
 inline bool is_replaced_by_route(const ConnectionState& state, const PeerPath& path) {
