@@ -50,6 +50,11 @@ class NeighborTable {
   // Returns up to `count` neighbors that follow `cursor` in a cycle, and advances `cursor`.
   [[nodiscard]] std::vector<PeerId> list_neighbors(PeerId& cursor, std::size_t count) const;
 
+  // Returns up to `count` hops that bring `query` nearer to its target along the group trees, if that is a post.
+  // Connects to such a neighbor if none has a fast path yet.
+  [[nodiscard]] HopList list_upstream_hops(const RelayMessage& query, std::size_t count) const;
+  void request_contact(PeerId peer) const;
+
   // `hops` is a result of list_hops.
   [[nodiscard]] bool has_fast_hop(const HopList& hops) const {
     return !hops.empty() && find_hop(hops.front())->cost < kSlowPathDelay;

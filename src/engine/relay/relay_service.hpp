@@ -60,7 +60,6 @@ class RelayService {
   void forward_query(RelayMessage query, TrafficClass traffic_class, std::optional<Duration> own_cost);
   void forward_message(RelayMessage message, TrafficClass traffic_class);
   void deliver_message(const RelayMessage& message, TrafficClass traffic_class, TimePoint receive_time);
-  void contact_target(PeerId target);
 
   NodeContext& node_;
   const PeerList& peers_;
