@@ -8,7 +8,6 @@
 #include <algorithm>
 
 #include "base/averages.hpp"
-#include "base/frame_trace.hpp"
 
 namespace kestrel {
 
@@ -16,7 +15,7 @@ class PingBudget {
  public:
   // Returns the shortest time between two pings of a path with `hop_count` hops.
   [[nodiscard]] Duration get_interval(int hop_count, TimePoint now) const {
-    const Duration share = from_seconds(used_seconds_.get_rate(now) / KESTREL_EXPERIMENT(PING_RATE, 20));
+    const Duration share = from_seconds(used_seconds_.get_rate(now) / kMaxRate);
     return hop_count * std::clamp(share, kMinHopInterval, kMaxHopInterval);
   }
   void add_ping(int hop_count, TimePoint now) {
@@ -24,6 +23,8 @@ class PingBudget {
   }
 
  private:
+  // In hops a second. With their answers, these take about 1% of a Wi-Fi channel.
+  static constexpr double kMaxRate = 20;
   static constexpr Duration kMinHopInterval = 250ms;
   static constexpr Duration kMaxHopInterval = 2s;
 

@@ -143,7 +143,7 @@ void PathTable::probe_other_ports() {
     const Duration outage = now - std::max(path->model.liveness.get_last_failure_time(), state_.start_time);
     if (outage < kMinPortProbeOutage || now < port_probe_times_[path->id]) continue;
     // A port can be blocked only toward a peer that is still in range.
-    if (KESTREL_IS_ENABLED(BACKOFF) && has_left_range(state_, *path) && path->group_frame_time < now - outage + kMinPortProbeOutage) continue;
+    if (has_left_range(state_, *path, now - outage + kMinPortProbeOutage)) continue;
     // At most one for each ping, so that the link's overhead budget limits both.
     if (path->model.liveness.get_send_time() <= port_probe_send_times_[path->id]) continue;
     port_probe_send_times_[path->id] = now;

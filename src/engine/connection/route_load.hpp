@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/connection/connection_state.hpp"
+#include "engine/link/radio_range.hpp"
 
 namespace kestrel {
 
@@ -29,11 +30,11 @@ inline bool is_silent_beside_route(const ConnectionState& state, const PeerPath&
   });
 }
 
-// True if `path` is dead on a mesh of many nodes whose beacons arrive. The peer has then probably moved out of range, and
-// a radio spends all its retries on each frame for it.
-inline bool has_left_range(const ConnectionState& state, const PeerPath& path) {
-  return path.get_state(state.get_now()) == PathState::kDead && state.get_now() - path.link.prompt_broadcast_time < 3s &&
-         path.get_budget().get_load().has_many_nodes();
+// True if `path` is dead on a mesh with beacons, and nothing of the peer has arrived there after `time`. The peer has
+// then probably moved out of range, and its beacons would show its return.
+inline bool has_left_range(const ConnectionState& state, const PeerPath& path, TimePoint time) {
+  return path.get_state(state.get_now()) == PathState::kDead && has_beacons(path.link, state.get_now()) &&
+         std::max(path.group_frame_time, get_receive_time(state, path)) <= time;
 }
 
 // True if `path` is a dead direct path, and its frames would only take airtime from a route on the same link. A queue

@@ -58,6 +58,7 @@ class RelayService {
   bool admit_frame(const Hop& hop, RadioAdmission::NodePair pair, std::optional<TrafficClass> data_class);
   void answer_query(RelayMessage query, TrafficClass traffic_class);
   void forward_query(RelayMessage query, TrafficClass traffic_class, std::optional<Duration> own_cost);
+  void add_query_candidates(HopList& candidates, const RelayMessage& query, std::optional<Duration> own_cost);
   void forward_message(RelayMessage message, TrafficClass traffic_class);
   void deliver_message(const RelayMessage& message, TrafficClass traffic_class, TimePoint receive_time);
 

@@ -15,6 +15,8 @@ inline std::span<const Hop> list_relays(const PeerPath& path) {
   return std::span(hops).first(hops.size() - 1);
 }
 
+inline int count_hops(const PeerPath& path) { return static_cast<int>(list_relays(path).size()) + 1; }
+
 // Each copy takes airtime on every hop, and no acknowledgement returns in time to cancel it.
 inline bool is_costly_route(const PeerPath& path) {
   return list_relays(path).size() > kMaxFreeRelayCount ||
@@ -22,9 +24,7 @@ inline bool is_costly_route(const PeerPath& path) {
 }
 
 // Returns the number of hops of a costly route, and 0 for any other path.
-inline int count_costly_hops(const PeerPath& path) {
-  return is_costly_route(path) ? static_cast<int>(list_relays(path).size()) + 1 : 0;
-}
+inline int count_costly_hops(const PeerPath& path) { return is_costly_route(path) ? count_hops(path) : 0; }
 
 // True if the two routes have the same bottlenecks, so that a frame on either delays both.
 inline bool shares_capacity(const PeerPath& first, const PeerPath& second) {
