@@ -17,7 +17,8 @@ inline constexpr Duration kMaxHopQueueDelay = 3ms;
 class RouteLoadLimit {
  public:
   void add_frame(std::size_t wire_size, TimePoint now) {
-    pacer_.add_bytes(static_cast<double>(wire_size), now);
+    // Messages that would expire pass the limit, and must leave no debt to the other traffic.
+    if (pacer_.get_ready_time() <= now + kMaxDebt) pacer_.add_bytes(static_cast<double>(wire_size), now);
     sent_bytes_.add_value(static_cast<double>(wire_size), now);
   }
 
@@ -39,6 +40,7 @@ class RouteLoadLimit {
   [[nodiscard]] TimePoint get_ready_time() const { return pacer_.get_ready_time(); }
 
  private:
+  static constexpr Duration kMaxDebt = 5ms;
   // Rates are in bytes per second.
   static constexpr double kMinRate = 4000;
   static constexpr double kMaxRate = 1e9;
