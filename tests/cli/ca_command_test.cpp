@@ -7,6 +7,7 @@
 #include "api/json.hpp"
 #include "config/identity_files.hpp"
 #include "config/text_file.hpp"
+#include "engine/relay/node_tag.hpp"
 #include "program_runner.hpp"
 
 namespace kestrel {
@@ -102,6 +103,13 @@ TEST_F(CaCommandTest, CheckNamesEachMismatch) {
   EXPECT_THAT(check(write_config(certificate, "authority_files = 'copy.crt'")), HasSubstr("is an empty list"));
 }
 
+TEST_F(CaCommandTest, ALimitOnTheRolesOfTheOwnAuthorityLeavesADroneADrone) {
+  engine.role = Role::kDrone;
+  directory.write_file("copy.crt", directory.read_file("ca/ca.crt") + "roles = ['guest']\n");
+  const Config config = load_config(write_config(sign_member(engine).output, "authority_files = 'copy.crt'")).value();
+  EXPECT_TRUE(config.engine.trust_store->restricts_commands(config.engine.certificate->member));
+}
+
 TEST_F(CaCommandTest, RevokedCertificateIsAWarningAndNoError) {
   const std::string certificate = sign_member(engine, {"--lifetime", "14d"}).output;
   run_ca("revoke", {"engine-7"});
@@ -123,6 +131,8 @@ TEST_F(CaCommandTest, EachPolicyHasEveryRevocationSoFarAndASpareTakesTheName) {
   const TrustStore store = load_policy(run_ca("revoke", {"pilot-1", "--public-key", encode_key(pinned.public_key)}));
   EXPECT_TRUE(store.is_revoked(engine) && store.is_revoked(pilot) && store.is_revoked(pinned));
   EXPECT_FALSE(store.is_revoked(spare));
+  EXPECT_THAT(store.get_policies()[0]->revoked_tags,
+              testing::ElementsAre(make_node_tag(engine.public_key), make_node_tag(pilot.public_key)));
   EXPECT_EQ(store.get_policies()[0]->version, 2);
   EXPECT_EQ(load_policy(run_ca("revoke", {"pilot-1"})).get_policies()[0]->version, 2);
 }
