@@ -4,7 +4,6 @@
 #include "engine/scheduler/bundle_sender.hpp"
 #include "engine/scheduler/retransmit_sender.hpp"
 
-#include "base/frame_trace.hpp"
 namespace kestrel {
 namespace {
 
@@ -360,9 +359,6 @@ void OutboundFlows::deliver_feedback(const std::optional<Bytes>& packet) {
 }
 
 void OutboundFlows::offer_service_packet(const ServicePacket& packet) {
-  if (frame_trace.is_enabled && std::ranges::any_of(state_.paths, [](const auto& path) { return takes_turns(*path); })) {
-    frame_trace.count_event(("s.service" + std::to_string(int(packet.service)) + "." + std::to_string(packet.payload.empty() || int(packet.service) <= 3 ? -1 : packet.payload[0])).c_str(), packet.payload.size());
-  }
   const ByteView prefix = packet.payload.first(packet.prefix_size);
   Key key{
       {}, packet.traffic_class, packet.policy, 0, packet.service, packet.required_link, {prefix.begin(), prefix.end()}};
