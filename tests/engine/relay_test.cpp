@@ -296,7 +296,7 @@ TEST(RelayMessageTest, RoundTripsAFrame) {
   const Bytes frame{1, 2, 3};
   const RelayMessage message{.onward_hops = {{NodeTag{7}, 3}},
                              .return_hops = {{NodeTag{9}, 15}},
-                             .properties = {200, 64, true, true},
+                             .properties = {200, 64, true, true, false, true},
                              .renews_route = true,
                              .remaining_time = 30ms,
                              .frame = frame};
@@ -308,6 +308,8 @@ TEST(RelayMessageTest, RoundTripsAFrame) {
   EXPECT_EQ(decoded.properties.max_message_size, 200);
   EXPECT_EQ(decoded.properties.serial_rate_kbit, 64);
   EXPECT_TRUE(decoded.properties.is_metered && decoded.properties.leaves_mesh && decoded.renews_route);
+  EXPECT_TRUE(decoded.properties.takes_turns);
+  EXPECT_FALSE(decoded.allows_metered);
   EXPECT_EQ(decoded.remaining_time, 32ms);
   EXPECT_THAT(decoded.frame, ElementsAre(1, 2, 3));
 

@@ -681,6 +681,7 @@ void OutboundFlows::report_channel_state() {
                                   now);
   }
   if (const double urgent_rate = has_sample ? handler->get_urgent_rate(state_.peer) : 0; urgent_rate > 0) {
+    state_.backlog_urgency.add_report(now);
     for (const auto& path : state_.paths) path->model.congestion.mark_urgent_backlog(urgent_rate, now);
   }
   if (has_changed || has_sample || !is_backlogged || channel_period_start_ == kNever) {
