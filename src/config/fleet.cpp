@@ -53,9 +53,11 @@ struct FleetNode {
   std::vector<IpPrefix> served_prefixes;
   std::vector<std::string> peer_patterns;  // As in Certificate.
   std::optional<Key> listed_key;
+  std::optional<bool> is_spare;
   bool has_lan = false;
   std::set<std::size_t> peer_indexes;
   Key public_key{};
+  std::optional<std::vector<Key>> replaced_keys;
   std::optional<Role> role;
 };
 
@@ -127,6 +129,7 @@ class FleetReader {
       std::ranges::copy(read_networks(item), std::back_inserter(node.served_prefixes));
     }
     if (const auto entry = node.entries.extract("public_key")) node.listed_key = read_listed_key(entry.mapped());
+    if (const auto entry = node.entries.extract("spare")) node.is_spare = entry.mapped().get_boolean();
     for (const TomlValue& item : take_items(node.entries, "links")) node.links.push_back(read_link(item));
     return node;
   }
@@ -233,15 +236,22 @@ bool has_path(const FleetNode& node, const FleetNode& peer) {
 // A [[peer]] table keeps its peer connected, exempts it from the confirmation of the policy, and changes with each new
 // vehicle. So a pair that needs none relies on its certificates. A post has them all, to show who was never heard.
 // A LAN needs one, because no packet for its prefix enters the tunnel before it has a route.
-void remove_needless_peer_tables(std::vector<FleetNode>& nodes) {
+// Returns true if it keeps a table only for a node of `uncertified_names`.
+bool remove_needless_peer_tables(std::vector<FleetNode>& nodes, const std::set<std::string>& uncertified_names) {
+  bool has_transitional_tables = false;
   for (FleetNode& node : nodes) {
     std::erase_if(node.peer_indexes, [&](std::size_t index) {
       const FleetNode& peer = nodes[index];
-      return node.role != Role::kPost && peer.role != Role::kPost && !node.has_lan && !peer.has_lan &&
-             (node.peer_patterns.empty() || peer.peer_patterns.empty()) && !has_path(node, peer) &&
-             !has_path(peer, node);
+      const bool is_needless = node.role != Role::kPost && peer.role != Role::kPost && !node.has_lan && !peer.has_lan &&
+                               (node.peer_patterns.empty() || peer.peer_patterns.empty()) && !has_path(node, peer) &&
+                               !has_path(peer, node);
+      const bool is_transitional =
+          is_needless && (uncertified_names.contains(node.name) || uncertified_names.contains(peer.name));
+      has_transitional_tables |= is_transitional;
+      return is_needless && !is_transitional;
     });
   }
+  return has_transitional_tables;
 }
 
 void write_peer(ConfigWriter& writer, const std::set<std::string_view>& link_names, const FleetNode& peer) {
@@ -257,6 +267,10 @@ void write_peer(ConfigWriter& writer, const std::set<std::string_view>& link_nam
   }
   writer.write_lines(peer.line, "]");
   if (peer.role) writer.write_lines(peer.line, fmt::format("role = \"{}\"", get_role_name(*peer.role)));
+  if (!peer.replaced_keys) return;
+  std::vector<std::string> keys;
+  for (const Key& key : *peer.replaced_keys) keys.push_back(quote_toml_string(encode_key(key)));
+  writer.write_lines(peer.line, fmt::format("replaced_keys = [{}]", fmt::join(keys, ", ")));
 }
 
 // With these, the node finds a post's spare, whose key its [[peer]] table lacks.
@@ -323,7 +337,9 @@ bool is_fleet_file(const std::filesystem::path& path) {
   return node != nullptr && node->is_array();
 }
 
-Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key) {
+Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const PublicKeySource& get_public_key,
+                                      const ReplacedKeySource& get_replaced_keys,
+                                      const std::set<std::string>& uncertified_names) {
   auto document = TomlDocument::load(path);
   if (!document) return tl::unexpected(document.error());
   const TomlTable root(document->get_root(), {"defaults", "link", "node", "rule", "class", "bulk", "certificates"});
@@ -341,14 +357,17 @@ Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const P
     for (FleetNode& node : nodes) node.role = node.role.value_or(Role::kCrew);
   }
   pair_nodes(nodes, node_list);
-  if (has_certificates && std::ranges::count(nodes, Role::kPost, &FleetNode::role) > 0) {
-    remove_needless_peer_tables(nodes);
-  }
+  const bool has_transitional_tables = has_certificates &&
+                                       std::ranges::count(nodes, Role::kPost, &FleetNode::role) > 0 &&
+                                       remove_needless_peer_tables(nodes, uncertified_names);
   if (const auto result = document->check_errors(); !result) return tl::unexpected(result.error());
   for (FleetNode& node : nodes) {
     const auto key = get_public_key(node.name, node.listed_key);
     if (!key) return tl::unexpected(key.error());
     node.public_key = *key;
+  }
+  for (FleetNode& node : nodes) {
+    if (get_replaced_keys) node.replaced_keys = get_replaced_keys({node.name, node.public_key}, node.is_spare);
   }
 
   std::vector<NodeConfigText> configs;
@@ -362,11 +381,13 @@ Result<GeneratedFleet> generate_fleet(const std::filesystem::path& path, const P
         });
     if (!config) return make_error("{}\nin the configuration of node {:?}", config.error().message, node.name);
     const Member member{node.name, node.public_key, node.served_prefixes, node.role.value_or(Role::kCrew)};
-    configs.push_back({node.name, std::move(writer.text), {.member = member, .peer_patterns = node.peer_patterns}});
+    configs.push_back({node.name,
+                       std::move(writer.text),
+                       {.member = member, .peer_patterns = node.peer_patterns, .replaced_keys = node.replaced_keys}});
     if (has_certificates) config->engine.certificate = configs.back().certificate_fields;
     checker.add_node(*config, node.public_key);
   }
-  return GeneratedFleet{std::move(configs), checker.list_warnings(), has_certificates};
+  return GeneratedFleet{std::move(configs), checker.list_warnings(), has_certificates, has_transitional_tables};
 }
 
 }  // namespace kestrel
