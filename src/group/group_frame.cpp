@@ -61,7 +61,8 @@ Bytes seal_group_frame(const GroupFrameHeader& header, const GroupFrame& frame, 
   writer.write_integer(header.counter, sizeof(header.counter));
   const bool has_extensions = frame.extensions.get_sized_list_size() > 1;
   writer.write_byte((frame.is_directed ? kDirectedFlag : 0) | (frame.beacon ? kBeaconFlag : 0) |
-                    (has_extensions ? kExtensionFlag : 0) | (frame.has_commands ? kCommandFlag : 0) | (frame.has_routed_commands ? kRoutedCommandFlag : 0));
+                    (has_extensions ? kExtensionFlag : 0) | (frame.has_commands ? kCommandFlag : 0) |
+                    (frame.has_routed_commands ? kRoutedCommandFlag : 0));
   writer.write_varint(to_ticks(frame.send_time, kFineTick));
   writer.write_byte(frame.link_sequence);
   writer.write_varint(frame.frame_interval / 1ms);
@@ -101,12 +102,14 @@ std::optional<GroupFrame> open_group_frame(ByteView bytes, Aead& cipher, Mutable
     return std::nullopt;
   }
   ByteReader reader(plaintext.first(bytes.size() - kHeaderSize - kTagSize));
-  const std::uint64_t flags = reader.read_varint(kDirectedFlag | kBeaconFlag | kExtensionFlag | kCommandFlag | kRoutedCommandFlag);
+  const std::uint64_t flags =
+      reader.read_varint(kDirectedFlag | kBeaconFlag | kExtensionFlag | kCommandFlag | kRoutedCommandFlag);
   GroupFrame frame{.send_time = from_ticks(static_cast<std::int64_t>(reader.read_varint(kMaxTimeTicks)), kFineTick),
                    .is_directed = (flags & kDirectedFlag) != 0,
                    .link_sequence = reader.read_byte(),
                    .frame_interval = 1ms * reader.read_varint(kMaxIntervalMilliseconds),
-                   .has_commands = (flags & kCommandFlag) != 0, .has_routed_commands = (flags & kRoutedCommandFlag) != 0};
+                   .has_commands = (flags & kCommandFlag) != 0,
+                   .has_routed_commands = (flags & kRoutedCommandFlag) != 0};
   if ((flags & kExtensionFlag) != 0) frame.extensions = ExtensionList::read_sized_list(reader);
   if ((flags & kBeaconFlag) != 0) {
     frame.newest_key = {static_cast<std::uint32_t>(reader.read_varint(UINT32_MAX)),

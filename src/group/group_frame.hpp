@@ -46,7 +46,7 @@ struct GroupFrame {
   KeyVersion newest_key;  // Only with a beacon.
   std::vector<Entry> entries;
   ExtensionList extensions;
-  bool has_commands = false;  // The sender sends or receives commands on this link, which a queue would delay.
+  bool has_commands = false;         // The sender sends or receives commands on this link, which a queue would delay.
   bool has_routed_commands = false;  // It sends those of a relayed route there.
 };
 
