@@ -18,7 +18,7 @@ def run_scenario(fleet):
     engine.wait_for_peers(post)
     source_path = fleet.directory / "flight.log"
     source_path.write_bytes(b"log")
-    received_path = post.state_directory / "inbox" / engine.name / source_path.name
+    received_path = post.inbox_directory / engine.name / source_path.name
     require(engine.run_cli("send", "--to", post.name, source_path).returncode == 0, "the first run failed")
     received_path.unlink()
     post.stop_daemon()
