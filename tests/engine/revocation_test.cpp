@@ -124,6 +124,26 @@ TEST_F(RevocationTest, ARevokedNodeHearsNoInformedNodeOnALossyMeshWhereOthersLac
   }
 }
 
+// Node 0 tells only three of its peers at once, and no other two nodes are peers.
+TEST_F(RevocationTest, ANodeWhosePeerTheLinkKeyExcludesAsksForThePolicy) {
+  constexpr std::size_t kRevoked = 15;
+  create_network(kRevoked + 1);
+  network->set_certificate(0, network->make_fields(0), home.key);  // A post would tell all at once.
+  for (std::size_t index = 0; index <= kRevoked; ++index) {
+    get_host(index).settings.max_pinned_peer_count = get_host(index).settings.idle_peer_count = 1;
+    if (index == 0 || index == kRevoked) continue;
+    Certificate fields = network->make_fields(index);
+    fields.peer_patterns = {get_node_name(0), get_node_name(kRevoked)};
+    network->set_certificate(index, fields, home.key);
+  }
+  start_engines({0, kRevoked});
+  get_host(kRevoked).stop_engine();
+  network->run_for(2s);
+  get_host(0).apply_policy(home.make_policy(1, {get_key(kRevoked)}));
+  network->run_for(5s);
+  for (std::size_t index = 0; index < kRevoked; ++index) EXPECT_FALSE(network->has_peer(index, kRevoked)) << index;
+}
+
 TEST_F(RevocationTest, AnInformedNodeDeliversNothingFromARevokedOneThatItHasNeverMet) {
   create_network(3);
   for (const std::size_t index : {1, 2}) {

@@ -15,6 +15,8 @@ class PolicyService {
   void update_settings();
   // Call when a connection starts or ends.
   void handle_connection(const Peer& peer);
+  // Exchanges summaries with a connected `peer` now, because this node seems to lack a policy.
+  void request_summary(PeerId peer);
   void handle_message(Peer& peer, const Delivery& delivery);
   // A peer of any shard has shown that it holds no policy that this node needs.
   void add_witness(PeerId peer, bool is_post);
