@@ -33,7 +33,7 @@ stored. It derives the exclusions from those and the current settings at each ch
 - An exclusion carries its authority's tag. All nodes pass it on, because two agencies that each dropped the other's names would replace the key in turn for ever. A node obeys its own authority's, and any that names a foreign peer.
 - A revoked foreign certificate that its own authority has not revoked is *disputed*. It adds the exclusion "all foreign nodes", and is stored with the peers' certificates. A post then forwards between its trees and each foreign node on sessions.
   The trigger is a certificate that was seen, so a mistyped key has no effect, and policies of 0.3.0 need no mark.
-- The policy lists the tags of the last 32 revoked nodes of its own authority. Without them a member that had never met the revoked node delivered its packets for up to 0.4 s after it had the policy (1 of 24 seeds below).
+- The policy lists the tags of the last 32 revoked nodes of its own authority. Without them a member that had never met the revoked node delivered its packets for up to 0.4 s after it had the policy (1 of 24 seeds of the simulation below).
   All tags would have cut the capacity from 8,000 revocations to 5,400.
 
 I also considered letting the other agency's node report the dispute, since it holds our policy and knows the revoked
@@ -42,17 +42,24 @@ report would have to cross the other agency's nodes that know neither, so it was
 
 ## Measured
 
-Virtual time, 60 nodes with `idle_peers = 8` on one mesh with 20% loss, 24 seeds. In half the post dies at the
-revocation, and in a third ten nodes, with the revoked one, are cut off for the first 3 s.
+Virtual time, 60 nodes that connect on demand, on one mesh with 20% loss, 36 seeds. In half the post dies at the
+revocation, and in a third ten nodes, with the revoked one, are cut off for the first 3 s. In a large fleet each node
+tells only three peers of a policy at once, and the rest 2 s apart, so without the post some node hears late. A node
+whose peer the link key excludes therefore asks a random peer each second.
 
-| | Range over the seeds |
-| --- | --- |
-| Until half of the nodes have the policy | 0.1 to 2.1 s |
-| Until all have it; with the partition | 0.6 to 3.5 s; 3.5 to 4.3 s |
-| Until the revoked node hears the last packet; with the partition | 3.1 to 4.3 s; 4.1 to 6.1 s |
+| Range over the seeds | Without asking | With it |
+| --- | --- | --- |
+| Until all nodes have the policy | 0.6 to 9.2 s | 0.5 to 3.3 s |
+| The same with the partition | 3.4 to 4.7 s | 3.6 to 6.1 s |
+| Until the revoked node hears the last packet | 3.1 to 4.9 s | 3.1 to 4.3 s |
+| The same with the partition | 3.9 to 6.1 s | 3.7 to 6.3 s |
+| Its packets that an informed node delivered | 0 | 0 |
 
 The revoked node hears for 3 s because a large fleet keeps sending under the old key for that long, so that no listener
-loses voice. This mesh does not fill, so it does not show the 11.7 s that one real audit measured during a post's death.
+loses voice. This mesh does not fill, and a fleet without groups has no link key to prompt it.
+
+Three real audits of about 20 daemons (seeds 7301 to 7303, 120 s of faults each, before the asking) made 725 checks of
+revocations, with no violation. The audit of 64 daemons was not repeated.
 
 ## Costs
 
