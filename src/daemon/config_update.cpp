@@ -7,6 +7,8 @@
 namespace kestrel {
 namespace {
 
+constexpr std::size_t kMaxAddressesPerFamily = 4;
+
 // IPv4 finds a route for any bound socket, and takes the source address of another interface if necessary.
 bool has_route(const IpAddress& destination, const std::string& interface_name,
                std::span<const InterfaceAddress> addresses) {
@@ -57,22 +59,33 @@ Config resolve_config(Config config, const DnsAddresses& dns_addresses) {
       }
     }
   }
-  const auto resolve_endpoint = [&](const auto& endpoint, const std::string& link_name) -> std::optional<Endpoint> {
-    const auto entry = dns_addresses.find(endpoint.host);
-    if (entry == dns_addresses.end()) return std::nullopt;
-    const std::string& interface_name = interface_names.at(link_name);
-    const auto routed = std::ranges::find_if(
-        entry->second, [&](const IpAddress& address) { return has_route(address, interface_name, addresses); });
-    return Endpoint{routed != entry->second.end() ? *routed : entry->second.front(), endpoint.port};
+  // A route does not prove that an address works, so the engine gets the first few that have one.
+  const auto resolve_endpoints = [&](const auto& name, const std::string& link_name) {
+    std::vector<Endpoint> endpoints;
+    const auto entry = dns_addresses.find(name.host);
+    if (entry == dns_addresses.end()) return endpoints;
+    std::array<std::size_t, 2> family_counts{};
+    for (const IpAddress& address : entry->second) {
+      std::size_t& count = family_counts[address.is_ipv6 ? 1 : 0];
+      if (count == kMaxAddressesPerFamily || !has_route(address, interface_names.at(link_name), addresses)) continue;
+      endpoints.push_back({address, name.port});
+      ++count;
+    }
+    if (endpoints.empty()) endpoints.push_back({entry->second.front(), name.port});
+    return endpoints;
   };
-  for (const DnsEndpoint& endpoint : config.dns_endpoints) {
-    PathSettings& path = config.engine.peers[endpoint.peer_index].paths[endpoint.path_index];
-    path.endpoint = resolve_endpoint(endpoint, path.link_name);
+  for (const DnsEndpoint& name : config.dns_endpoints) {
+    PathSettings& path = config.engine.peers[name.peer_index].paths[name.path_index];
+    const std::vector<Endpoint> endpoints = resolve_endpoints(name, path.link_name);
+    if (endpoints.empty()) continue;
+    path.endpoint = endpoints.front();
+    path.other_endpoints.assign(endpoints.begin() + 1, endpoints.end());
   }
   for (const DnsPost& post : config.dns_posts) {
-    if (const auto endpoint = resolve_endpoint(post, config.links[post.link_index].name)) {
-      config.engine.links[post.link_index].post_endpoints.push_back(*endpoint);
-    }
+    const std::vector<Endpoint> endpoints = resolve_endpoints(post, config.links[post.link_index].name);
+    LinkSettings& link = config.engine.links[post.link_index];
+    link.post_endpoints.insert(link.post_endpoints.end(), endpoints.begin(), endpoints.end());
+    if (endpoints.size() > 1) link.post_aliases.push_back(endpoints);
   }
   config.engine.overlay_networks = config.node.addresses;
   return config;

@@ -78,8 +78,14 @@ void Announcer::record_sender(const DiscoveryFrame& frame, const PathHint& sourc
 }
 
 void Announcer::record_post_contact(const PathHint& path) {
-  if (const auto state = links_.find(path.link); state != links_.end() && state->second.posts.contains(path.endpoint)) {
-    state->second.posts[path.endpoint] = {.query_time = context_.node.now + kMaxPostQueryInterval};
+  const auto state = links_.find(path.link);
+  if (state == links_.end() || !state->second.posts.contains(path.endpoint)) return;
+  std::vector<Endpoint> endpoints = {path.endpoint};
+  for (const std::vector<Endpoint>& aliases : context_.find_link(path.link)->get_settings().post_aliases) {
+    if (std::ranges::count(aliases, path.endpoint) > 0) endpoints = aliases;
+  }
+  for (const Endpoint& endpoint : endpoints) {
+    state->second.posts[endpoint] = {.query_time = context_.node.now + kMaxPostQueryInterval};
   }
 }
 
