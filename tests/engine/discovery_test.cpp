@@ -300,7 +300,7 @@ TEST(DiscoveryMessageTest, MessagesRoundTripAndTruncationsAreRefused) {
            DirectoryLookup{tag, 0, 0xffff'ffff, {"engine-7", get_node_address(1, true)}, 17},
            DirectoryListing{64, TagFilter::from_tags({&tag, 1}, 3), true},
            DirectoryRecord{
-               tag, true, {{2, *parse_endpoint("[fd00::1]:7470")}}, {1, 2, 3}, get_node_address(1, false)}}) {
+               tag, true, {{2, *parse_endpoint("[fd00::1]:7470")}}, {1, 2, 3}, get_node_address(1, false), true}}) {
     const Bytes bytes = encode_directory_message(message);
     EXPECT_EQ(decode_directory_message(bytes), message);
     for (std::size_t size = 0; size < bytes.size(); ++size) {

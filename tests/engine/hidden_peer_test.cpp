@@ -172,6 +172,36 @@ TEST(HiddenPeerTest, DivisionsThatMeetMergeTheirLinkKeys) {
   EXPECT_LT(network.measure_arrival(0, make_group_voice(0), kDivisionSize, 30s), 30s);
 }
 
+TEST(HiddenPeerTest, IdleNodeLearnsFromThePostThatTwoOthersHaveSwappedNames) {
+  for (const bool is_away : {false, true}) {
+    DiscoveryNetwork network(5, {make_lte()});
+    network.arrange_star();
+    network.start_engines(5s);
+    ASSERT_LT(network.measure_first_delivery({1, 2, kDefault}), 5s);
+    network.restart_without_endpoints(1);
+    network.filter_frame = [](const WireFrame& frame) { return frame.source == 0 || frame.destination == 0; };
+    network.run_for(5s);
+    ASSERT_TRUE(network.get_host(1).get_peer_status(2).is_idle);
+    if (is_away) network.get_host(1).pause_engine();
+    network.run_for(10s);
+    for (const std::size_t host : {2, 3}) {
+      network.renew_certificate(host, [&](Certificate& fields) {
+        fields.member.name = network.get_settings(host).name = get_node_name(5 - host);
+        fields.serial = 10 + host;
+      });
+      network.get_host(host).reload_settings();
+    }
+    network.run_for(10s);
+    network.get_host(1).resume_engine();
+    network.run_for(10s);
+    for (const PeerEntry& peer : network.get_host(1).get_engine().list_peer_entries()) {
+      const Member& member = network.get_settings(2).certificate->member;
+      EXPECT_EQ(peer.public_key == member.public_key, peer.name == member.name) << is_away;
+    }
+    EXPECT_EQ(network.get_host(4).get_engine().list_peer_entries().size(), 1);
+  }
+}
+
 TEST(HiddenPeerTest, RenewalDuringAnOutageReachesThePeer) {
   DiscoveryNetwork network(2, {make_mesh()});
   network.start_engines(5s);

@@ -71,6 +71,8 @@ Admission::Outcome Admission::submit_certificate(NodeTag tag, ByteView bytes, Ce
     }
     return Outcome::kRefused;
   }
+  const Member& member = certificate->member;
+  origin.changes_name = node.directory.find_peer(member.name) != node.directory.find_peer(member.public_key);
   pending_origins_.emplace(tag, std::move(origin));
   change_.additions.push_back(std::make_shared<const Certificate>(std::move(*certificate)));
   post_timer_.schedule(std::max(node.now, post_time_ + kMinChangeInterval));

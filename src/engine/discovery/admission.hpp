@@ -13,6 +13,7 @@ struct CertificateOrigin {
   bool is_peer = false;     // It came on a session.
   std::vector<PathHint> hints;
   bool requests_contact = false;
+  bool changes_name = false;  // Its key had another name here, or its name another key.
 };
 
 class Admission {
