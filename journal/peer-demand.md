@@ -71,6 +71,24 @@ Behind a default route, every address of the Internet might be an unknown LAN. T
 - A longer demand was expected to save the [first packet behind two relays](bugs/client-first-chat-lost-behind-two-relays.md).
   By itself it changed nothing, because no search had begun.
 
+## Idle overhead
+
+Simulated kbit/s of the medium for 100 idle nodes with certificates, after 120 s, on seeds 1 to 3. It was measured before
+the changes to the groups, and not at 1,000 nodes.
+
+| Fleet | 0.3.0 | With the demand |
+| --- | --- | --- |
+| Metered LTE | 39.9, 37.8, 38.6 | 41.1, 39.0, 38.1 |
+| One Wi-Fi mesh | 102.0, 102.1, 101.6 | 101.7, 101.1, 102.1 |
+
+## A random test of fleets
+
+`RandomFleetTest` draws 3 to 12 nodes: a mesh of several hops, LTE to a post with or without NAT and metering, roles,
+`peers`, `relay`, `idle_peers`, groups, LANs, a default route, restarts, renewals and spares. It checks that sampled pairs
+and every member get a packet within 15 s. It found [nodes behind a gateway](bugs/post-misses-division-behind-gateway.md)
+and [LANs in a star](bugs/star-fleet-refuses-lan-beside-wide-prefix.md). It has no group video, no serial radio, no second
+post and no fleet of over 12 nodes, and it checks the first arrival, not a ratio.
+
 ## Formats
 
 The look-up and the handshake's extension 8 changed, within protocol version 4.

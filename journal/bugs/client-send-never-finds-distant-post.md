@@ -8,4 +8,4 @@
 
 **Fix.** A command that is refused for lack of a carrier is one for 5 s.
 
-**Tests.** No unit test. Cases: `client-send-never-finds-distant-post`.
+**Tests.** `FileChannelRoleTest.CommandWithoutACarrierCountsAsWaiting`. Cases: `client-send-never-finds-distant-post`.

@@ -8,4 +8,4 @@
 
 **Fix.** The command does not wait for those answers.
 
-**Tests.** No unit test. Cases: `client-wait-exceeds-timeout-for-unmet-peers`.
+**Tests.** `DaemonCommandTest.WaitDoesNotAwaitTheLookupsOfUnmetNames`. Cases: `client-wait-exceeds-timeout-for-unmet-peers`.

@@ -9,4 +9,4 @@
 **Fix.** A peer that is heard on a multipoint radio moves to the first shard, which restarts its session once. Keeping
 every certified peer there would have put a whole fleet on one thread.
 
-**Tests.** No unit test. Cases: `network-shards-overrun-multipoint-radio`.
+**Tests.** `DiscoveryTest.PeerOnAMultipointRadioBelongsToThePrimaryShard`, with shards. Cases: `network-shards-overrun-multipoint-radio`.

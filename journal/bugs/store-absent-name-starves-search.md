@@ -8,7 +8,8 @@ expired in 3 of 4 runs. The first version of [the demand](../peer-demand.md) bro
 **Cause.** Old look-ups share one rate of searches. Those that began together stay in phase, so the same one took each
 turn.
 
-**Fix.** The turn goes to the look-up that has waited longest. The wait still grows with the number of absent peers.
+**Fix.** The turn goes to the look-up that has waited longest. One whose data may expire also
+searches in each quarter of the message lifetime, so that the wait does not grow with the number of absent peers.
 
 **Tests.** `DemandTest.AbsentNamesDoNotStarveTheSearchForAnother`. Cases: `store-absent-name-starves-search`,
 `store-absent-peer-starves-search-for-spare`.

@@ -104,6 +104,34 @@ TEST_F(DaemonCommandTest, PingNeverReportsAnAvoidedLinkAsSilent) {
               HasSubstr("the link is alive, but the class command does not use it: too slow"));
 }
 
+TEST_F(DaemonCommandTest, StatusGivesTheAgeOfAnIdlePeer) {
+  node.modify_status([](EngineStatus& engine) {
+    engine.peers = {{.name = "heard", .silence = 42s, .is_idle = true}, {.name = "unheard", .is_idle = true}};
+  });
+  const std::string text = run_command({"status"}).output;
+  EXPECT_THAT(text, ContainsRegex("heard +idle 42 s"));
+  EXPECT_THAT(text, ContainsRegex("unheard +idle, never heard"));
+}
+
+// No look-up ends, so a command that awaited each would take ten times the client's default timeout.
+TEST_F(DaemonCommandTest, WaitDoesNotAwaitTheLookupsOfUnmetNames) {
+  node.modify_status([](EngineStatus& engine) {
+    engine.certificate = Certificate{};
+    engine.trust_store = std::make_shared<const TrustStore>(std::vector<Authority>{});
+  });
+  server.reset();
+  server = ApiServer::start({.control_socket = socket_path,
+                             .has_peer = [](const std::string&) { return false; },
+                             .look_up_peer = [](const std::string&, const std::function<void()>&) {}},
+                            node, node, bulk.get())
+               .value();
+  std::vector<std::string> arguments = {"wait", "--timeout", "0.01"};
+  for (int index = 0; index < 10; ++index) arguments.push_back("unmet-" + std::to_string(index));
+  const auto start_time = std::chrono::steady_clock::now();
+  EXPECT_THAT(run_command(arguments).error, HasSubstr("not connected: unmet-0"));
+  EXPECT_LT(std::chrono::steady_clock::now() - start_time, kTestTimeout);
+}
+
 TEST_F(DaemonCommandTest, WaitNamesWhatIsPending) {
   EXPECT_EQ(run_command({"wait", "drone-1", "--bulk"}).exit_status, 0);
   EXPECT_THAT(run_command({"wait", "--all", "--timeout", "0.01"}).error,

@@ -78,6 +78,20 @@ TEST_P(DiscoverySeedTest, ConfiguredPeersFindThePathsThatTheirTablesLack) {
   EXPECT_EQ(network.count_live_paths(1, 2, "mesh"), 1);
 }
 
+// Only the run with several shards can fail.
+TEST(DiscoveryTest, PeerOnAMultipointRadioBelongsToThePrimaryShard) {
+  CertifiedNetwork network(3, {make_radio(), make_mesh()});
+  for (const std::size_t host : {0, 1}) network.get_settings(host).links[0].is_multipoint = true;
+  network.get_settings(2).links.erase(network.get_settings(2).links.begin());
+  for (const std::size_t host : {0, 2}) network.get_host(host).start_engine();
+  network.run_for(kJoinTimeout);
+  network.get_host(1).start_engine();
+  network.run_for(2 * kJoinTimeout);
+  const PeerId peer = network.get_host(0).get_engine().find_peer(get_node_name(1)).value();
+  EXPECT_EQ(to_index(peer) % get_test_shard_count(), kPrimaryShard);
+  EXPECT_EQ(network.count_live_paths(0, 1, "radio"), 1);
+}
+
 TEST(DiscoveryTest, IdleNeighborsConnect) {
   CertifiedNetwork network(8, {make_mesh()});
   network.start_engines(kJoinTimeout);

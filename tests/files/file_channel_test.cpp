@@ -177,6 +177,17 @@ TEST_F(FileChannelTest, RefusesInvalidRequestsAFullQueueAndARemovedPeer) {
   EXPECT_EQ(transport_->take_state().error().code, BulkErrorCode::kUnknownPeer);
 }
 
+TEST(FileChannelRoleTest, CommandWithoutACarrierCountsAsWaiting) {
+  TimePoint now{1h};
+  FileChannel channel([](PeerId) {}, [&] { return now; });
+  channel.set_peers({}, /*expects_posts=*/true);
+  EXPECT_FALSE(channel.get_role_status()->has_waiting_sender);
+  EXPECT_FALSE(channel.open_transport("post", [] {}, /*is_command=*/true)->post_request({1}));
+  EXPECT_TRUE(channel.get_role_status()->has_waiting_sender);
+  now += 10s;
+  EXPECT_FALSE(channel.get_role_status()->has_waiting_sender);
+}
+
 TEST_F(FileChannelTest, IgnoresAPeerAfterAnInvalidHeaderUntilItsNextChannel) {
   for (const Bytes& header : {Bytes{1, 0, 0, 0}, Bytes{2, 0, 0, 0}, Bytes{0, 255, 255, 255}}) {
     receiver_.write_channel_bytes(kPeerId, header, {}, {});
