@@ -12,5 +12,8 @@ receiver ignores it unless it knows the name or the key. A look-up before each u
 those to absent peers, and miss outbox files. A sender that reaches no post, or only one that has restarted since, still
 binds the old key.
 
+The first version compared the certificate with the post's names. It passed the unit test and failed the case, whose post
+has `[[peer]]` tables that already had the new names. It now compares the two certificates.
+
 **Tests.** `HiddenPeerTest.IdleNodeLearnsFromThePostThatTwoOthersHaveSwappedNames`. Cases:
 `operator-idle-sender-misses-renumbering`.

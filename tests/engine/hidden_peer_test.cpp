@@ -173,9 +173,11 @@ TEST(HiddenPeerTest, DivisionsThatMeetMergeTheirLinkKeys) {
 }
 
 TEST(HiddenPeerTest, IdleNodeLearnsFromThePostThatTwoOthersHaveSwappedNames) {
-  for (const bool is_away : {false, true}) {
+  for (const auto& [is_away, has_tables] : {std::pair{false, false}, {true, false}, {false, true}}) {
     DiscoveryNetwork network(5, {make_lte()});
     network.arrange_star();
+    std::vector<PeerSettings>& tables = network.get_settings(0).peers;
+    if (has_tables) tables = network.configured_peers[0];
     network.start_engines(5s);
     ASSERT_LT(network.measure_first_delivery({1, 2, kDefault}), 5s);
     network.restart_without_endpoints(1);
@@ -184,6 +186,10 @@ TEST(HiddenPeerTest, IdleNodeLearnsFromThePostThatTwoOthersHaveSwappedNames) {
     ASSERT_TRUE(network.get_host(1).get_peer_status(2).is_idle);
     if (is_away) network.get_host(1).pause_engine();
     network.run_for(10s);
+    if (has_tables) {
+      std::swap(tables[1].name, tables[2].name);
+      network.get_host(0).reload_settings();
+    }
     for (const std::size_t host : {2, 3}) {
       network.renew_certificate(host, [&](Certificate& fields) {
         fields.member.name = network.get_settings(host).name = get_node_name(5 - host);
@@ -196,7 +202,7 @@ TEST(HiddenPeerTest, IdleNodeLearnsFromThePostThatTwoOthersHaveSwappedNames) {
     network.run_for(10s);
     for (const PeerEntry& peer : network.get_host(1).get_engine().list_peer_entries()) {
       const Member& member = network.get_settings(2).certificate->member;
-      EXPECT_EQ(peer.public_key == member.public_key, peer.name == member.name) << is_away;
+      EXPECT_EQ(peer.public_key == member.public_key, peer.name == member.name) << is_away << has_tables;
     }
     EXPECT_EQ(network.get_host(4).get_engine().list_peer_entries().size(), 1);
   }

@@ -72,7 +72,10 @@ Admission::Outcome Admission::submit_certificate(NodeTag tag, ByteView bytes, Ce
     return Outcome::kRefused;
   }
   const Member& member = certificate->member;
-  origin.changes_name = node.directory.find_peer(member.name) != node.directory.find_peer(member.public_key);
+  // A [[peer]] table may have the new name already.
+  const std::shared_ptr<const Certificate> previous = context_.registry.find_any_certificate(member.public_key);
+  origin.changes_name = previous ? previous->member.name != member.name
+                                 : node.directory.find_peer(member.name) != node.directory.find_peer(member.public_key);
   pending_origins_.emplace(tag, std::move(origin));
   change_.additions.push_back(std::make_shared<const Certificate>(std::move(*certificate)));
   post_timer_.schedule(std::max(node.now, post_time_ + kMinChangeInterval));
@@ -88,7 +91,8 @@ void Admission::handle_registry_change(const RegistryChange& change) {
     }
     const Key& key = certificate->member.public_key;
     const auto origin = pending_origins_.extract(make_node_tag(key));
-    if (origin && context_.registry.find_certificate(key)) {
+    if (origin && (context_.registry.find_certificate(key) ||
+                   (origin.mapped().changes_name && context_.registry.find_any_certificate(key)))) {
       handle_peer_(*context_.node.directory.find_peer(key), origin.mapped());
     }
   }
