@@ -178,6 +178,7 @@ TEST(HiddenPeerTest, IdleNodeLearnsFromThePostThatTwoOthersHaveSwappedNames) {
     network.arrange_star();
     std::vector<PeerSettings>& tables = network.get_settings(0).peers;
     if (has_tables) tables = network.configured_peers[0];
+    for (PeerSettings& table : tables) table.role = Role::kCrew;
     network.start_engines(5s);
     ASSERT_LT(network.measure_first_delivery({1, 2, kDefault}), 5s);
     network.restart_without_endpoints(1);
