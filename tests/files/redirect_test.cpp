@@ -68,6 +68,23 @@ TEST_F(FileRedirectTest, UnconfirmedFileKeepsItsMarkWhileItWaits) {
   EXPECT_TRUE(is_marked("maps/waiting"));
 }
 
+TEST_F(FileRedirectTest, FileThatIsStoredAfterTheChangeIsForTheNewHolder) {
+  replace_peer({});
+  write_test_file(source / "later", "new");
+  run_for(10s);
+  EXPECT_EQ(redirect("post~1", "other"), 2);
+  run_for(10s);
+  EXPECT_EQ(consume_files(), (FileContents{{"later", "new"}}));
+}
+
+TEST_F(FileRedirectTest, LaterFileIsSentOnceTheHeldOnesAreGone) {
+  replace_peer({});
+  write_test_file(source / "later", "new");
+  fs::remove(source / "maps/waiting");
+  run_for(10s);
+  EXPECT_EQ(consume_files(), (FileContents{{"later", "new"}}));
+}
+
 TEST_F(FileRedirectTest, RedirectToAnotherPeerOverwritesNothingAndLeavesHiddenFiles) {
   replace_peer({});
   const fs::path target = source.parent_path() / "other";
@@ -80,6 +97,49 @@ TEST_F(FileRedirectTest, RedirectToAnotherPeerOverwritesNothingAndLeavesHiddenFi
   }
   EXPECT_THAT(contents, testing::UnorderedElementsAre("sent", "unsent", "own"));
   EXPECT_EQ(read_tree(source), (FileContents{{".unfinished", "hidden"}}));
+}
+
+TEST_F(FileRedirectTest, KeptFileFollowsARenameAndThenASpareThroughRestarts) {
+  for (const BulkPeer& peer :
+       {BulkPeer{PeerId{1}, "second", {1}}, {PeerId{2}, "second", {2}}, {PeerId{2}, "third", {2}}}) {
+    set_peers({});
+    restart_sender();
+    set_peers({peer});
+    EXPECT_THAT(kept_files->list_peers(), testing::ElementsAre(peer.name));
+  }
+  set_peers({{PeerId{3}, "other", {3}}});
+  EXPECT_EQ(redirect("third", "other"), 1);
+}
+
+TEST_F(FileRedirectTest, OnlyAnEmptyDirectoryForgetsItsRenamedPeer) {
+  const FileDescriptor peer_directory = open_directory_beneath(root, "post");
+  const auto has_record = [&](std::vector<BulkPeer> peers) {
+    set_peers(std::move(peers));
+    follow_rename(context, *kept_files, "post");
+    return load_addressee(peer_directory).has_value();
+  };
+  EXPECT_TRUE(has_record({{PeerId{1}, "renamed", {1}}}));
+  fs::remove(source / "maps/waiting");
+  EXPECT_TRUE(has_record({}));
+  EXPECT_FALSE(has_record({{PeerId{1}, "renamed", {1}}}));
+}
+
+TEST_F(FileRedirectTest, StagedFileFollowsARenameAndDoesNotRepeat) {
+  ASSERT_TRUE(run_until([&] { return !fs::exists(source / "maps/waiting"); }));
+  ASSERT_EQ(consume_files(), all_files_);
+  outbox.reset();
+  set_peers({{PeerId{1}, "renamed", {1}}});
+  follow_rename(context, *kept_files, "post");
+  EXPECT_EQ(find_regular_file(root, "post", true), "");
+  ASSERT_EQ(kept_files->list_lost_segments("renamed").size(), 1);
+
+  transport = repeat_transport = nullptr;
+  outbox.emplace(context, *kept_files, "renamed");
+  run_for(10s);
+  EXPECT_THAT(consume_files(), IsEmpty());
+  wipe_receiver();
+  run_for(10s);
+  EXPECT_EQ(consume_files(), all_files_);
 }
 
 TEST_F(FileRedirectTest, FilesOfAPresentPeerAndOtherPathsStay) {

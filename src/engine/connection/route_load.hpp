@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/connection/connection_state.hpp"
+#include "engine/link/radio_range.hpp"
 
 namespace kestrel {
 
@@ -27,6 +28,13 @@ inline bool is_silent_beside_route(const ConnectionState& state, const PeerPath&
   return std::ranges::any_of(state.paths, [&](const auto& route) {
     return route->link.is_relayed() && route->link.receive_time > get_receive_time(state, path) + kSlowPathDelay;
   });
+}
+
+// True if `path` is dead on a mesh with beacons, and nothing of the peer has arrived there after `time`. The peer has
+// then probably moved out of range, and its beacons would show its return.
+inline bool has_left_range(const ConnectionState& state, const PeerPath& path, TimePoint time) {
+  return path.get_state(state.get_now()) == PathState::kDead && has_beacons(path.link, state.get_now()) &&
+         std::max(path.group_frame_time, get_receive_time(state, path)) <= time;
 }
 
 // True if `path` is a dead direct path, and its frames would only take airtime from a route on the same link. A queue
