@@ -11,7 +11,7 @@ it, or in which it went unused. The lab had missed them, because its one scenari
 | The sender, the viewer and the hub each had their own test of who can be a hub. | [`relay = false`](bugs/client-hub-without-relay-drops-video.md) |
 | That test saw only direct, unmetered paths, and took any subnet for a mesh. | [A gateway](bugs/video-viewers-behind-gateway.md), [a modem](bugs/client-hub-unused-on-cellular-uplink.md) |
 | The hub treated a copy as its own packet. | [The class](bugs/client-hub-drops-video-without-rule.md), [the focus](bugs/client-hub-ignores-focus.md) |
-| A viewer never measured what it got. | [A weak link to the hub](bugs/client-hub-chosen-over-fast-direct-link.md) |
+| Neither end measured what arrived. | [A weak link to the hub](bugs/client-hub-chosen-over-fast-direct-link.md), [a weak link at the hub](bugs/video-hub-downlink-too-slow.md) |
 
 ## Design
 
@@ -29,6 +29,10 @@ it, or in which it went unused. The lab had missed them, because its one scenari
 | Measure, and try a distant sender after 10 s | A dip of the drone's uplink starves all viewers, and their direct copies prolong it: 65% decodable instead of 72%. |
 | Try it after 10 to 20 s, by the viewer's tag | Far worse: 49%. The first two viewers got good direct copies and kept them, which starved the hub's copy for good. |
 | The same, but never while the sender reports that it sheds the hub's copy | Chosen: 71%. |
+
+A hub whose own downlink is slow looks like such a dip, and only direct copies can tell the two apart. Viewers must not decide that one by one, as the table shows. So the sender does, in `HubSuspension`: after 20 s
+it names no hub, and it returns unless the direct copies do well. With a post on 1 Mbit/s and two fast viewers, 39% of a minute's frames are decodable instead of 0%, where 67% is the bound. A dip of the drone's own uplink
+for 30 of 80 s costs 4 points more (49% instead of 54%, three seeds). A sender whose streams take turns on its uplink does not try, because the trial would harm the running one.
 
 ## Measurements
 

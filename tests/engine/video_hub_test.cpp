@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "certified_network.hpp"
+#include "engine/group/hub_bypass.hpp"
 #include "engine/video/stream_admission.hpp"
 #include "field_network.hpp"
 #include "group/hello.hpp"
@@ -231,16 +232,46 @@ TEST(VideoHubTest, AViewerTakesTheVideoFromADistantSenderIfTheHubsUplinkIsWeak) 
   EXPECT_GT(fleet.get_delivery_ratio({}), 0.95);
 }
 
-TEST(VideoHubTest, AViewerDoesNotAddACopyToASendersUplinkThatIsTooWeakForTheHubs) {
+TEST(VideoHubTest, ASenderMakesTheCopiesItselfIfTheHubsDownlinkIsWeak) {
   HubFleet fleet(3);
-  fleet.uplink_rates_kbit[kDrone] = 300;
+  fleet.downlink_rates_kbit[kPost] = 300;
   fleet.start_nodes();
-  for (int second = 0; second < 40; ++second) {
-    fleet.send_streams({{}}, 1s);
-    const FieldNetwork::Host& drone = fleet.hosts[kDrone];
-    ASSERT_THAT(drone.engine->get_peer_status(*drone.engine->find_peer("node1"), drone.get_now())->streams,
-                testing::IsEmpty())
-        << "after " << second << " s";
+  fleet.send_streams({{}}, 35s);
+  fleet.send_streams({{}}, 20s);
+  EXPECT_GT(fleet.get_delivery_ratio({}), 0.95);
+}
+
+TEST(VideoHubTest, AViewerNeitherStartsNorKeepsABypassOfAHubWhoseCopyIsShed) {
+  using enum HubBypass::Sender;
+  HubBypass bypass;
+  TimePoint now;
+  std::uint64_t offered_count = 0;
+  const auto run_interval = [&](HubBypass::Sender sender) {
+    for (int index = 0; index < 100 && bypass.is_active(); ++index) bypass.count_delivery();
+    bypass.end_interval(offered_count += 100, !bypass.is_active(), sender, NodeTag{1}, now += 2s);
+  };
+  for (int index = 0; index < 100; ++index) {
+    run_interval(kCongested);
+    ASSERT_FALSE(bypass.is_active());
+  }
+  for (int index = 0; index < 20; ++index) run_interval(kDistant);
+  ASSERT_TRUE(bypass.is_active());
+  run_interval(kCongested);
+  EXPECT_FALSE(bypass.is_active());
+}
+
+// The recovered uplink carries about three of the seven copies.
+TEST(VideoHubTest, NoDirectCopyOutlastsADipOfTheSendersUplink) {
+  for (const Duration dip_duration : {12s, 22s, 45s}) {
+    HubFleet fleet(8);
+    fleet.uplink_rates_kbit[kDrone] = 300;
+    fleet.start_nodes();
+    fleet.send_streams({{}}, dip_duration);
+    fleet.uplink_rates_kbit[kDrone] = 3000;
+    fleet.send_streams({{}}, 20s);
+    fleet.send_streams({{}}, 5s);
+    EXPECT_GT(fleet.get_delivery_ratio({}), 0.95) << "dip_duration " << dip_duration.count();
+    EXPECT_LT(fleet.count_uplink_copies({}), 1.6) << "dip_duration " << dip_duration.count();
   }
 }
 

@@ -16,6 +16,8 @@ constexpr Duration kHubTimeout = 1s;
 constexpr Duration kReportInterval = 2s;
 // Spans two solicitations.
 constexpr Duration kSheddingMemory = 4s;
+// Of all video to the hub. Direct copies would harm the streams that take turns on an uplink.
+constexpr double kMinStarvedRatio = 0.75;
 // As many as the flows that a member tracks.
 constexpr std::size_t kMaxSubscriptionCount = 16'384;
 
@@ -37,6 +39,16 @@ bool is_adjacent(const GroupSession& session) {
 
 bool is_local(const GroupSession* session) {
   return get_route(session) && (get_route(session)->is_local || session->is_neighbor);
+}
+
+double compute_shed_ratio(const std::vector<StreamStatus>& streams) {
+  double offered_rate = 0;
+  double shed_rate = 0;
+  for (const StreamStatus& stream : streams) {
+    offered_rate += stream.offered_rate_kbit;
+    shed_rate += stream.offered_rate_kbit * stream.shed_ratio;
+  }
+  return offered_rate > 0 ? shed_rate / offered_rate : 0;
 }
 
 // A local sender's copy is no better than that of such a hub.
@@ -81,7 +93,8 @@ const GroupSession* VideoRelay::publish_packet(const FlowKey& key, const Classif
   } else {
     publication.streams.erase(key.destination_port);
   }
-  return select_hub(key.destination, publication);
+  const GroupSession* hub = select_hub(key.destination, publication);
+  return publication.suspension.is_active() ? nullptr : hub;
 }
 
 void VideoRelay::write_progress(ByteWriter& writer, const IpAddress& group) const {
@@ -217,15 +230,32 @@ void VideoRelay::update_source(const StreamSelector& selector, Subscription& sub
   if (std::exchange(subscription.source, source) != source) subscription.bypass.handle_source_change();
 }
 
-void VideoRelay::check_shedding(PeerId hub) {
-  state_.agent.run_with_peer(hub, TrafficClass::kPosition, [](Peer& peer) {
+void VideoRelay::sample_shedding(const IpAddress& group, const Publication& publication) {
+  const auto sample_peer = [group](Peer& peer) {
     Connection* connection = peer.get_connection();
-    if (connection == nullptr || !connection->get_outbound_flows().is_shedding()) return;
-    connection->get_state().node.shards.run_on_primary({.run = [](const ShardComponents& shard) {
-      VideoRelay& relay = *shard.groups.find_video_relay();
-      relay.shed_time_ = relay.state_.node.now;
+    if (connection == nullptr) return;
+    const OutboundFlows& flows = connection->get_outbound_flows();
+    const bool is_shed = flows.is_shedding();
+    const bool is_starved = is_shed && compute_shed_ratio(flows.list_streams()) > kMinStarvedRatio;
+    connection->get_state().node.shards.run_on_primary({.run = [=](const ShardComponents& shard) {
+      shard.groups.find_video_relay()->handle_shedding_sample(group, is_shed, is_starved);
     }});
-  });
+  };
+  for (const auto& [peer, session] : sessions_.get_table()) {
+    const bool is_hub = peer == publication.hub;
+    if (publication.suspension.is_active() ? !is_hub && session->is_member(group) && session->report.is_reachable
+                                           : is_hub) {
+      state_.agent.run_with_peer(peer, TrafficClass::kPosition, sample_peer);
+    }
+  }
+}
+
+void VideoRelay::handle_shedding_sample(const IpAddress& group, bool is_shed, bool is_starved) {
+  if (is_shed) shed_time_ = state_.node.now;
+  if (const auto entry = publications_.find(group); entry != publications_.end()) {
+    HubSuspension& suspension = entry->second.suspension;
+    suspension.add_sample(suspension.is_active() ? is_shed : is_starved);
+  }
 }
 
 void VideoRelay::update_publications() {
@@ -233,7 +263,8 @@ void VideoRelay::update_publications() {
   std::erase_if(publications_, [&](const auto& entry) { return now >= entry.second.end_time; });
   for (auto& [group, publication] : publications_) {
     std::erase_if(publication.streams, [&](const auto& entry) { return now >= entry.second.end_time; });
-    if (publication.hub) check_shedding(*publication.hub);
+    publication.suspension.run_timeouts(now);
+    sample_shedding(group, publication);
     for (const auto& [peer, session] : sessions_.get_table()) {
       const bool is_proxy =
           !session->is_member(group) && needs_own_copy(*session, group, TrafficClass::kVideo, nullptr);

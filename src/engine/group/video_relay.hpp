@@ -8,6 +8,7 @@
 
 #include "engine/group/group_sessions.hpp"
 #include "engine/group/hub_bypass.hpp"
+#include "engine/group/hub_suspension.hpp"
 #include "engine/group/member_fan_out.hpp"
 
 namespace kestrel {
@@ -57,7 +58,8 @@ class VideoRelay {
       TimePoint end_time;
     };
 
-    std::optional<PeerId> hub;
+    std::optional<PeerId> hub;  // Also during a suspension.
+    HubSuspension suspension;
     std::uint64_t packet_count = 0;
     TimePoint end_time;
     std::map<std::uint16_t, Stream> streams;  // By destination port: those whose priority is not 0.
@@ -78,7 +80,8 @@ class VideoRelay {
                                                     const Subscription& subscription) const;
   void update_source(const StreamSelector& selector, Subscription& subscription) const;
   void request_routes(std::optional<PeerId> origin, const Subscription& subscription);
-  void check_shedding(PeerId hub);
+  void sample_shedding(const IpAddress& group, const Publication& publication);
+  void handle_shedding_sample(const IpAddress& group, bool is_shed, bool is_starved);
   void update_publications();
   void update_proxy_selectors();
   [[nodiscard]] bool is_subscriber(const GroupSession& session, StreamSelector selector) const;
