@@ -86,7 +86,9 @@ the changes to the groups, and not at 1,000 nodes.
 `RandomFleetTest` draws 3 to 12 nodes: a mesh of several hops, LTE to a post with or without NAT and metering, roles,
 `peers`, `relay`, `idle_peers`, groups, LANs, a default route, restarts, renewals and spares. It checks that sampled pairs
 and every member get a packet within 15 s. It found [nodes behind a gateway](bugs/post-misses-division-behind-gateway.md)
-and [LANs in a star](bugs/star-fleet-refuses-lan-beside-wide-prefix.md). It has no group video, no serial radio, no second
+and [LANs in a star](bugs/star-fleet-refuses-lan-beside-wide-prefix.md). It later showed that sparing a full mesh the
+look-ups for a tree's root also hid that post's renewed certificate, in 2 of 1,020 seeds, so a look-up for a certificate is
+exempt. It has no group video, no serial radio, no second
 post and no fleet of over 12 nodes, and it checks the first arrival, not a ratio.
 
 ## Formats

@@ -159,6 +159,22 @@ TEST(HiddenPeerTest, MemberWithoutASessionLearnsOfANewPrefix) {
   EXPECT_LT(network.measure_arrival(2, make_tablet_voice(), 0, 5s), 5s);
 }
 
+TEST(HiddenPeerTest, DistantMemberLearnsOfTheNewPrefixOfItsTreesRoot) {
+  DiscoveryNetwork network(5, {make_mesh()});
+  network.filter_frame = is_chain_hop;
+  network.set_certificate(0, network.make_fields(0, Role::kPost));
+  join_group(network);
+  network.start_engines(20s);
+  network.get_host(4).get_engine().look_up_peer(get_node_name(0), [] {}, network.get_host(4).get_time());
+  network.run_for(5s);
+  ASSERT_TRUE(network.has_peer(4, 0));
+  ASSERT_FALSE(network.is_connected(4, 0));
+  network.add_prefix(0, kLanPrefix);
+  network.get_host(0).reload_settings();
+  network.run_for(5s);
+  EXPECT_LT(network.measure_arrival(0, make_tablet_voice(), 4, 10s), 10s);
+}
+
 TEST(HiddenPeerTest, DivisionsThatMeetMergeTheirLinkKeys) {
   constexpr std::size_t kDivisionSize = 12;
   DiscoveryNetwork network(2 * kDivisionSize, {make_mesh()});
