@@ -42,6 +42,21 @@ TEST_F(OutageDetectorTest, AQueueExplainsASilenceUntilItHasEnded) {
   EXPECT_EQ(get_exemption_time(0ms), kStart + 100ms + kConfirmationTime);
 }
 
+TEST_F(OutageDetectorTest, ASenderThatStopsWithItsPathCausesNoOutage) {
+  detector_.report_failure(kStart - 1s);
+  const auto get_time = [&](Duration sender_time) {
+    return detector_.get_exemption_time(kStart, 20ms, kConfirmationTime, kDistantPast, kStart + sender_time);
+  };
+  EXPECT_EQ(get_time(20ms), kNever);
+  EXPECT_EQ(get_time(60ms), kStart + kConfirmationTime);
+}
+
+TEST_F(OutageDetectorTest, TheReceiversOwnProofOverridesAQueue) {
+  detector_.handle_contact(kStart, kStart, 3s);
+  detector_.confirm_failure(kStart + 600ms);
+  EXPECT_EQ(get_exemption_time(0ms), kStart + 600ms);
+}
+
 TEST_F(OutageDetectorTest, LocalPauseIsNoSilence) {
   detector_.report_failure(kStart);
   detector_.handle_resume(kStart + 2s);

@@ -73,6 +73,16 @@ TEST_P(VerifiedDelayTest, FollowsAStepAsSoonAsTheReferenceDoes) {
   EXPECT_NEAR(get_verified_ms(), get_reference_ms(), 1);
 }
 
+TEST_P(VerifiedDelayTest, TakesNoQueueOfTheSendersGroupFramesForAStep) {
+  // The path is idle while those frames fill the link's buffer, and keep arriving.
+  for (Duration time = 30ms; time < 1300ms; time += 30ms) verified_.add_group_frame(200, now_ + time);
+  send_time_ += 1s;
+  delay_ = 300ms;
+  send_frames(2s, 0);
+  ASSERT_GT(get_reference_ms(), 250);
+  EXPECT_LT(get_verified_ms(), 50);
+}
+
 TEST_P(VerifiedDelayTest, DoesNotFollowAStepThatLostFramesExplain) {
   delay_ = 100ms;
   lost_count_ = 20;

@@ -130,9 +130,11 @@ class ChangingLinkTest : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(ChangingLinkTest, NoPacketIsLateAndNoClassStaysSilent) { ChangingLinkRun(GetParam()).run_checks(); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangingLinkTest, make_seed_range(100), testing::PrintToStringParamName());
-// A silence behind a queue, a step behind a full buffer, a gap that spans broadcasts, and a barely slow path.
+// A silence behind a queue, a step behind a full buffer, a gap that spans broadcasts, a barely slow path, a
+// queue of broadcasts as a step, and a shared queue as a private one.
 INSTANTIATE_TEST_SUITE_P(PastFailures, ChangingLinkTest,
-                         testing::Values(137, 526, 555, 10450, 11068, 11162, 20226, 20434, 1000065),
+                         testing::Values(137, 526, 555, 10450, 11068, 11162, 20226, 20434, 1000065, 5001253, 5001996,
+                                         5000460, 5000743),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -168,6 +168,9 @@ class GroupAsymmetryTest : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(GroupAsymmetryTest, NoPacketIsLateAndSpeechRecovers) { GroupAsymmetryRun(GetParam()).run_checks(); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GroupAsymmetryTest, make_seed_range(90), testing::PrintToStringParamName());
+// A new route that is slower than the satellite, on the last hop.
+INSTANTIATE_TEST_SUITE_P(PastFailures, GroupAsymmetryTest, testing::Values(5000188, 5001107),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel

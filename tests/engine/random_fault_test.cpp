@@ -214,8 +214,9 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(RandomFaultTest, DeliversOnceInOrderOnTimeAndIntact) { RandomRun(GetParam()).run_checks(); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, make_seed_range(40), testing::PrintToStringParamName());
-// A queue that stands when a node restarts.
-INSTANTIATE_TEST_SUITE_P(PastFailures, RandomFaultTest, testing::Values(485, 1125), testing::PrintToStringParamName());
+// A queue that stands when a node restarts, and a sender that stops after it has reported a failure.
+INSTANTIATE_TEST_SUITE_P(PastFailures, RandomFaultTest, testing::Values(485, 1125, 5000735, 5000759, 5000847, 5000899),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace kestrel
