@@ -136,3 +136,9 @@ but 12 seeds each of three of its worst draws showed no difference. One draw of 
 | A lease of the allocator shows when bursts are other nodes'. | The Wi-Fi post has none, and 1,000 commands a run were late again. |
 | A probe has drained the link after 100 ms without a delay. | That is a pause between two bursts of TCP: `timing-foreign-bursts` fell from 80% to 68%. |
 | A burst's peak counts only as far as it is verified. | Behind TCP among nine nodes, the queue outgrew it, and commands fell from 79% to 57%. A path that is verified as slow now follows the whole peak. |
+
+## The swinging uplink, traced
+
+Seeds 1009 and 1018 are the only late ones among 30, with 48 and 88 commands. In both, the gaps that verified the delay came while the link carried 10 to 25 kbit/s, which is within
+[the limit](bugs/long-path-or-own-queue.md). But the measured peak then keeps the deadline extended for over a second after a frame has arrived without delay, and the video's own queue makes more
+commands late. The limit does not cover those. Two rules were written and not measured: the peak ends after 200 ms without a delay, and bursts must last 2.5 s on a link whose last rise ended by itself.

@@ -14,3 +14,11 @@ Later, 15 of 3,000 seeds had a blackout, and 2 also late packets. On the 2,000 s
 **Test.** The case `group-member-blackout-on-satellite` runs the failing seeds. A change to the engine can move the failure to other seeds, so judge a fix on thousands:
 
     KESTREL_SEED_COUNT=3000 build/release/bin/engine_test --gtest_filter='Seeds/GroupAsymmetryTest.*'
+
+## Traces
+
+Four of 1,500 fresh seeds had a blackout.
+
+- **Fixed** (5000188 and 5001107). After the fallback, a search finds a route that is slower than the satellite, and so stays idle and unconfirmed. Any unconfirmed path made the hop count as fast, which no packet
+  over the satellite could meet. As for unicast, only the quickest path's confirmation now counts.
+- **Open** (5001238 and 5001292). A node changes to a parent that is nearer by its round trip, but further in the speech's direction. The talker's own copies then start seconds later.
