@@ -47,6 +47,9 @@ in orders is 1.8 s with and without the rule.
 The prototype also seemed to cost `thin-mesh` 1.5 points of commands. With the savings of airtime, 40 draws had 93.68% with it and
 without it, and single draws moved by 11 points either way. So that was probably noise.
 
+Rule 1 leaves a connection with one path alone, where a report changes no deadline. Before that, the rule only changed the number of reports there, which
+redrew `air-fairness`: its seed 1 then missed 0.5% of one pair's commands when 100 flows started together. Over eight seeds the change was −0.02 ± 0.13 points.
+
 ## What failed
 
 | Idea | Result |
