@@ -141,4 +141,16 @@ but 12 seeds each of three of its worst draws showed no difference. One draw of 
 
 Seeds 1009 and 1018 are the only late ones among 30, with 48 and 88 commands. In both, the gaps that verified the delay came while the link carried 10 to 25 kbit/s, which is within
 [the limit](bugs/long-path-or-own-queue.md). But the measured peak then keeps the deadline extended for over a second after a frame has arrived without delay, and the video's own queue makes more
-commands late. The limit does not cover those. Two rules were written and not measured: the peak ends after 200 ms without a delay, and bursts must last 2.5 s on a link whose last rise ended by itself.
+commands late. The limit does not cover those. 
+
+A link whose rate dips shows that often, and another program's TCP starts on a calm one. So where a rise has ended by itself in the last 10 s, a delay that falls or comes in bursts now counts only after 2.5 s.
+A level delay counts as before.
+
+| Rule | Seeds 1001 to 1040: late seeds; commands | Fresh seeds 2001 to 2100 | Commands on time: the uplink; `timing-foreign-bursts`; `timing-foreign-queue` |
+| --- | --- | --- | --- |
+| Before | 2; 136 | 6; 363 | 96.78%; 86.24%; 98.74% |
+| **Bursts must last 2.5 s** | 0 | 2; 151 | 96.77%; 86.24%; 98.73% |
+| The peak ends after 200 ms without a delay | 2; 57 | | With both rules, the last fell to 97.53%. |
+
+The mean longest gap on the uplink is 979 ms, against 973. Seed 2021 has a dip of over 2.5 s, and 2077 is late with 6 s too; it was not traced. Not measured: bursts that start after such a transient,
+and pause for 200 ms more often than every 2.5 s. Only the commands between those would arrive.

@@ -216,6 +216,15 @@ TEST_P(VerifiedDelayTest, FollowsBurstsThatRecurInAProbeUntilTheyEnd) {
   EXPECT_LT(get_value_ms(), 30);
 }
 
+TEST_P(VerifiedDelayTest, FollowsBurstsLaterIfEarlierOnesHaveEndedByThemselves) {
+  send_bursts(2, false);
+  send_frames(2s, 0);
+  send_bursts(10, true);
+  EXPECT_LT(get_value_ms(), 30);
+  send_bursts(5, true);
+  EXPECT_GT(get_value_ms(), 150);
+}
+
 TEST_P(VerifiedDelayTest, LargeJitterIsIdleOnlyIfAProbeShowsIt) {
   const auto send_jitter = [&](bool is_probe) {
     for (int index = 0; index < 250; ++index) {
