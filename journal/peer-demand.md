@@ -73,13 +73,13 @@ Behind a default route, every address of the Internet might be an unknown LAN. T
 
 ## Idle overhead
 
-Simulated kbit/s of the medium for 100 idle nodes with certificates, after 120 s, on seeds 1 to 3. It was measured before
-the changes to the groups, and not at 1,000 nodes.
+Simulated kbit/s of the medium for idle nodes with certificates and no groups, after 120 s.
 
-| Fleet | 0.3.0 | With the demand |
-| --- | --- | --- |
-| Metered LTE | 39.9, 37.8, 38.6 | 41.1, 39.0, 38.1 |
-| One Wi-Fi mesh | 102.0, 102.1, 101.6 | 101.7, 101.1, 102.1 |
+| Fleet | Seeds | 0.3.0 | With the demand |
+| --- | --- | --- | --- |
+| 100 on metered LTE | 12 | 39.3, standard deviation 1.9 | 39.5, standard deviation 1.9 |
+| 1,000 on metered LTE | 1 | 78.4 | 78.5 |
+| 100 on one Wi-Fi mesh | 1 | 102.0 | 102.0 |
 
 ## A random test of fleets
 
@@ -90,6 +90,8 @@ and [LANs in a star](bugs/star-fleet-refuses-lan-beside-wide-prefix.md). It late
 look-ups for a tree's root also hid that post's renewed certificate, in 2 of 1,020 seeds, so a look-up for a certificate is
 exempt. It has no group video, no serial radio, no second
 post and no fleet of over 12 nodes, and it checks the first arrival, not a ratio.
+
+1,000 of 1,002 fresh seeds pass. The others show a [slow search between two meshes](bugs/slow-route-between-two-meshes.md).
 
 ## Formats
 
