@@ -6,4 +6,4 @@
 
 **Fix.** The picture counts as damaged if a flow's first RTP picture is no keyframe.
 
-**Test.** `ClientTrafficTest.RequestsAKeyframeAfterARestartOfEitherDaemon`.
+**Test.** `ClientTrafficTest.RequestsAKeyframeIfAFlowStartsWithinAGroupOfPictures`.

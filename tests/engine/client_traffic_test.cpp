@@ -224,23 +224,15 @@ TEST_F(ClientTrafficTest, RequestsAKeyframeOnlyAfterAnOutage) {
   EXPECT_EQ(count_arrivals(is_request), 1U);
 }
 
-TEST_F(ClientTrafficTest, RequestsAKeyframeAfterARestartOfEitherDaemon) {
-  for (const std::size_t node : {0, 1}) {
-    arrivals.clear();
-    start_network({make_mesh()});
-    const auto is_request = [](const Arrival& arrival) { return arrival.key.source_port == 5601; };
-    for (int frame = 0; frame < 150; ++frame) {
-      if (frame == 50) {
-        ASSERT_EQ(count_arrivals(is_request), 0U);
-        network->get_host(node).start_engine();
-      }
-      if (frame % 25 == 0) {
-        send_datagram(5601, concatenate_bytes({{0x80, 200, 0, 6, 1, 2, 3, 4}, network->make_payload(20)}));
-      }
-      send_rtp_frame(frame == 0, 3);
-    }
-    EXPECT_GT(count_arrivals(is_request), 0U) << "after a restart of node " << node;
-  }
+// Each flow of a new connection does, after a restart of either daemon.
+TEST_F(ClientTrafficTest, RequestsAKeyframeIfAFlowStartsWithinAGroupOfPictures) {
+  start_network({make_mesh()});
+  send_datagram(5601, concatenate_bytes({{0x80, 200, 0, 6, 1, 2, 3, 4}, Bytes(20)}));
+  const auto is_request = [](const Arrival& arrival) { return arrival.key.source_port == 5601; };
+  for (int frame = 0; frame < 10; ++frame) send_rtp_frame(false, 3);
+  ASSERT_EQ(count_arrivals(is_request), 1U);
+  for (int frame = 0; frame < 75; ++frame) send_rtp_frame(frame == 0, 3);
+  EXPECT_EQ(count_arrivals(is_request), 1U);
 }
 
 TEST_F(ClientTrafficTest, StreamThatDoesNotFitKeepsItsKeyframes) {

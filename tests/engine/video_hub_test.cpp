@@ -132,11 +132,16 @@ void expect_delivery(HubFleet& fleet, const std::vector<Stream>& streams, Durati
 }
 
 TEST(VideoHubTest, AViewerGetsBothGroupsOfADroneIfThePostListsOne) {
-  HubFleet fleet(3);
+  HubFleet fleet(4);
+  fleet.nodes_without_cellular = {3};  // With an absent peer, the drone also solicits for the group without a hub.
   for (const std::size_t node : {kViewer, kDrone}) {
     fleet.hosts[node].settings.groups.push_back({*parse_address(kOtherGroup)});
   }
-  expect_delivery(fleet, {{}, {.payload_size = 900, .group = kOtherGroup}});
+  const std::vector<Stream> streams = {{}, {.payload_size = 900, .group = kOtherGroup}};
+  fleet.start_nodes();
+  fleet.send_streams({streams[0]}, 3s);
+  fleet.send_streams(streams, 8s);
+  for (const Stream& stream : streams) EXPECT_GT(fleet.get_delivery_ratio(stream), 0.97) << stream.group;
 }
 
 TEST(VideoHubTest, APostThatDoesNotRelayIsNoHub) {
