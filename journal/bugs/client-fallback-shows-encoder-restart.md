@@ -6,4 +6,4 @@
 
 **Fix.** A restart counts as a switch, and the node keeps the state. The new encoder's RTCP reports then name another SSRC than the stream. A restart of the encoder together with its daemon still shows. See [the design](../video-fallback.md#restarts).
 
-**Test.** `VideoFallbackTest.HidesARestartOfTheEncoderBeforeTheFirstSwitch` and the four tests after it.
+**Test.** `VideoFallbackTest.HidesARestartOfTheEncoderBeforeTheFirstSwitch`, and the other tests of a restart or a reboot there.

@@ -40,6 +40,9 @@ class RtpSplicer {
 
   [[nodiscard]] VideoSource get_source() const { return source_; }
   [[nodiscard]] bool has_switched() const { return has_switched_; }
+  [[nodiscard]] bool changes_payload_type(const RtpPacket& main_rtp) const {
+    return main_ && main_rtp.payload_type != output_.payload_type;
+  }
   [[nodiscard]] bool is_main_ssrc(std::uint32_t ssrc) const { return main_ && ssrc == main_->ssrc; }
   // Returns nothing until a restart of the main encoder has been hidden.
   [[nodiscard]] const std::optional<SpliceAnchor>& get_anchor() const { return anchor_; }

@@ -201,6 +201,23 @@ TEST_F(VideoFallbackTest, ARestartedEncoderWithoutParameterSetsIsStillSent) {
   EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
 }
 
+TEST_F(VideoFallbackTest, AnEncoderThatRestartsWithAnotherPayloadTypeStartsANewStream) {
+  for (const std::uint8_t payload_type : {98, 100}) {
+    run_camera(3, 20'000);
+    // The second change follows a switch.
+    main.is_running = payload_type == 98;
+    run_camera(3, 20'000);
+    restart_encoder(main);
+    main.payload_type = payload_type;
+    run_camera(2, 20'000);
+    arrivals.clear();
+    run_camera(2, 20'000);
+    network.run_for(200ms);
+    EXPECT_THAT(check_stream(), ElementsAre(kMainPort));
+    EXPECT_EQ(static_cast<std::uint16_t>(arrivals.back().rtp.sequence + 1), main.sequence);
+  }
+}
+
 TEST_F(VideoFallbackTest, HidesARebootOfTheCameraThatOutlastsItsFlow) {
   run_camera(3, 20'000);
   main.is_running = small.is_running = false;

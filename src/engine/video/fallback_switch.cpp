@@ -90,6 +90,11 @@ void FallbackSwitch::handle_main_packet(const OfferedPacket& offered, FrameShedd
   }
   // Sound and RTCP have numbers of their own, but parity shares those of the video.
   if (is_auxiliary && !(rtp && splicer_.is_main_ssrc(rtp->ssrc))) return output_(offered, verdict);
+  // The output cannot continue in another format, and a new player needs the one that the encoder announces.
+  if (rtp && media.is_rtp_video() &&
+      ((main_.format != MediaFormat::kOpaque && media.format != main_.format) || splicer_.changes_payload_type(*rtp))) {
+    splicer_ = {};
+  }
   // A restarted encoder joins the output at a keyframe.
   if (rtp && stream_->has_main_groups && !stream_->key.destination.is_multicast()) splicer_.detect_restart(*rtp);
   main_.observe_packet(media, state_.get_now());
