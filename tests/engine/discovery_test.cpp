@@ -78,6 +78,20 @@ TEST_P(DiscoverySeedTest, ConfiguredPeersFindThePathsThatTheirTablesLack) {
   EXPECT_EQ(network.count_live_paths(1, 2, "mesh"), 1);
 }
 
+// Only the run with several shards can fail.
+TEST(DiscoveryTest, PeerOnAMultipointRadioBelongsToThePrimaryShard) {
+  CertifiedNetwork network(3, {make_radio(), make_mesh()});
+  for (const std::size_t host : {0, 1}) network.get_settings(host).links[0].is_multipoint = true;
+  network.get_settings(2).links.erase(network.get_settings(2).links.begin());
+  for (const std::size_t host : {0, 2}) network.get_host(host).start_engine();
+  network.run_for(kJoinTimeout);
+  network.get_host(1).start_engine();
+  network.run_for(2 * kJoinTimeout);
+  const PeerId peer = network.get_host(0).get_engine().find_peer(get_node_name(1)).value();
+  EXPECT_EQ(to_index(peer) % get_test_shard_count(), kPrimaryShard);
+  EXPECT_EQ(network.count_live_paths(0, 1, "radio"), 1);
+}
+
 TEST(DiscoveryTest, IdleNeighborsConnect) {
   CertifiedNetwork network(8, {make_mesh()});
   network.start_engines(kJoinTimeout);
@@ -300,7 +314,7 @@ TEST(DiscoveryMessageTest, MessagesRoundTripAndTruncationsAreRefused) {
            DirectoryLookup{tag, 0, 0xffff'ffff, {"engine-7", get_node_address(1, true)}, 17},
            DirectoryListing{64, TagFilter::from_tags({&tag, 1}, 3), true},
            DirectoryRecord{
-               tag, true, {{2, *parse_endpoint("[fd00::1]:7470")}}, {1, 2, 3}, get_node_address(1, false)}}) {
+               tag, true, {{2, *parse_endpoint("[fd00::1]:7470")}}, {1, 2, 3}, get_node_address(1, false), true}}) {
     const Bytes bytes = encode_directory_message(message);
     EXPECT_EQ(decode_directory_message(bytes), message);
     for (std::size_t size = 0; size < bytes.size(); ++size) {
