@@ -252,6 +252,16 @@ TEST_F(VideoFallbackTest, TheSmallStreamKeepsTheMainPortWhenTheViewerRestarts) {
   EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
 }
 
+TEST_F(VideoFallbackTest, ASmallStreamThatReturnsAloneAndWasNeverSplicedKeepsItsPort) {
+  main.sends_parameter_sets = false;
+  run_camera(3, 20'000);
+  main.is_running = small.is_running = false;
+  run_camera(30, 20'000);
+  small.is_running = true;
+  run_camera(5, 20'000);
+  EXPECT_EQ(arrivals.back().port, kFallbackPort);
+}
+
 TEST_F(VideoFallbackTest, AReloadChangesThePriorityOfTheRunningStream) {
   run_camera(3, 20'000);
   TestHost& host = network.get_host(0);

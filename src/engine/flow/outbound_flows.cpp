@@ -344,7 +344,8 @@ OutboundFlows::Flow* OutboundFlows::find_main_flow(FlowKey key, const Classifica
     if (flow->media_parser && flow->key.flow == key && (is_fallback || flow->fallback)) return flow;
   }
   const std::shared_ptr<SplicedStream> stream = state_.node.spliced_streams.find_stream(key, state_.get_now());
-  if (!stream) return nullptr;
+  // A small stream alone continues only an output that it has been feeding.
+  if (!stream || (is_fallback && stream->splicer.get_source() != VideoSource::kFallback)) return nullptr;
   Flow& flow = get_ip_flow({.key = stream->key}, classification, stream->udp_template);
   return flow.media_parser && flow.key.flow == stream->key ? &flow : nullptr;
 }
