@@ -317,6 +317,21 @@ TEST(VideoHubTest, StreamsOfEqualPriorityTakeTurnsOnAViewersLink) {
   for (const Stream& stream : streams) EXPECT_GT(fleet.get_delivery_ratio(stream), 0.3);
 }
 
+TEST(VideoHubTest, AViewerBehindTheHubGetsDefaultPacketsSoonAfterTheSendersRestart) {
+  HubFleet fleet(3);
+  fleet.get_delay = [](const Datagram& datagram) {
+    return delay_if(datagram.link == kMeshLink && (datagram.source == kPost || datagram.destination == kPost), 3ms);
+  };
+  const std::vector<Stream> streams = {{}, {.payload_size = 100, .port = FieldNetwork::kDefaultPort}};
+  fleet.start_nodes();
+  fleet.send_streams(streams, 6s, 50ms);
+  for (int restart = 0; restart < 4; ++restart) {
+    fleet.start_node(kDrone);
+    fleet.send_streams(streams, 10s, 50ms);
+    EXPECT_GT(fleet.get_delivery_ratio(streams[1]), 0.8) << "restart " << restart;
+  }
+}
+
 // The three viewers and the post would take four copies.
 class VideoUplinkTest : public testing::Test {
  protected:
