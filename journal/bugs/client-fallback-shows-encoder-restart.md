@@ -4,6 +4,6 @@
 
 **Cause.** The splicer passed a new encoder on until the first switch. Its state also ended with the flow, after 20 s of silence or with the connection.
 
-**Fix.** A restart counts as a switch, and the node keeps the state. The new encoder's RTCP reports then name another SSRC than the stream. A restart of the encoder together with its daemon still shows. See [the design](../video-fallback.md#restarts).
+**Fix.** A restart counts as a switch, and the node keeps the state. A restart of the encoder together with its daemon still shows. See [the design](../video-fallback.md#restarts).
 
 **Test.** `VideoFallbackTest.HidesARestartOfTheEncoderBeforeTheFirstSwitch`, and the other tests of a restart or a reboot there.

@@ -6,6 +6,7 @@ daemon restarts four times, within 0.3 s each. Packets that are sent 2 s or more
 --control reloads the daemon instead. --no-video leaves the video out.
 """
 
+import contextlib
 import struct
 import sys
 import time
@@ -24,10 +25,8 @@ class GroupSocket:
         self.socket = node.open_socket()
 
     def sendto(self, payload, destination):
-        try:
+        with contextlib.suppress(OSError):
             self.socket.sendto(payload, destination)
-        except OSError:
-            pass
 
 
 def check_restarts(network):

@@ -183,6 +183,32 @@ TEST_F(VideoFallbackTest, HidesARestartOfTheEncoderBeforeTheFirstSwitch) {
   EXPECT_EQ(arrivals.size(), 6 * (kGroupFrameCount * main.packet_count + 1));
 }
 
+TEST_F(VideoFallbackTest, ARestartedEncodersReportsHaveTheSsrcAndClockOfTheOutput) {
+  run_camera(3, 20'000);
+  restart_encoder(main);
+  run_camera(2, 20'000);
+  network.run_for(200ms);
+  const auto make_report = [](std::uint32_t ssrc, std::uint32_t timestamp) {
+    const Bytes source = encode_integer(ssrc, 4);
+    return concatenate_bytes({{0x80, 200, 0, 6},
+                              source,
+                              Bytes(8, 1),
+                              encode_integer(timestamp, 4),
+                              Bytes(8),
+                              {0x81, 202, 0, 2},
+                              source,
+                              Bytes(4)});
+  };
+  Bytes received;
+  network.observe_delivery = [&](ByteView packet) { received = copy_bytes(parse_ip_packet(packet).value().payload); };
+  const RtpPacket& output = arrivals.back().rtp;
+  UdpTemplate header = TestFlow{}.make_template();
+  header.key.destination_port = kMainPort + 1;
+  network.send_packet(0, make_udp_packet(header, make_report(output.ssrc + 2, main.timestamp)));
+  network.run_for(200ms);
+  EXPECT_EQ(received, make_report(output.ssrc, output.timestamp));
+}
+
 TEST_F(VideoFallbackTest, HidesARestartThatKeepsTheSsrc) {
   run_camera(3, 20'000);
   restart_encoder(main);

@@ -5,6 +5,7 @@
 #include "base/arithmetic.hpp"
 #include "engine/scheduler/bundle_sender.hpp"
 #include "engine/scheduler/retransmit_sender.hpp"
+#include "engine/video/sender_report.hpp"
 
 namespace kestrel {
 namespace {
@@ -204,8 +205,12 @@ bool OutboundFlows::has_only_command_radios() {
   });
 }
 
-void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
+void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& host_info, const Classification& classification,
                                     TimePoint ingress_time) {
+  const auto report = rewrite_sender_report(state_.node.spliced_streams, packet, host_info, state_.get_now());
+  if (report) packet = *report;
+  const std::optional<PacketInfo> report_info = report ? parse_ip_packet(packet) : std::nullopt;
+  const PacketInfo& info = report_info ? *report_info : host_info;
   if (classification.main_port != 0 && offer_spliced_packet(packet, info, classification, ingress_time)) return;
   const TimePoint now = state_.get_now();
   const std::optional<UdpTemplate> udp_template = extract_udp_template(packet, info);
