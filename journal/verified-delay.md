@@ -136,3 +136,21 @@ but 12 seeds each of three of its worst draws showed no difference. One draw of 
 | A lease of the allocator shows when bursts are other nodes'. | The Wi-Fi post has none, and 1,000 commands a run were late again. |
 | A probe has drained the link after 100 ms without a delay. | That is a pause between two bursts of TCP: `timing-foreign-bursts` fell from 80% to 68%. |
 | A burst's peak counts only as far as it is verified. | Behind TCP among nine nodes, the queue outgrew it, and commands fell from 79% to 57%. A path that is verified as slow now follows the whole peak. |
+
+## The swinging uplink, traced
+
+Seeds 1009 and 1018 are the only late ones among 30, with 48 and 88 commands. In both, the gaps that verified the delay came while the link carried 10 to 25 kbit/s, which is within
+[the limit](bugs/long-path-or-own-queue.md). But the measured peak then keeps the deadline extended for over a second after a frame has arrived without delay, and the video's own queue makes more
+commands late. The limit does not cover those. 
+
+A link whose rate dips shows that often, and another program's TCP starts on a calm one. So where a rise has ended by itself in the last 10 s, a delay that falls or comes in bursts now counts only after 2.5 s.
+A level delay counts as before.
+
+| Rule | Seeds 1001 to 1040: late seeds; commands | Fresh seeds 2001 to 2100 | Commands on time: the uplink; `timing-foreign-bursts`; `timing-foreign-queue` |
+| --- | --- | --- | --- |
+| Before | 2; 136 | 6; 363 | 96.78%; 86.24%; 98.74% |
+| **Bursts must last 2.5 s** | 0 | 2; 151 | 96.77%; 86.24%; 98.73% |
+| The peak ends after 200 ms without a delay | 2; 57 | | With both rules, the last fell to 97.53%. |
+
+The mean longest gap on the uplink is 979 ms, against 973. Seed 2021 has a dip of over 2.5 s, and 2077 is late with 6 s too; it was not traced. Not measured: bursts that start after such a transient,
+and pause for 200 ms more often than every 2.5 s. Only the commands between those would arrive.
