@@ -8,3 +8,5 @@ least one cellular hop through the post, and one or more mesh hops. Seeds 7109, 
 
 **Cause.** Not traced, so it is also unknown whether the route is found later. A relay passes each route query to only two
 neighbors in turn, which may be the reason.
+
+**Test.** The case `slow-route-between-two-meshes` runs those seeds, so an unrelated change of timing can hide the bug.

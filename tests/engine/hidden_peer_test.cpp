@@ -225,6 +225,28 @@ TEST(HiddenPeerTest, IdleNodeLearnsFromThePostThatTwoOthersHaveSwappedNames) {
   }
 }
 
+// An open bug; see tests/cases/swap-without-post-keeps-former-key.sh.
+TEST(HiddenPeerTest, DISABLED_IdleNodeWithoutAPostLearnsThatTwoOthersHaveSwappedNames) {
+  DiscoveryNetwork network(4, {make_mesh()});
+  network.set_idle_peer_count(0);
+  network.start_engines(5s);
+  ASSERT_LT(network.measure_first_delivery({1, 2, kDefault}), 5s);
+  network.filter_frame = [](const WireFrame& frame) { return frame.source + frame.destination != 3; };
+  network.restart_without_endpoints(1);
+  for (const std::size_t host : {2, 3}) {
+    network.renew_certificate(host, [&](Certificate& fields) {
+      fields.member.name = network.get_settings(host).name = get_node_name(5 - host);
+      fields.serial = 10 + host;
+    });
+    network.get_host(host).reload_settings();
+  }
+  network.run_for(60s);
+  for (const PeerEntry& peer : network.get_host(1).get_engine().list_peer_entries()) {
+    const Member& member = network.get_settings(2).certificate->member;
+    EXPECT_EQ(peer.public_key == member.public_key, peer.name == member.name);
+  }
+}
+
 TEST(HiddenPeerTest, RenewalDuringAnOutageReachesThePeer) {
   DiscoveryNetwork network(2, {make_mesh()});
   network.start_engines(5s);
