@@ -12,3 +12,7 @@ can be trusted. `kestrel fleet` and `ca sign` warn of them.
 
 **Test.** `FleetCertificateTest.WarnsThatARenameOrANewAuthorityChangesWhoMayCommand` and
 `CaCommandTest.RevokingANameLeavesANodeThatHasBeenRenamed`.
+
+**Not listed as open.** Both need an operator who skips a step of the manual: to correct the rules at a rename, or to remove a
+revoked vehicle from the fleet file. With the pilot removed from that file, the drone accepted none of its commands after the
+authority's replacement (one run). A new authority still starts without command rules, as the warning says.

@@ -19,3 +19,6 @@ the pings of a stopped stream. In `video-short-dips` the longest freeze fell fro
 **Test.** That scenario, and the case `overload-short-dip-stops-video`.
 
 **Real daemons.** That case passed twice on a saturated host, with longest gaps of 2.2 to 4.3 s. That is better than 6 to 11 s, and still later than the next keyframe.
+
+**Still open.** The case `video-pauses-after-short-dip` runs the same crews with a limit of 1.5 s, since the simulation resumes in 1.1 s. Real daemons pause for 2.3 to 2.7 s
+(two runs), and for 0.01 s without the dips. Beside other daemons on the same three CPUs, one crew paused for 6.2 s, which also fails the first case. The difference was not traced.

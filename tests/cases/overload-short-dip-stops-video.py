@@ -3,9 +3,10 @@
 
 Fault: a drone sends 0.9 Mbit/s of video through a relay (20 Mbit/s hops, 12 ms, 10% loss). The first hop's rate
 dips to 200 kbit/s for 0.15 s, three times. After a dip, no video may arrive for several seconds. Four separate
-crews run at once. --control leaves the dips out.
+crews run at once. --control leaves the dips out. --strict permits a gap of 1.5 s in place of 5 s.
 """
 
+import sys
 import tempfile
 import time
 
@@ -13,7 +14,8 @@ from lib.datagrams import DatagramRecorder, Flow, load_datagrams, summarize_flow
 from lib.harness import Fleet, run_test
 from lib_record import IS_CONTROL
 
-CREW_COUNT, MAX_GAP_S = 4, 5
+CREW_COUNT = 4
+MAX_GAP_S = 1.5 if "--strict" in sys.argv else 5
 
 
 def check_video_gaps():
