@@ -43,6 +43,11 @@ class HubFleet : public FieldNetwork {
 
   // Each node but the post lists only the post as its peer.
   void use_star_certificates(std::string_view further_post_prefix = "10.99.0.1") {
+    use_certificates({hosts[kPost].settings.name}, further_post_prefix);
+  }
+
+  void use_certificates(const std::vector<std::string>& peer_patterns = {},
+                        std::string_view further_post_prefix = "10.99.0.1") {
     const SigningKey key = make_signing_key(1);
     for (Host& host : hosts) {
       EngineSettings& settings = host.settings;
@@ -55,7 +60,7 @@ class HubFleet : public FieldNetwork {
                                     settings.role},
                          .serial = 1};
       if (host.index != kPost) {
-        fields.peer_patterns = {hosts[kPost].settings.name};
+        fields.peer_patterns = peer_patterns;
         settings.links[kCellularLink].post_endpoints = {{*parse_address("10.1.0.1"), kPort}};
       } else if (*parse_prefix(further_post_prefix) != fields.member.prefixes[0]) {
         fields.member.prefixes.push_back(*parse_prefix(further_post_prefix));
@@ -226,6 +231,25 @@ TEST(VideoHubTest, AViewerWithAWeakLinkToTheHubTakesTheVideoFromAnAdjacentSender
   fleet.send_streams({{}}, 10s);
   EXPECT_GT(fleet.get_delivery_ratio({}), 0.95);
   fleet.expect_arrivals(kViewer, 950, 300ms);
+}
+
+// The viewer has LTE, and is three hops from the drone on the mesh.
+TEST(VideoHubTest, AStarvedViewerSeeksARouteToTheSenderOnItsMesh) {
+  HubFleet fleet(5);
+  fleet.use_certificates();
+  fleet.uplink_rates_kbit[kDrone] = 300;
+  fleet.nodes_without_cellular = {3, 4};
+  for (const std::size_t node : {3, 4}) fleet.hosts[node].settings.groups = {{*parse_address(kOtherGroup)}};
+  fleet.get_delay = [model_link = fleet.get_delay](const Datagram& datagram) {
+    const std::pair<std::size_t, std::size_t> ends = std::minmax(datagram.source, datagram.destination);
+    const std::set<std::pair<std::size_t, std::size_t>> hops = {{kDrone, 3}, {3, 4}, {kViewer, 4}};
+    if (datagram.link == kMeshLink) return delay_if(hops.contains(ends), 3ms);
+    return ends.first == kPost ? model_link(datagram) : std::nullopt;
+  };
+  fleet.start_nodes();
+  fleet.send_streams({{}}, 14s);
+  fleet.send_streams({{}}, 5s);
+  EXPECT_GT(fleet.get_delivery_ratio({}), 0.95);
 }
 
 TEST(VideoHubTest, AViewerTakesTheVideoFromADistantSenderIfTheHubsUplinkIsWeak) {

@@ -34,8 +34,9 @@ void HubBypass::end_interval(std::uint64_t offered_count, bool is_from_hub, Send
   const double ratio = delivered_count / static_cast<double>(offered_count - *start_count);
   if (is_from_hub) {
     hub_ratio_ = poor_interval_count_ > 0 ? (hub_ratio_ + ratio) / 2 : ratio;
+    is_hub_poor_ = ratio < kMinGoodRatio;
     const bool is_local = sender == Sender::kLocal;
-    const bool is_poor = is_local ? ratio < kMinGoodRatio : sender == Sender::kDistant && ratio < kMinDistantRatio;
+    const bool is_poor = is_local ? is_hub_poor_ : sender == Sender::kDistant && ratio < kMinDistantRatio;
     poor_interval_count_ = is_poor ? poor_interval_count_ + 1 : 0;
     const int distant_count = kMinDistantIntervalCount + static_cast<int>(to_index(viewer) % kDistantIntervalSpread);
     is_active_ = poor_interval_count_ >= (is_local ? kMinPoorIntervalCount : distant_count) && now >= retry_time_;

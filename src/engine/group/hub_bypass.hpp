@@ -31,12 +31,15 @@ class HubBypass {
   [[nodiscard]] bool is_active() const { return is_active_; }
   // True if the hub delivered enough of the stream in the last interval that was measured.
   [[nodiscard]] bool is_hub_delivering() const;
+  // True if it delivered so little that a local sender would be tried.
+  [[nodiscard]] bool is_hub_poor() const { return is_hub_poor_; }
 
  private:
   std::optional<std::uint64_t> offered_count_;  // At the start of the interval.
   std::uint64_t delivered_count_ = 0;
   int poor_interval_count_ = 0;  // Consecutive.
   double hub_ratio_ = 0;         // The share of the packets that the hub is expected to deliver.
+  bool is_hub_poor_ = false;
   bool is_active_ = false;
   Duration retry_delay_{};
   TimePoint retry_time_ = kDistantPast;

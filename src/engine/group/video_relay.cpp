@@ -175,7 +175,7 @@ void VideoRelay::request_routes(std::optional<PeerId> origin, const Subscription
       state_.agent.run_with_peer(*hub, TrafficClass::kPosition, &Peer::request_contact);
     }
     const bool may_be_local =
-        !state_.ports.empty() && (!is_preferred_hub(hub_session, state_.node) ||
+        !state_.ports.empty() && (!is_preferred_hub(hub_session, state_.node) || subscription.bypass.is_hub_poor() ||
                                   (origin && state_.is_heard(state_.node.directory.get_tag(*origin))));
     needs_sender |= hub_session == nullptr || may_be_local;
     state_.agent.refresh_report(*hub);
