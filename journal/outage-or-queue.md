@@ -50,6 +50,22 @@ without it, and single draws moved by 11 points either way. So that was probably
 Rule 1 leaves a connection with one path alone, where a report changes no deadline. Before that, the rule only changed the number of reports there, which
 redrew `air-fairness`: its seed 1 then missed 0.5% of one pair's commands when 100 flows started together. Over eight seeds the change was −0.02 ± 0.13 points.
 
+## Results
+
+"After" has these rules, the savings of airtime, and the fixes of [a stopped sender](bugs/stopped-sender-taken-for-outage.md), [a step](bugs/group-queue-taken-for-step.md),
+[a private path](bugs/shared-queue-taken-for-private.md) and [dips](verified-delay.md#the-swinging-uplink-traced). The three tests used other seeds after than before, because the first ones served the diagnosis.
+Their counts are too small to prove a gain.
+
+| Check | Before | After |
+| --- | --- | --- |
+| `ChangingLinkTest`, 4,000 seeds: late runs; runs with a silent class | 5; 1 | 2; 6 |
+| `RandomFaultTest`, 1,000 seeds: late runs | 4 | 1 |
+| `GroupAsymmetryTest`, 1,500 seeds: late runs; blackouts | 3; 4 | 4; 2 |
+| `thin-mesh`, the same 120 draws: late draws; late packets; commands; mean longest gap | 3; 1,356; 86.5%; 2,029 ms | 3; 1,117; 86.5%; 1,884 ms |
+| `campaign-division-is-full`, 6 seeds: late packets | | 22, all in one seed; the first ten are relayed commands of 81 to 92 ms |
+
+Release 0.3.0 had 2 late runs and 7 silent ones in another 4,000 seeds of the first test.
+
 ## What failed
 
 | Idea | Result |
