@@ -159,6 +159,22 @@ TEST(HiddenPeerTest, MemberWithoutASessionLearnsOfANewPrefix) {
   EXPECT_LT(network.measure_arrival(2, make_tablet_voice(), 0, 5s), 5s);
 }
 
+TEST(HiddenPeerTest, DistantMemberLearnsOfTheNewPrefixOfItsTreesRoot) {
+  DiscoveryNetwork network(5, {make_mesh()});
+  network.filter_frame = is_chain_hop;
+  network.set_certificate(0, network.make_fields(0, Role::kPost));
+  join_group(network);
+  network.start_engines(20s);
+  network.get_host(4).get_engine().look_up_peer(get_node_name(0), [] {}, network.get_host(4).get_time());
+  network.run_for(5s);
+  ASSERT_TRUE(network.has_peer(4, 0));
+  ASSERT_FALSE(network.is_connected(4, 0));
+  network.add_prefix(0, kLanPrefix);
+  network.get_host(0).reload_settings();
+  network.run_for(5s);
+  EXPECT_LT(network.measure_arrival(0, make_tablet_voice(), 4, 10s), 10s);
+}
+
 TEST(HiddenPeerTest, DivisionsThatMeetMergeTheirLinkKeys) {
   constexpr std::size_t kDivisionSize = 12;
   DiscoveryNetwork network(2 * kDivisionSize, {make_mesh()});
@@ -206,6 +222,28 @@ TEST(HiddenPeerTest, IdleNodeLearnsFromThePostThatTwoOthersHaveSwappedNames) {
       EXPECT_EQ(peer.public_key == member.public_key, peer.name == member.name) << is_away << has_tables;
     }
     EXPECT_EQ(network.get_host(4).get_engine().list_peer_entries().size(), 1);
+  }
+}
+
+// An open bug; see tests/cases/swap-without-post-keeps-former-key.sh.
+TEST(HiddenPeerTest, DISABLED_IdleNodeWithoutAPostLearnsThatTwoOthersHaveSwappedNames) {
+  DiscoveryNetwork network(4, {make_mesh()});
+  network.set_idle_peer_count(0);
+  network.start_engines(5s);
+  ASSERT_LT(network.measure_first_delivery({1, 2, kDefault}), 5s);
+  network.filter_frame = [](const WireFrame& frame) { return frame.source + frame.destination != 3; };
+  network.restart_without_endpoints(1);
+  for (const std::size_t host : {2, 3}) {
+    network.renew_certificate(host, [&](Certificate& fields) {
+      fields.member.name = network.get_settings(host).name = get_node_name(5 - host);
+      fields.serial = 10 + host;
+    });
+    network.get_host(host).reload_settings();
+  }
+  network.run_for(60s);
+  for (const PeerEntry& peer : network.get_host(1).get_engine().list_peer_entries()) {
+    const Member& member = network.get_settings(2).certificate->member;
+    EXPECT_EQ(peer.public_key == member.public_key, peer.name == member.name);
   }
 }
 

@@ -183,6 +183,32 @@ TEST_F(VideoFallbackTest, HidesARestartOfTheEncoderBeforeTheFirstSwitch) {
   EXPECT_EQ(arrivals.size(), 6 * (kGroupFrameCount * main.packet_count + 1));
 }
 
+TEST_F(VideoFallbackTest, ARestartedEncodersReportsHaveTheSsrcAndClockOfTheOutput) {
+  run_camera(3, 20'000);
+  restart_encoder(main);
+  run_camera(2, 20'000);
+  network.run_for(200ms);
+  const auto make_report = [](std::uint32_t ssrc, std::uint32_t timestamp) {
+    const Bytes source = encode_integer(ssrc, 4);
+    return concatenate_bytes({{0x80, 200, 0, 6},
+                              source,
+                              Bytes(8, 1),
+                              encode_integer(timestamp, 4),
+                              Bytes(8),
+                              {0x81, 202, 0, 2},
+                              source,
+                              Bytes(4)});
+  };
+  Bytes received;
+  network.observe_delivery = [&](ByteView packet) { received = copy_bytes(parse_ip_packet(packet).value().payload); };
+  const RtpPacket& output = arrivals.back().rtp;
+  UdpTemplate header = TestFlow{}.make_template();
+  header.key.destination_port = kMainPort + 1;
+  network.send_packet(0, make_udp_packet(header, make_report(output.ssrc + 2, main.timestamp)));
+  network.run_for(200ms);
+  EXPECT_EQ(received, make_report(output.ssrc, output.timestamp));
+}
+
 TEST_F(VideoFallbackTest, HidesARestartThatKeepsTheSsrc) {
   run_camera(3, 20'000);
   restart_encoder(main);
@@ -199,6 +225,23 @@ TEST_F(VideoFallbackTest, ARestartedEncoderWithoutParameterSetsIsStillSent) {
   run_camera(3, 20'000);
   EXPECT_THAT(check_stream(), ElementsAre(kMainPort));
   EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
+}
+
+TEST_F(VideoFallbackTest, AnEncoderThatRestartsWithAnotherPayloadTypeStartsANewStream) {
+  for (const std::uint8_t payload_type : {98, 100}) {
+    run_camera(3, 20'000);
+    // The second change follows a switch.
+    main.is_running = payload_type == 98;
+    run_camera(3, 20'000);
+    restart_encoder(main);
+    main.payload_type = payload_type;
+    run_camera(2, 20'000);
+    arrivals.clear();
+    run_camera(2, 20'000);
+    network.run_for(200ms);
+    EXPECT_THAT(check_stream(), ElementsAre(kMainPort));
+    EXPECT_EQ(static_cast<std::uint16_t>(arrivals.back().rtp.sequence + 1), main.sequence);
+  }
 }
 
 TEST_F(VideoFallbackTest, HidesARebootOfTheCameraThatOutlastsItsFlow) {
@@ -233,6 +276,16 @@ TEST_F(VideoFallbackTest, TheSmallStreamKeepsTheMainPortWhenTheViewerRestarts) {
   run_camera(6, 20'000);
   EXPECT_THAT(check_stream(true), ElementsAre(kMainPort, kFallbackPort));
   EXPECT_LT(network.get_time() - arrivals.back().time, 100ms);
+}
+
+TEST_F(VideoFallbackTest, ASmallStreamThatReturnsAloneAndWasNeverSplicedKeepsItsPort) {
+  main.sends_parameter_sets = false;
+  run_camera(3, 20'000);
+  main.is_running = small.is_running = false;
+  run_camera(30, 20'000);
+  small.is_running = true;
+  run_camera(5, 20'000);
+  EXPECT_EQ(arrivals.back().port, kFallbackPort);
 }
 
 TEST_F(VideoFallbackTest, AReloadChangesThePriorityOfTheRunningStream) {

@@ -132,11 +132,16 @@ void expect_delivery(HubFleet& fleet, const std::vector<Stream>& streams, Durati
 }
 
 TEST(VideoHubTest, AViewerGetsBothGroupsOfADroneIfThePostListsOne) {
-  HubFleet fleet(3);
+  HubFleet fleet(4);
+  fleet.nodes_without_cellular = {3};  // With an absent peer, the drone also solicits for the group without a hub.
   for (const std::size_t node : {kViewer, kDrone}) {
     fleet.hosts[node].settings.groups.push_back({*parse_address(kOtherGroup)});
   }
-  expect_delivery(fleet, {{}, {.payload_size = 900, .group = kOtherGroup}});
+  const std::vector<Stream> streams = {{}, {.payload_size = 900, .group = kOtherGroup}};
+  fleet.start_nodes();
+  fleet.send_streams({streams[0]}, 3s);
+  fleet.send_streams(streams, 8s);
+  for (const Stream& stream : streams) EXPECT_GT(fleet.get_delivery_ratio(stream), 0.97) << stream.group;
 }
 
 TEST(VideoHubTest, APostThatDoesNotRelayIsNoHub) {
@@ -310,6 +315,21 @@ TEST(VideoHubTest, StreamsOfEqualPriorityTakeTurnsOnAViewersLink) {
   fleet.start_nodes();
   fleet.send_streams(streams, 60s);
   for (const Stream& stream : streams) EXPECT_GT(fleet.get_delivery_ratio(stream), 0.3);
+}
+
+TEST(VideoHubTest, AViewerBehindTheHubGetsDefaultPacketsSoonAfterTheSendersRestart) {
+  HubFleet fleet(3);
+  fleet.get_delay = [](const Datagram& datagram) {
+    return delay_if(datagram.link == kMeshLink && (datagram.source == kPost || datagram.destination == kPost), 3ms);
+  };
+  const std::vector<Stream> streams = {{}, {.payload_size = 100, .port = FieldNetwork::kDefaultPort}};
+  fleet.start_nodes();
+  fleet.send_streams(streams, 6s, 50ms);
+  for (int restart = 0; restart < 4; ++restart) {
+    fleet.start_node(kDrone);
+    fleet.send_streams(streams, 10s, 50ms);
+    EXPECT_GT(fleet.get_delivery_ratio(streams[1]), 0.8) << "restart " << restart;
+  }
 }
 
 // The three viewers and the post would take four copies.
