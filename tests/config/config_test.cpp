@@ -179,6 +179,7 @@ TEST_F(ConfigTest, ReadsEveryKey) {
                                                      {},
                                                      "wwan0:9000",
                                                      {},
+                                                     {},
                                                      {5'000'000'000, 17}},
                                         LinkSettings{"radio", LinkType::kSerial, 32, false, true}));
   EXPECT_EQ(engine.peers[0], (PeerSettings{"post-1",
