@@ -53,12 +53,12 @@ redrew `air-fairness`: its seed 1 then missed 0.5% of one pair's commands when 1
 ## Results
 
 "After" has these rules, the savings of airtime, and the fixes of [a stopped sender](bugs/stopped-sender-taken-for-outage.md), [a step](bugs/group-queue-taken-for-step.md),
-[a private path](bugs/shared-queue-taken-for-private.md) and [dips](verified-delay.md#the-swinging-uplink-traced). The three tests used other seeds after than before, because the first ones served the diagnosis.
-Their counts are too small to prove a gain.
+[a private path](bugs/shared-queue-taken-for-private.md) and [dips](verified-delay.md#the-swinging-uplink-traced). The second and third rows used other seeds after than before, because the first ones served the diagnosis.
+The counts are too small to prove a gain. Only the first row follows the last correction of the rule for dips.
 
 | Check | Before | After |
 | --- | --- | --- |
-| `ChangingLinkTest`, 4,000 seeds: late runs; runs with a silent class | 5; 1 | 2; 6 |
+| `ChangingLinkTest`, the same 4,000 seeds: late runs; runs with a silent class | 4; 2 | 3; 2 |
 | `RandomFaultTest`, 1,000 seeds: late runs | 4 | 1 |
 | `GroupAsymmetryTest`, 1,500 seeds: late runs; blackouts | 3; 4 | 4; 2 |
 | `thin-mesh`, the same 120 draws: late draws; late packets; commands; mean longest gap | 3; 1,356; 86.5%; 2,029 ms | 3; 1,117; 86.5%; 1,884 ms |

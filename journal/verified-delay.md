@@ -149,8 +149,11 @@ A level delay counts as before.
 | Rule | Seeds 1001 to 1040: late seeds; commands | Fresh seeds 2001 to 2100 | Commands on time: the uplink; `timing-foreign-bursts`; `timing-foreign-queue` |
 | --- | --- | --- | --- |
 | Before | 2; 136 | 6; 363 | 96.78%; 86.24%; 98.74% |
-| **Bursts must last 2.5 s** | 0 | 2; 151 | 96.77%; 86.24%; 98.73% |
+| Bursts must last 2.5 s | 0 | 2; 151 | 96.77%; 86.24%; 98.73% |
+| **The same, only for a rise of over 40 ms** | 0 | 1; 126 | 96.77%; the other two were not measured again |
 | The peak ends after 200 ms without a delay | 2; 57 | | With both rules, the last fell to 97.53%. |
 
-The mean longest gap on the uplink is 979 ms, against 973. Seed 2021 has a dip of over 2.5 s, and 2077 is late with 6 s too; it was not traced. Not measured: bursts that start after such a transient,
+The first version left video silent in five more of 4,000 seeds of `ChangingLinkTest`. A small real rise counts as undelayed, so it never outlasted a dip.
+
+The mean longest gap on the uplink is 970 ms, against 973. Seed 2077 is late with 6 s too, and was not traced. Not measured: bursts that start after such a transient,
 and pause for 200 ms more often than every 2.5 s. Only the commands between those would arrive.

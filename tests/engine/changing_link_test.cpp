@@ -131,10 +131,10 @@ TEST_P(ChangingLinkTest, NoPacketIsLateAndNoClassStaysSilent) { ChangingLinkRun(
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangingLinkTest, make_seed_range(100), testing::PrintToStringParamName());
 // A silence behind a queue, a step behind a full buffer, a gap that spans broadcasts, a barely slow path, a
-// queue of broadcasts as a step, and a shared queue as a private one.
+// queue of broadcasts as a step, a shared queue as a private one, and a small rise as a dip.
 INSTANTIATE_TEST_SUITE_P(PastFailures, ChangingLinkTest,
                          testing::Values(137, 526, 555, 10450, 11068, 11162, 20226, 20434, 1000065, 5001253, 5001996,
-                                         5000460, 5000743),
+                                         5000460, 5000743, 6000833, 6001089),
                          testing::PrintToStringParamName());
 
 }  // namespace
