@@ -63,5 +63,24 @@ TEST_F(MeshAirtimeTest, ARoutedCommandTakesTwoRoutesOnceAndSharesAnAcknowledgeme
   EXPECT_LT(count_frames(1), 200 / 2 + 250);
 }
 
+TEST_F(MeshAirtimeTest, ALoneRouteWithSomeLossRepeatsItsCommands) {
+  network_.get_delay = [](const Datagram& datagram) {
+    const auto [low, high] = std::minmax(datagram.source, datagram.destination);
+    return delay_if(datagram.link == 0 && ((low != 1 && high != 1) || (low == 1 && high == 2)), 2ms);
+  };
+  network_.start_nodes();
+  network_.loss = 0.01;
+  const auto send_commands = [&](int count) {
+    network_.hosts[1].arrivals.clear();
+    for (int index = 0; index < count; ++index) {
+      network_.send_packet(0, FieldNetwork::get_address(1), FieldNetwork::kCommandPort);
+      network_.run_for(100ms);
+    }
+  };
+  send_commands(100);
+  send_commands(1000);
+  network_.expect_arrivals(1, 998, 80ms);
+}
+
 }  // namespace
 }  // namespace kestrel

@@ -21,6 +21,7 @@ class MediumLoadLimitTest : public testing::Test {
       for (std::size_t sender = 0; sender < sender_count_ && index % 20 == 0; ++sender) {
         limit_.add_broadcast(senders_[sender], get_excess(), is_urgent_, now_);
       }
+      if (SenderQueue sparse_sender; index % 100 == 0) limit_.add_broadcast(sparse_sender, access_delay_, false, now_);
       if (limit_.get_ready_time(traffic_class, now_) > now_) continue;
       limit_.add_frame(traffic_class, 1000, now_);
       ++sent_count;
@@ -37,6 +38,7 @@ class MediumLoadLimitTest : public testing::Test {
   MediumLoadLimit limit_;
   std::array<SenderQueue, 3> senders_;
   std::size_t sender_count_ = 1;
+  Duration access_delay_ = 3ms;  // Of the other neighbors, which rarely send.
   bool is_urgent_ = true;
   bool has_routed_commands_ = false;
   std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
@@ -89,6 +91,14 @@ TEST_F(MediumLoadLimitTest, TheWaitsOfSeveralSendersKeepTheMediumForRoutedComman
   has_routed_commands_ = true;
   sender_count_ = 3;
   EXPECT_NEAR(offer_frames(TrafficClass::kBulk, 12, make_jitter(20ms)), 2, 1);
+}
+
+TEST_F(MediumLoadLimitTest, OnACalmMediumNoJitterIsALastingQueue) {
+  has_routed_commands_ = true;
+  sender_count_ = 3;
+  access_delay_ = 0ms;
+  EXPECT_GT(offer_frames(TrafficClass::kVideo, 16, make_jitter(20ms)), 500);
+  EXPECT_GT(offer_frames(TrafficClass::kVideo, 16, make_jitter(100ms)), 500);
 }
 
 TEST_F(MediumLoadLimitTest, TheLimitEndsWithTheBroadcasts) {
