@@ -12,6 +12,7 @@ std::vector<int> count_pings(const std::vector<int>& hop_counts) {
   PingBudget budget;
   const TimePoint start_time{1h};
   std::vector<TimePoint> ping_times;
+  ping_times.reserve(hop_counts.size());
   for (std::size_t index = 0; index < hop_counts.size(); ++index) ping_times.push_back(start_time + 37ms * index);
   std::vector<int> counts(hop_counts.size());
   for (TimePoint now = start_time; now < start_time + 20s; now += 1ms) {
