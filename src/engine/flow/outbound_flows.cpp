@@ -5,6 +5,7 @@
 #include "base/arithmetic.hpp"
 #include "engine/scheduler/bundle_sender.hpp"
 #include "engine/scheduler/retransmit_sender.hpp"
+#include "engine/video/sender_report.hpp"
 
 namespace kestrel {
 namespace {
@@ -204,8 +205,12 @@ bool OutboundFlows::has_only_command_radios() {
   });
 }
 
-void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& info, const Classification& classification,
+void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& host_info, const Classification& classification,
                                     TimePoint ingress_time) {
+  const auto report = rewrite_sender_report(state_.node.spliced_streams, packet, host_info, state_.get_now());
+  if (report) packet = *report;
+  const std::optional<PacketInfo> report_info = report ? parse_ip_packet(packet) : std::nullopt;
+  const PacketInfo& info = report_info ? *report_info : host_info;
   if (classification.main_port != 0 && offer_spliced_packet(packet, info, classification, ingress_time)) return;
   const TimePoint now = state_.get_now();
   const std::optional<UdpTemplate> udp_template = extract_udp_template(packet, info);
@@ -344,7 +349,8 @@ OutboundFlows::Flow* OutboundFlows::find_main_flow(FlowKey key, const Classifica
     if (flow->media_parser && flow->key.flow == key && (is_fallback || flow->fallback)) return flow;
   }
   const std::shared_ptr<SplicedStream> stream = state_.node.spliced_streams.find_stream(key, state_.get_now());
-  if (!stream) return nullptr;
+  // A small stream alone continues only an output that it has been feeding.
+  if (!stream || (is_fallback && stream->splicer.get_source() != VideoSource::kFallback)) return nullptr;
   Flow& flow = get_ip_flow({.key = stream->key}, classification, stream->udp_template);
   return flow.media_parser && flow.key.flow == stream->key ? &flow : nullptr;
 }
