@@ -13,3 +13,12 @@ On three seeds, the first fix alone left messages on two, the second alone on tw
 `campaign-division-is-full` is that scenario. It fails on each seed for [its other bounds](campaign-misses-its-targets.md), and shows this fault only on some.
 
 **Test.** The case `campaign-uploads-find-no-post` left 10 messages before. It takes a minute, and no gating test shows the fault: a static mesh of 70 nodes with six talkers did not.
+
+## With fewer searches
+
+The first prototype of [the airtime changes](../airtime.md) left 49 messages in the campaign, and 123 in its divisions when each ran alone. Searches for a post now follow the trees at every hop, and connect to the next node if they must.
+The campaign then left none, and nor did the four largest of those divisions.
+
+`campaign-division-is-full` still left messages on 1 of 5 seeds. A trace showed a node whose rounds came 15 s apart, went to two neighbors each, and reached none: idle hops move out of range unnoticed. Each round for stored
+data alone now asks up to 16 neighbors. That seed passes, but 2 of 10 seeds still left five messages each, which was not traced. The drain ends after 20 s without progress, which is about one round, so those runs do not show that
+the messages would expire. The bug stays open.
