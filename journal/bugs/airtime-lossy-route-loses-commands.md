@@ -6,6 +6,6 @@
 
 **Fix.** A lone route that has lost frames gets two transmissions. The case then missed 0 of 700.
 
-**Cost.** The first loss on a new route can still miss a command. Repeating on every lone route cost the scouts a point of their commands on a full mesh.
+**Cost.** The first loss on a new route can still miss a command. A build that repeated on every lone route missed a point more of the scouts' commands on a full mesh, on seven seeds.
 
 **Test.** `MeshAirtimeTest.ALoneRouteWithSomeLossRepeatsItsCommands`.
