@@ -5,6 +5,7 @@ A post and ten crews share an idle mesh, and the post sends commands at 50 Hz to
 Every 6 s the drone loses its neighbor and gains another. With --control, it gains the next one 3 s before the loss.
 """
 
+import itertools
 import threading
 import time
 
@@ -39,14 +40,14 @@ def check_moves(network):
         threading.Thread(target=function, daemon=True).start()
     time.sleep(10)
     gaps = []
-    for previous_neighbor, next_neighbor in zip(neighbors, neighbors[1:]):
+    for previous_neighbor, next_neighbor in itertools.pairwise(neighbors):
         start_index = len(receive_times) - 1
         network.set_link(drone, next_neighbor)
         time.sleep(3 if IS_CONTROL else 0)
         network.set_link(drone, previous_neighbor, loss=1)
         time.sleep(3 if IS_CONTROL else 6)
         times = receive_times[start_index:] + [time.monotonic()]
-        gaps.append(round(max(second - first for first, second in zip(times, times[1:])), 2))
+        gaps.append(round(max(second - first for first, second in itertools.pairwise(times)), 2))
     summary = f"the gaps at the moves were {gaps} s"
     print(summary)
     return [summary] if sum(gap > MAX_GAP_S for gap in gaps) > MAX_LONG_GAP_COUNT else []
