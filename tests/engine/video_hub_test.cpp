@@ -343,6 +343,7 @@ TEST(VideoHubTest, StreamsOfEqualPriorityTakeTurnsOnAViewersLink) {
 
 TEST(VideoHubTest, AViewerBehindTheHubGetsDefaultPacketsSoonAfterTheSendersRestart) {
   HubFleet fleet(3);
+  fleet.use_certificates();
   fleet.get_delay = [](const Datagram& datagram) {
     return delay_if(datagram.link == kMeshLink && (datagram.source == kPost || datagram.destination == kPost), 3ms);
   };
