@@ -18,7 +18,7 @@ with those of the audit of 30 minutes.
 | A keyframe's allowance made video a few milliseconds late (seed 3343). A route to a lost post made 137 voice packets late. | That seed now passes `ChangingLinkTest`, `RandomFaultTest` and `GroupAsymmetryTest`, although no fix aimed at it. MISS94 and WRONG125 cover the voice, whose fix is still unproved. |
 | The audit had 11,612 blackouts, and earlier untraced ones lasted 4 to 16 s. | Partly covered by HANG101, HANG109, HANG110 and MISS94. The rest is [now listed](bugs/audit-blackouts.md), without a case. |
 | A rotation of the event log can void the record of a clean stop. | [Fixed](bugs/event-rotation-voids-clean-stop.md). |
-| The worst pair of `fleet-smoke` got 99.69% of its commands in one real run, as did that of `fleet-serial-only` in a simulation. | `fleet-serial-only` still has 99.69% on one of ten seeds (8), which fits MISS27 but was not traced. `fleet-smoke` misses none on six simulated seeds; the real run was not repeated. |
+| The worst pair of `fleet-smoke` got 99.69% of its commands in one real run, as did that of `fleet-serial-only` in a simulation. | `fleet-serial-only` still has 99.69% on one of ten seeds, and is [now listed](bugs/radio-fleet-misses-one-order.md), with a case. `fleet-smoke` misses none on six simulated seeds; the real run was not repeated. |
 | A gateway with 1,000 peers missed 2,482 of 53,040 commands in one of three runs. | Not measured again, and not listed: a stall of the host has not been ruled out. [The benchmarks](../docs/benchmarks.md) report it. |
 | The case of HANG81 fell to 96%. The gap on a fast delay ramp grew to 2.2 s. Eight disjoint pairs miss 0.12% of commands. | That case passes, at 97% with one stall of the lab (one run); MISS35 describes such discards. [The promises](../docs/promises.md#p1-commands) state the ramp's pause. The pairs are [now listed](bugs/shared-disjoint-uploads-lose-commands.md), with a case. |
 | After a rise of the jitter, a route discards commands. A lone direct path's break costs 2 to 11 commands, and a post's death about eight. | Now listed, with a case for [the jitter](bugs/relay-jitter-rise-discards-commands.md) and one for [the break](bugs/relay-direct-path-break-loses-commands.md). The post's death has none. |
