@@ -85,6 +85,19 @@ Means of seeds 201 to 205, which no tuning used. Percent on time, before → aft
 
 Seeds differ widely: Fleet's far commands were 97.9% on seeds 11 to 17 of a nearly equal build. With the last change, Division had 42 late packets on two of ten seeds, and stalled messages on two. Voice and late packets also gain from this release's other changes.
 
+The final code, merged with the rules against late packets, on the same seeds:
+
+| | Commands | Worst pair | Far | Voice | Video | Late packets |
+| --- | --- | --- | --- | --- | --- | --- |
+| Fleet | 99.85 | 92.8 | 98.0 | 98.6 | 94.2 | 0 |
+| Hops | 99.84 | 99.4 | | 99.9 | | 0 |
+| Camps | 96.7 | 90 | 93 | 99.9 | 55 | 0 |
+
+Fleet's far commands were 99.25% just before that merge and the last change, and 95% on seeds 1 to 3 after them. Whether that is noise was not separated.
+
+**Costs.** `wifi-fleet-lte-stalls` decodes 85% of its frames in place of 94% (seeds 1 to 3), and gains no command. So video still yields where no command needs it, which was not traced. In Audit, frames fall from 66 to 56%.
+`RandomFleetTest` fails on seeds 204 and 321 of 400, and passed 600 before. In one, a backlog finds no route through a post. In the other, a route of eight hops never answers. The recorded links give the same results as in 0.3.0.
+
 ## The changes
 
 Single cuts gain little, because video and bulk refill each saving. The first seven are those of the first prototype. Their cells are percent on time with the change alone / with all except it (seeds 101 to 105).
@@ -134,7 +147,7 @@ Each later change, against the build just before it or with its switch off, on 3
 | Target | Now | Distance from the limit | Obstacle, and its measurement |
 | --- | --- | --- | --- |
 | Fleet: 55% of airtime outside video and bulk | 60% | 1.5 times | Forwarded voice takes 15% (two trees), copies 9%, and pings, their answers and trains 9%. |
-| Fleet: 99.9% of far commands | 99.4% | | Most misses are in the first 4 s, after all streams have started at once. They arrive about 4 ms after their window. |
+| Fleet: 99.9% of far commands | 98.0% | | Most misses are in the first 4 s, after all streams have started at once. They arrive about 4 ms after their window. |
 | Hops: 99.9% | 99.8% | 2.4 times | Forwarded voice takes 32%, and the second route 14%. A command has about 17 ms of slack for four hops. |
 | Camps: 99.9% | 96.7% | Not counted | Relayed commands and their copies take 25%, and all start at the post, whose radio has one node's share of the turns. |
 | Audit | 95% of far commands | 1.3 to 1.8 times | While LTE stalls, the post's own commands, voice and acknowledgements exceed its share. Its slowest 1% wait 100 ms, in place of 800 ms. Pings are bounded, and the lower classes yield, but nothing thins the post's urgent frames. |
