@@ -8,7 +8,6 @@ instead, which must not cut off our other nodes. --control revokes nobody.
 
 import socket
 import sys
-import time
 
 from lib_fleet_file import BIN_DIRECTORY, IS_CONTROL, count_datagrams, require, run_case, run_command, send_datagrams
 

@@ -44,9 +44,7 @@ def run_scenario(fleet):
         time.sleep(2)
         send_datagrams(post, LAN_ADDRESS, 9000, 20)
         count = count_datagrams(listener)
-        print(
-            f"boot={boot_index + 1} plain_count={count} cache={[path.read_text() for path in cache_directory.iterdir()]}"
-        )
+        print(f"boot={boot_index + 1} count={count} cache={[path.read_text() for path in cache_directory.iterdir()]}")
         run_command("mount", "--bind", data_directory, post.state_directory)
         time.sleep(3)
     return [f"the cellular router received {count} of 20 packets for the LAN unencrypted"] if count else []
