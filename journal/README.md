@@ -21,6 +21,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [radio-delay.md](radio-delay.md) | How is a radio's own delay told from its queue? |
 | [kernel-queues.md](kernel-queues.md) | How do commands pass a flood in the host's own queues? |
 | [command-slack.md](command-slack.md) | How do commands survive a load on their only link? |
+| [outage-or-queue.md](outage-or-queue.md) | How is a link's failure told from the sender's own queue? |
 
 ## Rate control and video
 
@@ -32,12 +33,14 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [load-reports.md](load-reports.md) | Can nodes report their load instead of guessing it from the delay? |
 | [wifi-uploads.md](wifi-uploads.md) | How do uploads leave airtime on a medium whose senders take turns? |
 | [wifi-turns.md](wifi-turns.md) | Which copies, acknowledgements and pings are worth a turn on Wi-Fi? |
+| [airtime.md](airtime.md) | Where does the airtime of a full Wi-Fi mesh go, and what removes it? |
 | [assured-rate.md](assured-rate.md) | How does an upload keep a share of a path whose delay misleads it? |
 | [airtime-budget.md](airtime-budget.md) | How do many talkers share a narrowband mesh without a collapse? |
 | [per-node-queues.md](per-node-queues.md) | How does priority work where senders share no queue? |
 | [video-shedding.md](video-shedding.md) | Which video is dropped when not all fits? |
 | [video-focus.md](video-focus.md) | How does an operator put one node's video first? |
 | [video-fallback.md](video-fallback.md) | How does a fixed-rate camera keep a picture on a slow link? |
+| [video-hub.md](video-hub.md) | How does group video cross an uplink once, and never fare worse for it? |
 | [block-sizing.md](block-sizing.md) | How large is a block, and how much parity does it get? |
 | [erasure-decoder.md](erasure-decoder.md) | How are missing packets recovered as soon as possible? |
 | [encoder-feedback.md](encoder-feedback.md) | Which rate is an encoder told? |
@@ -53,8 +56,11 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [tree.md](tree.md) | Can one tree carry the routes, groups and time of 1,000 moving nodes? |
 | [extensible-protocol.md](extensible-protocol.md) | How can a fleet be upgraded one node at a time? |
 | [peers-on-demand.md](peers-on-demand.md) | Which connections does a node of a large fleet hold? |
+| [peer-demand.md](peer-demand.md) | Which peer is sought, and how often? |
 | [admission.md](admission.md) | How does a node with only a certificate find and admit its peers? |
 | [certificates.md](certificates.md) | How should a vehicle join, and be revoked, from one node? |
+| [command-guard.md](command-guard.md) | Where is it decided who may command? |
+| [group-exclusion.md](group-exclusion.md) | How is a revoked node kept out of the groups? |
 | [long-routes.md](long-routes.md) | How are routes of up to eight hops found, and what do they cost? |
 | [hop-delays.md](hop-delays.md) | How does a route tell its delay from the queues of its hops? |
 | [route-airtime.md](route-airtime.md) | Why did video on several routes cost commands? |
@@ -62,6 +68,8 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [relays.md](relays.md) | How do the promises hold across a relay? |
 | [multicast.md](multicast.md) | How did a group packet reach every member over pairwise sessions? |
 | [group-tree.md](group-tree.md) | How does a group packet reach 1,000 members without a session with each? |
+| [group-receive-path.md](group-receive-path.md) | How does a group packet arrive once, whichever way it comes? |
+| [secrets-on-the-trees.md](secrets-on-the-trees.md) | How do members that are no peers share a group's secret? |
 | [campaign-scale.md](campaign-scale.md) | What do groups need on a slow mesh, among 250 peers and in a moving division? |
 | [status-evidence.md](status-evidence.md) | What may the status conclude about idle peers, incoming video and delay? |
 | [event-log.md](event-log.md) | Where do events come from, and how are they kept without waiting for the disk? |
@@ -85,6 +93,8 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [keep-sent.md](keep-sent.md) | How does a sent file survive the loss of the receiver's disk? |
 | [file-transfer.md](file-transfer.md) | How does a file outlive its messages? |
 | [role-uploads.md](role-uploads.md) | How does an upload survive the loss of a post? |
+| [role-carrier.md](role-carrier.md) | When does an upload leave its post? |
+| [stored-data-receiver.md](stored-data-receiver.md) | Who gets stored data after a rename, a swap or a new key? |
 | [file-speed.md](file-speed.md) | How does `kestrel send` keep up with rsync? |
 | [file-identity.md](file-identity.md) | When are two files the same, and what does a file cost the inbox? |
 
@@ -99,6 +109,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | [http-server.md](http-server.md) | Which server holds thousands of idle connections? |
 | [slow-clients.md](slow-clients.md) | How is memory bounded if no client may wait for another? |
 | [stopped-daemon.md](stopped-daemon.md) | Where does overlay traffic go while the daemon is stopped? |
+| [state-files.md](state-files.md) | What does a state file that cannot be read mean? |
 | [systemd-unit.md](systemd-unit.md) | Does the package work on a bare system? |
 | [archives.md](archives.md) | How does one build run on any distribution? |
 
@@ -119,6 +130,7 @@ code at the time of writing. *(Replaced: ...)* marks a value that a later decisi
 | --- | --- |
 | [baseline.md](baseline.md) | The results of the commits that later work is measured against. |
 | [audit.md](audit.md) | The promises, checked from outside. |
+| [unlisted-bugs.md](unlisted-bugs.md) | What became of twenty problems of 0.3.0 that its known issues omitted. |
 | [promise-exceptions.md](promise-exceptions.md) | What became of each exception in the first release's manual. |
 | [upgrade.md](upgrade.md) | Running fleets of earlier releases, upgraded with a backlog. |
 | [dependency-review.md](dependency-review.md) | The code, read against the documentation of its dependencies. |

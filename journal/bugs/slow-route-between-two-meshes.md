@@ -10,3 +10,4 @@ least one cellular hop through the post, and one or more mesh hops. Seeds 7109, 
 neighbors in turn, which may be the reason.
 
 **Test.** The case `slow-route-between-two-meshes` runs those seeds, so an unrelated change of timing can hide the bug.
+They pass since the airtime changes, which is no evidence of a fix: [other seeds](sparse-fleet-connects-slowly.md) fail in the same way.
