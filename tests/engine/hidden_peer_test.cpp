@@ -225,6 +225,35 @@ TEST(HiddenPeerTest, IdleNodeLearnsFromThePostThatTwoOthersHaveSwappedNames) {
   }
 }
 
+TEST(HiddenPeerTest, IdleNodeLearnsOfASwapDuringAShortFailureOfItsLink) {
+  DiscoveryNetwork network(5, {make_lte()});
+  network.arrange_star();
+  network.start_engines(5s);
+  ASSERT_LT(network.measure_first_delivery({1, 2, kDefault}), 5s);
+  network.restart_without_endpoints(1);
+  bool is_cut = false;
+  network.filter_frame = [&](const WireFrame& frame) {
+    return (frame.source == 0 || frame.destination == 0) && !(is_cut && frame.source + frame.destination == 1);
+  };
+  network.run_for(15s);
+  ASSERT_TRUE(network.get_host(1).get_peer_status(2).is_idle);
+  is_cut = true;
+  for (const std::size_t host : {2, 3}) {
+    network.renew_certificate(host, [&](Certificate& fields) {
+      fields.member.name = network.get_settings(host).name = get_node_name(5 - host);
+      fields.serial = 10 + host;
+    });
+    network.get_host(host).reload_settings();
+  }
+  network.run_for(9s);
+  is_cut = false;
+  network.run_for(20s);
+  const Member& member = network.get_settings(2).certificate->member;
+  for (const PeerEntry& peer : network.get_host(1).get_engine().list_peer_entries()) {
+    EXPECT_EQ(peer.public_key == member.public_key, peer.name == member.name);
+  }
+}
+
 // An open bug; see tests/cases/swap-without-post-keeps-former-key.sh.
 TEST(HiddenPeerTest, DISABLED_IdleNodeWithoutAPostLearnsThatTwoOthersHaveSwappedNames) {
   DiscoveryNetwork network(4, {make_mesh()});
