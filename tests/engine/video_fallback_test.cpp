@@ -207,6 +207,13 @@ TEST_F(VideoFallbackTest, ARestartedEncodersReportsHaveTheSsrcAndClockOfTheOutpu
   network.send_packet(0, make_udp_packet(header, make_report(output.ssrc + 2, main.timestamp)));
   network.run_for(200ms);
   EXPECT_EQ(received, make_report(output.ssrc, output.timestamp));
+
+  // The first report of the next restart precedes that encoder's first frame.
+  received.clear();
+  network.run_for(1s);
+  network.send_packet(0, make_udp_packet(header, make_report(output.ssrc + 4, 12345)));
+  network.run_for(200ms);
+  EXPECT_THAT(received, testing::IsEmpty());
 }
 
 TEST_F(VideoFallbackTest, HidesARestartThatKeepsTheSsrc) {

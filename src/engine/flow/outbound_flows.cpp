@@ -208,6 +208,7 @@ bool OutboundFlows::has_only_command_radios() {
 void OutboundFlows::offer_ip_packet(ByteView packet, const PacketInfo& host_info, const Classification& classification,
                                     TimePoint ingress_time) {
   const auto report = rewrite_sender_report(state_.node.spliced_streams, packet, host_info, state_.get_now());
+  if (report && report->empty()) return state_.count_drop(classification.traffic_class, DropReason::kSuperseded);
   if (report) packet = *report;
   const std::optional<PacketInfo> report_info = report ? parse_ip_packet(packet) : std::nullopt;
   const PacketInfo& info = report_info ? *report_info : host_info;

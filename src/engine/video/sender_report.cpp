@@ -25,6 +25,17 @@ std::optional<SpliceAnchor> find_anchor(const SpliceTable& streams, FlowKey key,
   return std::nullopt;
 }
 
+// An encoder can send its first report before the RTP packet from which the offsets follow.
+bool precedes_restart(const SpliceTable& streams, FlowKey key, std::uint32_t ssrc, TimePoint now) {
+  for (int attempt = 0; attempt < 2; ++attempt, --key.destination_port) {
+    const std::shared_ptr<SplicedStream> stream = streams.find_stream(key, now);
+    if (stream && stream->main.format != MediaFormat::kOpaque) {
+      return !stream->main.is_arriving(now) && !stream->splicer.is_main_ssrc(ssrc);
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<Bytes> rewrite_sender_report(const SpliceTable& streams, ByteView packet, const PacketInfo& info,
@@ -33,7 +44,9 @@ std::optional<Bytes> rewrite_sender_report(const SpliceTable& streams, ByteView 
       !is_rtcp_packet(info.payload)) {
     return std::nullopt;
   }
-  const std::optional<SpliceAnchor> anchor = find_anchor(streams, info.key, read_word(info.payload, kSsrcOffset), now);
+  const std::uint32_t ssrc = read_word(info.payload, kSsrcOffset);
+  const std::optional<SpliceAnchor> anchor = find_anchor(streams, info.key, ssrc, now);
+  if (!anchor && precedes_restart(streams, info.key, ssrc, now)) return Bytes();
   const std::optional<UdpTemplate> header = anchor ? extract_udp_template(packet, info) : std::nullopt;
   if (!anchor || !header) return std::nullopt;
   Bytes payload = copy_bytes(info.payload);

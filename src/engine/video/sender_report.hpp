@@ -6,7 +6,7 @@
 namespace kestrel {
 
 // If `packet` is a sender report of a main encoder whose restart is hidden, returns it with the output's SSRC and
-// clock.
+// clock. Returns no bytes for a report that must be dropped, because that clock is not known yet.
 std::optional<Bytes> rewrite_sender_report(const SpliceTable& streams, ByteView packet, const PacketInfo& info,
                                            TimePoint now);
 
