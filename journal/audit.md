@@ -553,6 +553,19 @@ Checking 12 joined copies of the first record, about as much as 30 minutes give,
 The steps of the first guide and of the membership page worked in network namespaces: a post, a drone behind NAT, two joins and a revocation. Five unclear points were reported.
 The package and systemd were not part of that test.
 
+## After the airtime changes
+
+[Results](../docs/results.md#audit) has three runs of 7270a94, beside one of 0.3.0. The run of 0.3.0 shared its cores with builds at idle priority, and the others had their own, so the gain in timing is overstated by an unknown amount.
+Under the same load as 0.3.0, and before the rules against late packets, seed 7301 had 1 late packet, 35% of the relayed commands missed and 579 blackouts. So most of the gain is the code's.
+
+- The simulator, with this load and no faults, misses 5% of the relayed commands. Real daemons under faults miss a third. The difference was not traced.
+- In that earlier run, the post's group voice stopped for 1 to 2.7 s about every 10 s, at direct neighbors too and often with no fault nearby. It was the largest group of blackouts, 171 of 579, and the scouts' positions had about 150.
+- The 56 late packets of seeds 8202 and 8203 are 45 of voice, 9 commands of the post, up to 456 ms old, and 2 positions.
+- Video lost about 8 points, because it yields to relayed commands.
+- One upload to the role waited 41 s after its post was destroyed.
+
+A fleet of 14 with `--power-loss`, for 100 s with four power losses, lost none of 15,895 confirmed messages (c0579ad).
+
 ## Exceptions to the requirements
 
 The requirements allow a fade longer than the deadline, a partition longer than the lifetime, a link's capacity, data already sent when a rate
