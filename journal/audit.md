@@ -564,7 +564,7 @@ Under the same load as 0.3.0, and before the rules against late packets, seed 73
 - Video lost about 8 points, because it yields to relayed commands.
 - One upload to the role waited 41 s after its post was destroyed.
 
-A fleet of 14 with `--power-loss`, for 100 s with four power losses, lost none of 15,895 confirmed messages (c0579ad).
+A fleet of 15 with `--power-loss`, for 100 s with four power losses, lost none of 15,895 confirmed messages (c0579ad).
 
 ## Exceptions to the requirements
 

@@ -63,7 +63,7 @@ def check_synchronization(network):
         elif not line.startswith("#"):
             index, _, presentation_time = map(int, line.split(",")[:3])
             times[index].append(float(presentation_time * time_bases[index]))
-    skews_s = [abs(picture_time - sound_time) for picture_time, sound_time in zip(times[0], times[1])]
+    skews_s = [abs(picture_time - sound_time) for picture_time, sound_time in zip(times[0], times[1], strict=False)]
     skew_s = max(skews_s)
     skewed_count = sum(skew > MAX_SKEW_S for skew in skews_s)
     print(f"{skewed_count} of {len(skews_s)} frames are skewed, the last by {skews_s[-1]:.1f} s")
